@@ -1,0 +1,1 @@
+//! The controller and plant interfaces of quorumloop.

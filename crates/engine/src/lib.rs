@@ -1,0 +1,1 @@
+//! Schedules the control loops of one quorumloop node, without I/O.

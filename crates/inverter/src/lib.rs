@@ -1,0 +1,1 @@
+//! The reference battery inverter controller and plant of quorumloop.

@@ -1,0 +1,1 @@
+//! Drives a quorumloop engine with threads, UDP, clocks and a disk.

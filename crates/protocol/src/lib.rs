@@ -1,0 +1,1 @@
+//! The agreement, execution and actuator state machines of quorumloop.

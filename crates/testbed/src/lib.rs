@@ -1,0 +1,1 @@
+//! Scenarios, fault injection, simulator and promise checker of quorumloop.

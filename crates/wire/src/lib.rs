@@ -1,0 +1,1 @@
+//! Message formats, keys, link authentication and signed batches of quorumloop.
