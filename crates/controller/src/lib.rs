@@ -1,1 +1,24 @@
-//! The controller and plant interfaces of quorumloop.
+//! The interfaces between a control law and the system that replicates it.
+//!
+//! A user implements [`Controller`] and, for the testbed, [`Plant`], and adds both to a [`Registry`]. The engine sees
+//! only a [`Program`]: a pure function from state bytes and sensor frames to new state bytes and setpoints. Nothing in
+//! this crate depends on replication.
+
+mod channel_merge;
+mod controller;
+mod description;
+mod input;
+pub mod math;
+mod plant;
+mod program;
+mod registry;
+
+pub use controller::Controller;
+pub use description::{
+    COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
+    SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source,
+};
+pub use input::{AGE_UNKNOWN, Input};
+pub use plant::{Plant, PlantSettings};
+pub use program::{Program, StepContext, StepError};
+pub use registry::{Registration, Registry, RegistryError};

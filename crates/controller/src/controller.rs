@@ -1,0 +1,37 @@
+//! The trait that a control law implements.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{Description, Input};
+
+/// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
+///
+/// A replica executes [`step`](Self::step) for several candidate inputs, on any thread, and discards all results but
+/// one. A step must therefore be a pure function of `self`, the state and the input: no clock, no global variable, no
+/// I/O, and only the floating-point operations that [`math`](crate::math) lists.
+pub trait Controller: Send + Sync + 'static {
+    /// Everything that one loop carries from step to step. Replicas compare it byte by byte, so it must not hold NaN,
+    /// whose bits differ between processors.
+    type State: FromBytes + IntoBytes + Immutable + Copy;
+
+    /// Declares the channels, sources, setpoints and command fields.
+    fn get_description(&self) -> Description;
+
+    /// Returns the state of loop `loop_id` before its first step, and after its state was lost.
+    fn get_initial_state(&self, loop_id: u32) -> Self::State;
+
+    /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.
+    fn step(&self, state: &mut Self::State, input: &Input, setpoints: &mut [f32]);
+
+    /// Replaces `held`, the setpoints last applied or held, with those that the actuator holds in a missed period.
+    /// `declared` has each setpoint's declared safe value.
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        held.copy_from_slice(declared);
+    }
+
+    /// Returns a hash of the parameters in `self`, so that replicas with different parameters refuse each other. See
+    /// [`math::hash_bytes`](crate::math::hash_bytes).
+    fn get_parameter_hash(&self) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,58 @@
+//! What one control step can read.
+
+use zerocopy::little_endian::{F32, U16};
+
+/// The age of a channel that has had no valid reading since the state was created, or none for this many periods.
+pub const AGE_UNKNOWN: u16 = u16::MAX;
+
+/// The agreed input of one step. Methods that take a channel index panic if it is out of range.
+#[derive(Clone, Copy, Debug)]
+pub struct Input<'a> {
+    pub loop_id: u32,
+    /// The period number: the shared clock divided by the period length.
+    pub period: i64,
+    /// Periods since the previous step, at least 1. Periods can be skipped, so a timer adds this count, not 1. It is 1
+    /// when `is_state_lost` is set.
+    pub elapsed_periods: u32,
+    /// The length of one period.
+    pub period_ns: i64,
+    /// Set in the first step from the initial state: after a cold start, or after the replicas lost their state.
+    pub is_state_lost: bool,
+    /// The operator command in force, with one value per declared field.
+    pub command: Option<&'a [f32]>,
+    pub(crate) values: &'a [F32],
+    pub(crate) ages: &'a [U16],
+}
+
+impl Input<'_> {
+    /// Returns the last valid reading of a channel, or 0.0 if it has had none. It is finite and never -0.0.
+    #[inline]
+    pub fn get_value(&self, channel_index: usize) -> f32 {
+        self.values[channel_index].get()
+    }
+
+    /// Returns the periods since a channel's last valid reading: 0 if it is from this period, at most [`AGE_UNKNOWN`].
+    #[inline]
+    pub fn get_age(&self, channel_index: usize) -> u16 {
+        self.ages[channel_index].get()
+    }
+
+    /// Returns a channel's last valid reading if it is at most `age_max` periods old.
+    #[inline]
+    pub fn get_recent_value(&self, channel_index: usize, age_max: u16) -> Option<f32> {
+        let age = self.get_age(channel_index);
+        (age <= age_max && age != AGE_UNKNOWN).then(|| self.get_value(channel_index))
+    }
+
+    /// Returns the length of one period in seconds.
+    #[inline]
+    pub fn get_period_s(&self) -> f64 {
+        self.period_ns as f64 / 1e9
+    }
+
+    /// Returns the time since the previous step in seconds.
+    #[inline]
+    pub fn get_elapsed_s(&self) -> f64 {
+        f64::from(self.elapsed_periods) * self.get_period_s()
+    }
+}

@@ -1,0 +1,225 @@
+//! A controller with its type erased, as the engine executes it.
+
+use std::any::Any;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
+use crate::{AGE_UNKNOWN, Controller, Description, DescriptionError, Input, math};
+
+/// Identifies the step to execute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StepContext {
+    pub loop_id: u32,
+    pub period: i64,
+    /// The period of the step that produced the state; ignored if `is_state_lost` is set.
+    pub previous_period: i64,
+    pub period_ns: i64,
+    /// Set in the first step of an epoch, which starts from the initial state.
+    pub is_state_lost: bool,
+}
+
+impl StepContext {
+    fn get_elapsed_periods(&self) -> u32 {
+        if self.is_state_lost {
+            return 1;
+        }
+        self.period.saturating_sub(self.previous_period).clamp(1, u32::MAX.into()) as u32
+    }
+}
+
+/// Why a step has no result. A deterministic controller fails in the same way on every correct replica.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum StepError {
+    #[error("the controller panicked: {message}")]
+    Panic { message: String },
+    #[error("setpoint {index} is {value}, expected a finite number")]
+    NonFiniteSetpoint { index: usize, value: f32 },
+}
+
+/// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
+pub(crate) trait ErasedController: Send + Sync {
+    fn get_state_size(&self) -> usize;
+    fn get_parameter_hash(&self) -> u64;
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
+}
+
+struct NativeController<C>(C);
+
+impl<C: Controller> ErasedController for NativeController<C> {
+    fn get_state_size(&self) -> usize {
+        size_of::<C::State>()
+    }
+
+    fn get_parameter_hash(&self) -> u64 {
+        self.0.get_parameter_hash()
+    }
+
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.copy_from_slice(self.0.get_initial_state(loop_id).as_bytes());
+    }
+
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
+        let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
+        self.0.step(&mut aligned_state, input, setpoints);
+        state.copy_from_slice(aligned_state.as_bytes());
+    }
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        self.0.write_safe_setpoints(declared, held);
+    }
+}
+
+/// A validated controller with run-time sizes. Clones share one controller.
+///
+/// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
+/// channel, then the controller's own state. Methods panic if a state or setpoint slice has the wrong length.
+#[derive(Clone)]
+pub struct Program(Arc<Parts>);
+
+struct Parts {
+    controller: Box<dyn ErasedController>,
+    description: Description,
+    merge_plan: MergePlan,
+    safe_values: Vec<f32>,
+    state_size: usize,
+    fingerprint: u64,
+}
+
+impl Program {
+    /// Wraps `controller`, unless its description is inconsistent or exceeds a limit.
+    pub fn new(controller: impl Controller) -> Result<Self, DescriptionError> {
+        Self::from_erased(controller.get_description(), Box::new(NativeController(controller)))
+    }
+
+    pub(crate) fn from_erased(
+        description: Description,
+        controller: Box<dyn ErasedController>,
+    ) -> Result<Self, DescriptionError> {
+        let state_size = controller.get_state_size().saturating_add(description.channels.len() * CHANNEL_STATE_SIZE);
+        description.validate(state_size)?;
+        let identity = [description.compute_hash(), state_size as u64, controller.get_parameter_hash()];
+        Ok(Self(Arc::new(Parts {
+            merge_plan: MergePlan::new(&description),
+            safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
+            fingerprint: math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()),
+            controller,
+            description,
+            state_size,
+        })))
+    }
+
+    pub fn get_description(&self) -> &Description {
+        &self.0.description
+    }
+
+    /// Returns the size of one loop's state in bytes.
+    pub fn get_state_size(&self) -> usize {
+        self.0.state_size
+    }
+
+    /// Returns a hash of the description, the state size and the controller's parameters.
+    pub fn get_fingerprint(&self) -> u64 {
+        self.0.fingerprint
+    }
+
+    /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.
+    pub fn get_default_setpoints(&self) -> Vec<f32> {
+        self.0.safe_values.clone()
+    }
+
+    /// Overwrites `state` with the state of loop `loop_id` before its first step.
+    pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.fill(0);
+        let (mut held, controller_state) = self.split_state(state);
+        held.increase_ages(AGE_UNKNOWN);
+        self.0.controller.write_initial_state(loop_id, controller_state);
+    }
+
+    /// Executes one step with no operator command. It allocates only if the controller panics.
+    ///
+    /// `frames[i]` holds the readings of source `i` as little-endian `f32`; a frame that is missing, empty or of the
+    /// wrong length is absent. After an error, `state` and `setpoints` must be discarded.
+    pub fn execute_step(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+        setpoints: &mut [f32],
+    ) -> Result<(), StepError> {
+        self.execute_step_with_command(context, frames, None, state, setpoints)
+    }
+
+    /// Like [`execute_step`](Self::execute_step), with the operator command in force. A command that does not have one
+    /// value within range per declared field is ignored.
+    pub fn execute_step_with_command(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        command: Option<&[f32]>,
+        state: &mut [u8],
+        setpoints: &mut [f32],
+    ) -> Result<(), StepError> {
+        let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
+        let elapsed_periods = context.get_elapsed_periods();
+        let (mut held, controller_state) = self.split_state(state);
+        held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
+        self.0.merge_plan.merge_frames(frames, &mut held);
+
+        let (values, ages) = (&*held.values, &*held.ages);
+        let command = command.filter(|command| self.is_command_valid(command));
+        let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
+        setpoints.copy_from_slice(&self.0.safe_values);
+        catch_unwind(AssertUnwindSafe(|| self.0.controller.step(controller_state, &input, setpoints)))
+            .map_err(|payload| StepError::Panic { message: get_panic_message(&*payload) })?;
+        canonicalize_setpoints(setpoints)
+    }
+
+    /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller
+    /// panics or gives a non-finite value, they are the declared safe values.
+    pub fn write_safe_setpoints(&self, held: &mut [f32]) {
+        let declared = &self.0.safe_values;
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.0.controller.write_safe_setpoints(declared, held)));
+        if outcome.is_err() || canonicalize_setpoints(held).is_err() {
+            held.copy_from_slice(declared);
+        }
+    }
+
+    fn is_command_valid(&self, command: &[f32]) -> bool {
+        let fields = &self.0.description.command_fields;
+        command.len() == fields.len() && fields.iter().zip(command).all(|(field, value)| field.range.contains(value))
+    }
+
+    fn split_state<'a>(&self, state: &'a mut [u8]) -> (HeldChannels<'a>, &'a mut [u8]) {
+        assert_eq!(state.len(), self.0.state_size, "state length differs from Program::get_state_size");
+        HeldChannels::split_state(state, self.0.description.channels.len())
+    }
+}
+
+impl fmt::Debug for Program {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Parts { description, fingerprint, .. } = &*self.0;
+        write!(formatter, "Program({} version {}, {fingerprint:016x})", description.name, description.version)
+    }
+}
+
+/// Makes equal setpoints equal byte by byte, because actuators count votes for identical bytes.
+fn canonicalize_setpoints(setpoints: &mut [f32]) -> Result<(), StepError> {
+    for (index, value) in setpoints.iter_mut().enumerate() {
+        if !value.is_finite() {
+            return Err(StepError::NonFiniteSetpoint { index, value: *value });
+        }
+        *value = clear_zero_sign(*value);
+    }
+    Ok(())
+}
+
+fn get_panic_message(payload: &(dyn Any + Send)) -> String {
+    let literal = payload.downcast_ref::<&str>().copied();
+    literal.or(payload.downcast_ref::<String>().map(String::as_str)).unwrap_or("no message").to_owned()
+}

@@ -1,0 +1,82 @@
+//! The controllers that a binary offers, by name.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use crate::{Controller, DescriptionError, Plant, PlantSettings, Program};
+
+type PlantFactory = dyn Fn(&PlantSettings) -> Box<dyn Plant> + Send + Sync;
+
+/// A controller together with the plant that the testbed runs it against.
+#[derive(Clone)]
+pub struct Registration {
+    pub program: Program,
+    /// The values of `kind` that [`Plant::start_event`] accepts.
+    pub event_kinds: Vec<String>,
+    plant_factory: Arc<PlantFactory>,
+}
+
+impl Registration {
+    pub fn create_plant(&self, settings: &PlantSettings) -> Box<dyn Plant> {
+        (self.plant_factory)(settings)
+    }
+}
+
+impl fmt::Debug for Registration {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Registration");
+        fields.field("program", &self.program).field("event_kinds", &self.event_kinds).finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RegistryError {
+    #[error(transparent)]
+    Description(#[from] DescriptionError),
+    #[error("controller \"{name}\" is registered twice")]
+    DuplicateName { name: String },
+    #[error("unknown controller \"{name}\", expected one of: {}", known_names.join(", "))]
+    UnknownName { name: String, known_names: Vec<String> },
+}
+
+/// The controllers that scenarios and configurations can select.
+#[derive(Clone, Debug, Default)]
+pub struct Registry {
+    registrations: BTreeMap<String, Registration>,
+}
+
+impl Registry {
+    /// Adds `controller` under the name in its description. `create_plant` is called once per loop.
+    pub fn register<P: Plant + 'static>(
+        &mut self,
+        controller: impl Controller,
+        create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
+        event_kinds: &[&str],
+    ) -> Result<(), RegistryError> {
+        let program = Program::new(controller)?;
+        let name = program.get_description().name.clone();
+        if self.registrations.contains_key(&name) {
+            return Err(RegistryError::DuplicateName { name });
+        }
+        let registration = Registration {
+            program,
+            event_kinds: event_kinds.iter().map(|&kind| kind.to_owned()).collect(),
+            plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))),
+        };
+        self.registrations.insert(name, registration);
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Registration, RegistryError> {
+        self.registrations.get(name).ok_or_else(|| RegistryError::UnknownName {
+            name: name.to_owned(),
+            known_names: self.get_names().map(str::to_owned).collect(),
+        })
+    }
+
+    /// Returns the registered names in alphabetical order.
+    pub fn get_names(&self) -> impl Iterator<Item = &str> {
+        self.registrations.keys().map(String::as_str)
+    }
+}
