@@ -1,1 +1,52 @@
-//! Message formats, keys, link authentication and signed batches of quorumloop.
+//! Message formats, keys, link authentication and signed batches. `docs/wire-format.md` is the specification.
+//!
+//! Decoders borrow from the datagram and never allocate. Encoders append to a buffer that the caller reuses.
+
+mod batch;
+mod checkpoint;
+mod codec;
+mod datagram;
+mod digest;
+mod keys;
+mod merkle;
+mod message;
+mod replica_set;
+mod sample;
+mod status;
+mod value;
+
+pub use batch::{BATCH_SIZE_MAX, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
+pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
+pub use codec::{DecodeError, Reader, decode_floats, encode_floats};
+pub use datagram::{
+    DATAGRAM_SIZE_MAX, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, PAYLOAD_SIZE_MAX, open_datagram,
+    parse_datagram,
+};
+pub use digest::Digest;
+pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey, VerifyingKey};
+pub use merkle::MerkleTree;
+pub use message::{Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message};
+pub use replica_set::ReplicaSet;
+pub use sample::Sample;
+pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
+pub use value::{Frames, Input, Value};
+
+/// Nanoseconds on the shared clock or on the monotonic clock.
+pub type Time = i64;
+/// `floor(shared clock / period length)`.
+pub type Period = i64;
+/// The period in which an epoch started; 0 before the first.
+pub type Epoch = i64;
+/// 0 for the two-round ballot, otherwise the period in which the recovery ballot starts.
+pub type Ballot = i64;
+/// Position in an epoch's log. Slot 0 is the epoch's initial state.
+pub type SlotIndex = i64;
+pub type LoopId = u32;
+pub type NodeId = u16;
+pub type ShardId = u16;
+
+pub const REPLICA_COUNT: usize = 4;
+/// Up to 4 sensor units and the operator's command.
+pub const SOURCE_COUNT_MAX: usize = 5;
+/// Bytes of readings in one frame. A whole [`Input`] fits in one datagram.
+pub const FRAME_SIZE_MAX: usize = 240;

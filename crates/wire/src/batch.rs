@@ -1,0 +1,210 @@
+//! One Ed25519 signature over the Merkle root of many statements.
+
+use crate::merkle::DEPTH_MAX;
+use crate::{
+    ClusterId, DatagramBuffer, DecodeError, Digest, Epoch, Keyring, Kind, LoopId, MerkleTree, NodeId, PAYLOAD_SIZE_MAX,
+    Period, Reader, VerifyingKey, encode_floats,
+};
+use arrayvec::ArrayVec;
+
+pub const BATCH_SIZE_MAX: usize = 64;
+const SIGNATURE_SIZE: usize = 64;
+/// Size of an encoded [`Proof`] of one statement.
+pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;
+const SIGNATURE_CONTEXT: &[u8; 18] = b"quorumloop batch 1";
+
+/// The signed statement that a loop's setpoints for a period are these: one vote at the actuator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutputStatement<'a> {
+    pub loop_id: LoopId,
+    pub epoch: Epoch,
+    pub period: Period,
+    /// Little-endian `f32`.
+    pub setpoints: &'a [u8],
+}
+
+impl<'a> OutputStatement<'a> {
+    const TYPE: u8 = 1;
+
+    #[inline]
+    pub fn encode(loop_id: LoopId, epoch: Epoch, period: Period, setpoints: &[f32], output: &mut Vec<u8>) {
+        output.push(Self::TYPE);
+        output.extend(loop_id.to_le_bytes());
+        output.extend(epoch.to_le_bytes());
+        output.extend(period.to_le_bytes());
+        encode_floats(setpoints, output);
+    }
+
+    #[inline]
+    pub fn parse(statement: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(statement);
+        let statement_type = reader.read_u8()?;
+        DecodeError::check_field(statement_type == Self::TYPE, "statement_type", statement_type)?;
+        Ok(Self {
+            loop_id: reader.read_u32()?,
+            epoch: reader.read_number("epoch")?,
+            period: reader.read_number("period")?,
+            setpoints: reader.get_remainder(),
+        })
+    }
+}
+
+/// A Merkle root with its signature. Equal roots verify alike, so verifiers cache them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Root {
+    pub leaf_count: u8,
+    pub digest: Digest,
+    pub signature: [u8; SIGNATURE_SIZE],
+}
+
+impl Root {
+    /// The bytes that the Ed25519 signature covers.
+    pub fn get_signed_bytes(&self, cluster_id: &ClusterId, signer: NodeId) -> ArrayVec<u8, 64> {
+        let parts = [SIGNATURE_CONTEXT, &cluster_id[..], &signer.to_le_bytes(), &[self.leaf_count], &self.digest.0];
+        parts.into_iter().flatten().copied().collect()
+    }
+
+    pub fn verify_signature(&self, cluster_id: &ClusterId, signer: NodeId, key: &VerifyingKey) -> bool {
+        key.verify_signature(&self.get_signed_bytes(cluster_id, signer), &self.signature)
+    }
+}
+
+/// Shows that consecutive statements belong to a signed batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proof<'a> {
+    pub leaf_count: u8,
+    pub first_index: u8,
+    pub signature: &'a [u8; SIGNATURE_SIZE],
+    pub path: &'a [u8],
+}
+
+impl<'a> Proof<'a> {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.extend([self.leaf_count, self.first_index]);
+        output.extend_from_slice(self.signature);
+        output.extend_from_slice(self.path);
+    }
+
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        Ok(Self {
+            leaf_count: reader.read_u8()?,
+            first_index: reader.read_u8()?,
+            signature: reader.read_bytes(SIGNATURE_SIZE)?.try_into().expect("read_bytes returns SIGNATURE_SIZE bytes"),
+            path: reader.get_remainder(),
+        })
+    }
+
+    /// Returns the root whose signature must verify, and leaves the nodes in `tree`.
+    pub fn compute_root<'b>(
+        &self,
+        statements: impl ExactSizeIterator<Item = &'b [u8]>,
+        tree: &mut MerkleTree,
+    ) -> Result<Root, DecodeError> {
+        let digest = tree.compute_root(self.leaf_count.into(), self.first_index.into(), statements, self.path)?;
+        Ok(Root { leaf_count: self.leaf_count, digest, signature: *self.signature })
+    }
+}
+
+/// The payload of a [`Kind::Outputs`] or [`Kind::Checkpoints`] datagram. It verifies without the rest of its batch.
+#[derive(Clone, Copy, Debug)]
+pub struct SignedBatch<'a> {
+    statement_size: usize,
+    statements: &'a [u8],
+    pub proof: Proof<'a>,
+}
+
+impl<'a> SignedBatch<'a> {
+    pub fn parse(payload: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(payload);
+        let (statement_count, statement_size) = (usize::from(reader.read_u8()?), usize::from(reader.read_u8()?));
+        DecodeError::check_field(statement_size > 0, "statement_size", statement_size)?;
+        let statements = reader.read_bytes(statement_count * statement_size)?;
+        Ok(Self { statement_size, statements, proof: Proof::parse(reader.get_remainder())? })
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.extend([self.get_statements().len() as u8, self.statement_size as u8]);
+        output.extend_from_slice(self.statements);
+        self.proof.encode(output);
+    }
+
+    pub fn get_statements(&self) -> std::slice::ChunksExact<'a, u8> {
+        self.statements.chunks_exact(self.statement_size)
+    }
+
+    /// Returns the root whose signature must verify, and leaves the nodes in `tree`.
+    pub fn compute_root(&self, tree: &mut MerkleTree) -> Result<Root, DecodeError> {
+        self.proof.compute_root(self.get_statements(), tree)
+    }
+
+    /// Calls `consume` with the batch of only `range` of these statements. `tree` is from [`Self::compute_root`].
+    pub fn select_range<T>(
+        &self,
+        range: std::ops::Range<usize>,
+        tree: &MerkleTree,
+        consume: impl FnOnce(SignedBatch) -> T,
+    ) -> T {
+        let first_index = usize::from(self.proof.first_index) + range.start;
+        let path = tree.get_path(first_index..first_index + range.len());
+        consume(SignedBatch {
+            statement_size: self.statement_size,
+            statements: &self.statements[range.start * self.statement_size..range.end * self.statement_size],
+            proof: Proof { first_index: first_index as u8, path: path.as_flattened(), ..self.proof },
+        })
+    }
+}
+
+/// Collects statements of equal size, signs them once and splits them into datagrams.
+pub struct BatchBuilder {
+    statements: Vec<u8>,
+    statement_count: usize,
+    tree: MerkleTree,
+    payload: Vec<u8>,
+}
+
+impl Default for BatchBuilder {
+    fn default() -> Self {
+        Self {
+            statements: Vec::with_capacity(BATCH_SIZE_MAX * usize::from(u8::MAX)),
+            statement_count: 0,
+            tree: MerkleTree::default(),
+            payload: Vec::with_capacity(PAYLOAD_SIZE_MAX),
+        }
+    }
+}
+
+impl BatchBuilder {
+    pub fn is_empty(&self) -> bool {
+        self.statement_count == 0
+    }
+
+    /// `encode` appends one statement. A batch holds at most [`BATCH_SIZE_MAX`].
+    #[inline]
+    pub fn add_statement(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        encode(&mut self.statements);
+        self.statement_count += 1;
+    }
+
+    /// Appends the signed datagrams to `output` and empties the batch, which must not be empty.
+    pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) {
+        let leaf_count = std::mem::take(&mut self.statement_count);
+        let statement_size = self.statements.len() / leaf_count;
+        let digest = self.tree.compute_root(leaf_count, 0, self.statements.chunks_exact(statement_size), &[]);
+        let digest = digest.expect("a batch has 1 to BATCH_SIZE_MAX statements");
+        let mut root = Root { leaf_count: leaf_count as u8, digest, signature: [0; _] };
+        root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
+
+        let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
+        let batch = SignedBatch { statement_size, statements: &self.statements, proof };
+        let capacity = (PAYLOAD_SIZE_MAX - 2 - PROOF_SIZE_MAX - DEPTH_MAX * Digest::SIZE) / statement_size;
+        for start in (0..leaf_count).step_by(capacity) {
+            self.payload.clear();
+            batch.select_range(start..leaf_count.min(start + capacity), &self.tree, |part| {
+                part.encode(&mut self.payload)
+            });
+            output.push_datagram(kind, &self.payload);
+        }
+        self.statements.clear();
+    }
+}

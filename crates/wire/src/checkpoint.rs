@@ -1,0 +1,113 @@
+//! Checkpoints and the certificates that make them safe to adopt from a single peer or from a disk.
+
+use crate::codec::write_sized_bytes;
+use crate::{
+    DecodeError, Digest, Epoch, LoopId, PROOF_SIZE_MAX, Period, Proof, REPLICA_COUNT, Reader, ReplicaSet, SlotIndex,
+};
+
+/// A position in a loop's history. Later positions compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CheckpointId {
+    pub epoch: Epoch,
+    pub slot: SlotIndex,
+}
+
+impl CheckpointId {
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.epoch.to_le_bytes());
+        output.extend(self.slot.to_le_bytes());
+    }
+
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { epoch: reader.read_number("epoch")?, slot: reader.read_number("slot")? })
+    }
+}
+
+/// The signed statement that a loop has this state after a slot. For slot 0 it is a `RESET`: a vote for a new epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Checkpoint {
+    pub loop_id: LoopId,
+    pub id: CheckpointId,
+    pub period: Period,
+    pub state_digest: Digest,
+}
+
+impl Checkpoint {
+    pub const ENCODED_SIZE: usize = 1 + 4 + 3 * 8 + Digest::SIZE;
+    const TYPE: u8 = 2;
+
+    pub fn is_reset(&self) -> bool {
+        self.id.slot == 0
+    }
+
+    /// Two signers include a correct one. An epoch needs three, so that any two quorums share a correct replica.
+    pub fn get_quorum(&self) -> usize {
+        if self.is_reset() { 3 } else { 2 }
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.push(Self::TYPE);
+        output.extend(self.loop_id.to_le_bytes());
+        self.id.encode(output);
+        output.extend(self.period.to_le_bytes());
+        output.extend_from_slice(&self.state_digest.0);
+    }
+
+    pub fn parse(statement: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(statement);
+        let statement_type = reader.read_u8()?;
+        DecodeError::check_field(statement_type == Self::TYPE, "statement_type", statement_type)?;
+        let checkpoint = Self {
+            loop_id: reader.read_u32()?,
+            id: CheckpointId::decode(reader)?,
+            period: reader.read_number("period")?,
+            state_digest: Digest(reader.read_array()?),
+        };
+        reader.check_end().map(|()| checkpoint)
+    }
+}
+
+/// A checkpoint, its state and a quorum of signatures.
+#[derive(Clone, Copy, Debug)]
+pub struct Certificate<'a> {
+    pub checkpoint: Checkpoint,
+    /// The encoding of `checkpoint`, which is what the proofs sign.
+    pub statement: &'a [u8],
+    /// Indexed by replica, so a signer cannot appear twice.
+    pub proofs: [Option<Proof<'a>>; REPLICA_COUNT],
+    pub state: &'a [u8],
+}
+
+impl<'a> Certificate<'a> {
+    pub fn get_size_max(state_size: usize) -> usize {
+        Checkpoint::ENCODED_SIZE + REPLICA_COUNT * (2 + PROOF_SIZE_MAX) + state_size
+    }
+
+    /// `proofs` holds each replica's encoded [`Proof`], or nothing.
+    pub fn encode(checkpoint: &Checkpoint, proofs: [&[u8]; REPLICA_COUNT], state: &[u8], output: &mut Vec<u8>) {
+        checkpoint.encode(output);
+        proofs.iter().for_each(|proof| write_sized_bytes(proof, output));
+        output.extend_from_slice(state);
+    }
+
+    /// Checks the number of signers and the state's digest. The caller must verify the signatures.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(bytes);
+        let statement = reader.read_bytes(Checkpoint::ENCODED_SIZE)?;
+        let checkpoint = Checkpoint::parse(statement)?;
+        let mut proofs = [None; REPLICA_COUNT];
+        for proof in &mut proofs {
+            *proof =
+                Some(reader.read_sized_bytes()?).filter(|bytes| !bytes.is_empty()).map(Proof::parse).transpose()?;
+        }
+        let certificate = Self { checkpoint, statement, proofs, state: reader.get_remainder() };
+        let signer_count = certificate.get_signers().len();
+        DecodeError::check_field(signer_count >= checkpoint.get_quorum(), "signer_count", signer_count)?;
+        DecodeError::check_field(Digest::compute(&[certificate.state]) == checkpoint.state_digest, "state", 0)?;
+        Ok(certificate)
+    }
+
+    pub fn get_signers(&self) -> ReplicaSet {
+        ReplicaSet::from_predicate(|replica| self.proofs[replica].is_some())
+    }
+}

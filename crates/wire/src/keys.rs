@@ -1,0 +1,150 @@
+//! Node identities. One 32-byte secret yields a signing key and, with each peer's public key, a MAC key per direction.
+
+use crate::NodeId;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, ParsedPublicKey};
+use aws_lc_rs::{agreement, hkdf};
+
+/// Random per cluster. Signatures and MAC keys cover it, so nothing is valid in another cluster.
+pub type ClusterId = [u8; 16];
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    #[error("the public key of node {0} is not a valid key")]
+    InvalidPublicKey(NodeId),
+    #[error("the secret key does not belong to the public key of node {0}")]
+    WrongSecretKey(NodeId),
+}
+
+/// A node's only secret.
+#[derive(Clone)]
+pub struct SecretKey(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicKey {
+    /// Ed25519.
+    pub signing: [u8; 32],
+    /// X25519.
+    pub exchange: [u8; 32],
+}
+
+/// HKDF-SHA-256 with a fixed salt.
+fn derive_key(secret: &[u8], context: &[&[u8]]) -> [u8; 32] {
+    let mut key = [0; 32];
+    let pseudorandom_key = hkdf::Salt::new(hkdf::HKDF_SHA256, b"quorumloop 1").extract(secret);
+    let result = pseudorandom_key.expand(context, hkdf::HKDF_SHA256).and_then(|output| output.fill(&mut key));
+    result.expect("HKDF-SHA-256 can produce 32 bytes");
+    key
+}
+
+impl SecretKey {
+    fn derive_signing_key(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&derive_key(&self.0, &[b"signing"])).expect("any 32 bytes are a seed")
+    }
+
+    fn derive_exchange_key(&self) -> agreement::PrivateKey {
+        agreement::PrivateKey::from_private_key(&agreement::X25519, &derive_key(&self.0, &[b"exchange"]))
+            .expect("any 32 bytes are an X25519 key")
+    }
+
+    pub fn derive_public_key(&self) -> PublicKey {
+        let exchange = self.derive_exchange_key().compute_public_key().expect("an X25519 key has a public key");
+        PublicKey {
+            signing: self.derive_signing_key().public_key().as_ref().try_into().expect("Ed25519 keys have 32 bytes"),
+            exchange: exchange.as_ref().try_into().expect("X25519 keys have 32 bytes"),
+        }
+    }
+}
+
+/// An Ed25519 public key. Every verifier in the system uses this one, so all reach the same verdict.
+pub struct VerifyingKey(ParsedPublicKey);
+
+impl VerifyingKey {
+    pub fn new(node_id: NodeId, key: &PublicKey) -> Result<Self, KeyError> {
+        ParsedPublicKey::new(&ED25519, key.signing).map(Self).map_err(|_| KeyError::InvalidPublicKey(node_id))
+    }
+
+    pub fn verify_signature(&self, bytes: &[u8], signature: &[u8; 64]) -> bool {
+        self.0.verify_sig(bytes, signature).is_ok()
+    }
+}
+
+/// The AES-128-GMAC key of one direction of a link.
+pub struct LinkKey(LessSafeKey);
+
+impl LinkKey {
+    fn derive(shared_secret: &[u8], cluster_id: &ClusterId, sender: NodeId, recipient: NodeId) -> Self {
+        let key = derive_key(shared_secret, &[b"link", cluster_id, &sender.to_le_bytes(), &recipient.to_le_bytes()]);
+        Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key[..16]).expect("AES-128 keys have 16 bytes")))
+    }
+
+    pub(crate) fn compute_tag(&self, nonce: [u8; 12], bytes: &[u8]) -> [u8; 16] {
+        let tag = self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(bytes), &mut []);
+        tag.expect("GMAC accepts any datagram").as_ref().try_into().expect("GMAC tags have 16 bytes")
+    }
+}
+
+struct Peer {
+    outgoing: LinkKey,
+    incoming: LinkKey,
+    verifying: VerifyingKey,
+}
+
+/// The keys that one node needs.
+pub struct Keyring {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    signing: Ed25519KeyPair,
+    /// Indexed by node id.
+    peers: Vec<Option<Box<Peer>>>,
+}
+
+impl Keyring {
+    /// `public_keys` lists the node itself and its peers.
+    pub fn new(
+        cluster_id: ClusterId,
+        node_id: NodeId,
+        secret_key: &SecretKey,
+        public_keys: impl IntoIterator<Item = (NodeId, PublicKey)>,
+    ) -> Result<Self, KeyError> {
+        let exchange_key = secret_key.derive_exchange_key();
+        let mut peers = Vec::new();
+        for (peer_id, public_key) in public_keys {
+            if peer_id == node_id && public_key != secret_key.derive_public_key() {
+                return Err(KeyError::WrongSecretKey(node_id));
+            }
+            let peer_key = agreement::UnparsedPublicKey::new(&agreement::X25519, public_key.exchange);
+            let peer = agreement::agree(&exchange_key, peer_key, KeyError::InvalidPublicKey(peer_id), |secret| {
+                Ok(Peer {
+                    outgoing: LinkKey::derive(secret, &cluster_id, node_id, peer_id),
+                    incoming: LinkKey::derive(secret, &cluster_id, peer_id, node_id),
+                    verifying: VerifyingKey::new(peer_id, &public_key)?,
+                })
+            })?;
+            peers.resize_with(peers.len().max(usize::from(peer_id) + 1), || None);
+            peers[usize::from(peer_id)] = Some(Box::new(peer));
+        }
+        Ok(Self { cluster_id, node_id, signing: secret_key.derive_signing_key(), peers })
+    }
+
+    /// Peer ids come from the configuration, never from a message.
+    fn get_peer(&self, peer_id: NodeId) -> &Peer {
+        self.peers[usize::from(peer_id)].as_ref().expect("the keyring holds every configured peer")
+    }
+
+    pub fn get_outgoing_key(&self, peer_id: NodeId) -> &LinkKey {
+        &self.get_peer(peer_id).outgoing
+    }
+
+    pub fn get_incoming_key(&self, peer_id: NodeId) -> &LinkKey {
+        &self.get_peer(peer_id).incoming
+    }
+
+    pub fn get_verifying_key(&self, peer_id: NodeId) -> &VerifyingKey {
+        &self.get_peer(peer_id).verifying
+    }
+
+    pub fn sign_bytes(&self, bytes: &[u8]) -> [u8; 64] {
+        self.signing.sign(bytes).as_ref().try_into().expect("Ed25519 signatures have 64 bytes")
+    }
+}

@@ -1,0 +1,72 @@
+//! Sets of replica indexes.
+
+use crate::{DecodeError, REPLICA_COUNT, Reader};
+use std::fmt;
+
+/// Bit `i` represents replica `i` of a loop.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct ReplicaSet(u8);
+
+impl ReplicaSet {
+    pub const EMPTY: Self = Self(0);
+    pub const ALL: Self = Self((1 << REPLICA_COUNT) - 1);
+
+    /// Ignores bits above the last replica.
+    pub fn from_bits(bits: u8) -> Self {
+        Self(bits & Self::ALL.0)
+    }
+
+    pub fn from_replica(replica: usize) -> Self {
+        Self::EMPTY.add_replica(replica)
+    }
+
+    pub fn from_predicate(is_member: impl Fn(usize) -> bool) -> Self {
+        (0..REPLICA_COUNT).filter(|&replica| is_member(replica)).collect()
+    }
+
+    pub fn to_bits(self) -> u8 {
+        self.0
+    }
+
+    pub fn contains(self, replica: usize) -> bool {
+        self.0 >> replica & 1 == 1
+    }
+
+    #[must_use]
+    pub fn add_replica(self, replica: usize) -> Self {
+        Self(self.0 | 1 << replica)
+    }
+
+    #[must_use]
+    pub fn remove_replica(self, replica: usize) -> Self {
+        Self(self.0 & !(1 << replica))
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Self::EMPTY
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..REPLICA_COUNT).filter(move |&replica| self.contains(replica))
+    }
+
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.read_index("replica_set", 1 << REPLICA_COUNT).map(|bits| Self(bits as u8))
+    }
+}
+
+impl FromIterator<usize> for ReplicaSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(replicas: I) -> Self {
+        replicas.into_iter().fold(Self::EMPTY, Self::add_replica)
+    }
+}
+
+impl fmt::Debug for ReplicaSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}

@@ -1,0 +1,105 @@
+//! What replicas agree on: a period and one frame, or none, per source.
+
+use crate::codec::write_sized_bytes;
+use crate::{DecodeError, Digest, FRAME_SIZE_MAX, Period, Reader, SOURCE_COUNT_MAX};
+
+/// Each source's readings as little-endian `f32`; empty if the frame is absent.
+pub type Frames<'a> = [&'a [u8]; SOURCE_COUNT_MAX];
+
+/// A step's input, with its frames named by digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Value {
+    pub period: Period,
+    pub frames: [Digest; SOURCE_COUNT_MAX],
+}
+
+/// A [`Value`] with the readings in place of their digests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Input<'a> {
+    pub period: Period,
+    pub frames: Frames<'a>,
+}
+
+impl Value {
+    pub(crate) const ENCODED_SIZE_MAX: usize = 8 + 1 + SOURCE_COUNT_MAX * Digest::SIZE;
+
+    pub fn create_empty(period: Period) -> Self {
+        Self { period, ..Self::default() }
+    }
+
+    #[inline]
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        encode_fields(self.period, &self.frames, output, Digest::is_absent, |digest, output| {
+            output.extend_from_slice(&digest.0);
+        });
+    }
+
+    #[inline]
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (period, frames) = decode_fields(reader, |reader| reader.read_array().map(Digest))?;
+        Ok(Self { period, frames })
+    }
+}
+
+impl<'a> Input<'a> {
+    pub fn compute_value(&self) -> Value {
+        let frames = std::array::from_fn(|source| Digest::compute_for_frame(self.period, source, self.frames[source]));
+        Value { period: self.period, frames }
+    }
+
+    #[inline]
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        encode_fields(
+            self.period,
+            &self.frames,
+            output,
+            |frame| frame.is_empty(),
+            |frame, output| write_sized_bytes(frame, output),
+        );
+    }
+
+    #[inline]
+    pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let (period, frames) = decode_fields(reader, read_readings)?;
+        Ok(Self { period, frames })
+    }
+}
+
+#[inline]
+pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let readings = reader.read_sized_bytes()?;
+    let is_valid = (1..=FRAME_SIZE_MAX).contains(&readings.len());
+    DecodeError::check_field(is_valid, "frame_size", readings.len()).map(|()| readings)
+}
+
+/// Writes the period, a bit mask of the sources that are present, and their frames.
+#[inline]
+fn encode_fields<T>(
+    period: Period,
+    frames: &[T; SOURCE_COUNT_MAX],
+    output: &mut Vec<u8>,
+    is_absent: impl Fn(&T) -> bool,
+    write_frame: impl Fn(&T, &mut Vec<u8>),
+) {
+    output.extend(period.to_le_bytes());
+    let mask_offset = output.len();
+    output.push(0);
+    for (source, frame) in frames.iter().enumerate().filter(|(_, frame)| !is_absent(frame)) {
+        output[mask_offset] |= 1 << source;
+        write_frame(frame, output);
+    }
+}
+
+#[inline]
+fn decode_fields<'a, T: Copy + Default>(
+    reader: &mut Reader<'a>,
+    read_frame: impl Fn(&mut Reader<'a>) -> Result<T, DecodeError>,
+) -> Result<(Period, [T; SOURCE_COUNT_MAX]), DecodeError> {
+    let period = reader.read_number("period")?;
+    let mask = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
+    let mut frames = [T::default(); SOURCE_COUNT_MAX];
+    for (_, frame) in frames.iter_mut().enumerate().filter(|(source, _)| mask >> source & 1 == 1) {
+        *frame = read_frame(reader)?;
+    }
+    Ok((period, frames))
+}
