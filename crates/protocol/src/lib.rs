@@ -1,1 +1,33 @@
-//! The agreement, execution and actuator state machines of quorumloop.
+//! One control loop's agreement, eager execution, rejoin and actuator voting, as pure state machines.
+//!
+//! Nothing here reads a clock, does I/O, runs a control step or checks a signature: the caller passes time and
+//! authenticated input in, and takes messages and jobs out. Memory is allocated at construction only.
+//! Rule letters (D, K, O, C, S, R, V) refer to `docs/protocol.md`.
+
+mod actuator;
+mod candidates;
+mod checkpoints;
+mod choice;
+mod effects;
+mod executor;
+mod frames;
+mod log;
+mod membership;
+mod quorum;
+mod recovery;
+mod replica;
+mod retransmission;
+mod settings;
+mod slot;
+mod transfer;
+mod window;
+
+pub use actuator::{Action, Actuator};
+pub use candidates::Priority;
+pub use effects::{Effects, Event, Execution, Milestones, Rejection, RestartCause};
+pub use executor::StepJob;
+pub use frames::{FrameLayout, LocalFrames};
+pub use recovery::RecoveryPool;
+pub use replica::{Output, Replica};
+pub use settings::*;
+pub use slot::{Context, Slot};

@@ -1,0 +1,87 @@
+//! Which undecided values are worth executing.
+//!
+//! Every frame of a candidate came from its source or is reported by 2 replicas. One faulty replica therefore adds
+//! no candidate while the sources are consistent, however many variants it sends.
+
+use crate::Slot;
+use crate::choice::merge_observations;
+use crate::quorum::{filter_matching, find_matching};
+use arrayvec::ArrayVec;
+use quorumloop_wire::{Digest, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
+
+/// The order in which steps run; the greatest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A combination that a recovery ballot could merge.
+    Alternative,
+    Observed,
+    PreparedTwice,
+    PreparedByQuorum,
+    Decided,
+}
+
+/// Offers the candidates of `slot`, best first, until `schedule` returns false.
+#[inline]
+pub fn select_candidates(slot: &Slot, index: usize, mut schedule: impl FnMut(&Value, Priority) -> bool) {
+    let observation = slot.observations[index].as_ref();
+    if !slot.is_contested {
+        if let Some(value) = observation {
+            schedule(value, Priority::Observed);
+        }
+        return;
+    }
+    let recovery = slot.recovery.as_deref();
+    let find_prepared = |count_min| {
+        (recovery.and_then(|recovery| recovery.find_prepared_value(count_min)))
+            .or_else(|| find_matching(&slot.observations, count_min))
+    };
+    // With timely links every correct replica prepares the same value in a recovery ballot.
+    let own_prepare = recovery.and_then(|recovery| recovery.prepares[index].as_ref()).map(|(_, value)| value);
+    let values = [
+        (find_prepared(3), Priority::PreparedByQuorum),
+        (own_prepare, Priority::PreparedByQuorum),
+        (find_prepared(2), Priority::PreparedTwice),
+        (observation, Priority::Observed),
+    ];
+    for (value, priority) in values {
+        if let Some(value) = value.filter(|value| slot.frames.find_input(value).is_some()) {
+            schedule(value, priority);
+        }
+    }
+    if let Some(observation) = observation {
+        select_alternatives(slot, observation, schedule);
+    }
+}
+
+/// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first.
+fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMut(&Value, Priority) -> bool) {
+    let observations = slot.observations.iter().flatten().filter(|value| value.period == observation.period);
+    if observations.clone().filter(|value| *value != observation).count() < 2 {
+        return;
+    }
+    let expected = merge_observations(observations.clone(), slot.previous_period);
+    let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {
+        let (own, frames) = (observation.frames[source], observations.clone().map(|value| value.frames[source]));
+        if frames.clone().filter(|frame| *frame != own).count() < 2 {
+            return [own].into_iter().collect();
+        }
+        let mut options = ArrayVec::new();
+        for frame in [expected.frames[source], own, Digest::ABSENT].into_iter().chain(filter_matching(frames, 2)) {
+            if !options.contains(&frame) {
+                options.push(frame);
+            }
+        }
+        options
+    });
+    for mut combination in 0..options.iter().map(ArrayVec::len).product() {
+        let frames = options.each_ref().map(|options| {
+            let frame = options[combination % options.len()];
+            combination /= options.len();
+            frame
+        });
+        let value = Value { period: observation.period, frames };
+        if slot.frames.find_input(&value).is_some() && !schedule(&value, Priority::Alternative) {
+            return;
+        }
+    }
+}

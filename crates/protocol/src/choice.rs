@@ -1,0 +1,41 @@
+//! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
+
+use crate::quorum::filter_matching;
+use arrayvec::ArrayVec;
+use quorumloop_wire::{Ballot, Digest, History, Period, REPLICA_COUNT, ReplicaSet, Status, Value};
+
+type StatusVector<'a> = [Option<Status<'a>>; REPLICA_COUNT];
+
+pub fn choose_value(vector: &StatusVector, previous_period: Period, voters: ReplicaSet) -> Option<Value> {
+    // In degraded mode the restarted replica is the one fault, so the 2 voters are trusted.
+    let is_degraded = voters.len() == 2
+        && vector.contains(&Some(Status::UNKNOWN))
+        && voters.iter().all(|voter| vector[voter].is_some_and(|status| status != Status::UNKNOWN));
+    let (origins, quorum, support_min) = if is_degraded { (voters, 2, 1) } else { (ReplicaSet::ALL, 3, 2) };
+    let histories: ArrayVec<History, REPLICA_COUNT> =
+        origins.iter().filter_map(|origin| vector[origin]?.decode_history()).collect();
+    let count_histories = |predicate: &dyn Fn(&History) -> bool| histories.iter().filter(|x| predicate(x)).count();
+
+    if count_histories(&|history| history.commit.is_none()) >= quorum {
+        return Some(merge_observations(histories.iter().map(|history| &history.observation), previous_period));
+    }
+    let is_safe = |commit: &(Ballot, Value)| {
+        let is_compatible =
+            |history: &History| history.commit.is_none_or(|other| other.0 < commit.0 || other == *commit);
+        count_histories(&is_compatible) >= quorum
+            && count_histories(&|history| history.supports_commit(commit.0, &commit.1)) >= support_min
+    };
+    histories.iter().filter_map(|history| history.commit).filter(is_safe).max().map(|(_, value)| value)
+}
+
+/// Keeps only what 2 observations share, so that a correct replica vouches for every field.
+pub fn merge_observations<'a>(observations: impl Iterator<Item = &'a Value> + Clone, previous_period: Period) -> Value {
+    let Some(period) = filter_matching(observations.clone().map(|value| value.period), 2).max() else {
+        return Value::create_empty(previous_period + 1);
+    };
+    let frames = std::array::from_fn(|source| {
+        let frames = observations.clone().filter(|value| value.period == period).map(|value| &value.frames[source]);
+        filter_matching(frames.filter(|frame| !frame.is_absent()), 2).min().copied().unwrap_or(Digest::ABSENT)
+    });
+    Value { period, frames }
+}

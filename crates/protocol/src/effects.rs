@@ -1,0 +1,68 @@
+//! What a replica reports to its caller.
+
+use quorumloop_wire::{CheckpointId, LoopId, Message, Period, ReplicaSet, Time, Value};
+
+pub trait Effects {
+    /// `recipients` never includes the sender.
+    fn send_message(&mut self, recipients: ReplicaSet, message: &Message);
+    fn report_execution(&mut self, execution: &Execution);
+    fn report_event(&mut self, loop_id: LoopId, event: Event);
+}
+
+/// A decided slot that has been applied to the state.
+#[derive(Clone, Copy, Debug)]
+pub struct Execution<'a> {
+    pub loop_id: LoopId,
+    pub position: CheckpointId,
+    pub value: &'a Value,
+    pub setpoints: &'a [f32],
+    pub state: &'a [u8],
+    /// The replica is voting and the period has not ended, so the caller must sign and send the setpoints.
+    pub is_output: bool,
+    /// The value was scheduled as a candidate before the decision.
+    pub was_candidate: bool,
+    /// Distinct values whose step was started for this slot.
+    pub execution_count: usize,
+    pub milestones: Milestones,
+}
+
+/// When a slot passed each stage, on the shared clock; 0 for a stage that it skipped.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Milestones {
+    pub observed_at: Time,
+    pub committed_at: Time,
+    pub decided_at: Time,
+    /// A recovery ballot started before the decision.
+    pub needed_recovery: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Event<'a> {
+    /// The state was replaced by that of this encoded certificate.
+    Installed(&'a [u8]),
+    /// The replica votes again, after installing this checkpoint.
+    Rejoined { checkpoint_period: Period, signers: ReplicaSet },
+    /// The replica forgot everything but its certified checkpoint.
+    Restarted(RestartCause),
+    /// No slot was decided for [`ALARM_PERIODS`](crate::ALARM_PERIODS). Repeats at that interval.
+    Stalled { last_period: Period, voters: ReplicaSet },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestartCause {
+    /// Two peers signed another state for a slot that this replica executed.
+    StateDiverged,
+    /// The step of a decided value panicked or returned a non-finite setpoint.
+    StepFailed,
+    /// The clock stepped back far enough that stored ballots would block the slot.
+    ClockSteppedBack,
+}
+
+/// Why an authenticated input was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("a size or index does not match the loop's settings")]
+    Malformed,
+    #[error("the epoch, slot, period or ballot is outside the stored range")]
+    OutOfRange,
+}

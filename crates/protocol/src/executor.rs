@@ -1,0 +1,232 @@
+//! The replicated state, and the competing executions of the next slot.
+
+use crate::frames::InputBuffer;
+use crate::{Priority, Settings, allocate_bytes};
+use quorumloop_wire::{CheckpointId, Input, LoopId, Period, Value};
+
+/// One control step on a private copy of its input and state. Any thread can run it, and it can be repeated.
+#[derive(Clone)]
+pub struct StepJob {
+    pub loop_id: LoopId,
+    pub previous_period: Period,
+    /// The slot is the first of its epoch, so slots after the state may have been lost.
+    pub is_state_lost: bool,
+    pub priority: Priority,
+    /// The caller sets this if the step produced no valid result.
+    pub has_failed: bool,
+    pub(crate) candidate_id: u64,
+    input: InputBuffer,
+    result: StepResult,
+}
+
+#[derive(Clone)]
+struct StepResult {
+    state: Box<[u8]>,
+    setpoints: Box<[f32]>,
+}
+
+impl StepResult {
+    fn new(settings: &Settings) -> Self {
+        Self { state: allocate_bytes(settings.state_size), setpoints: vec![0.0; settings.setpoint_count].into() }
+    }
+}
+
+impl StepJob {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            loop_id: 0,
+            previous_period: 0,
+            is_state_lost: false,
+            priority: Priority::Decided,
+            has_failed: false,
+            candidate_id: 0,
+            input: InputBuffer::new(settings.frame_layout),
+            result: StepResult::new(settings),
+        }
+    }
+
+    /// Returns the input, the state to update in place, and the setpoints to write.
+    #[inline]
+    pub fn get_arguments(&mut self) -> (Input<'_>, &mut [u8], &mut [f32]) {
+        (self.input.get_input(), &mut self.result.state, &mut self.result.setpoints)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    Queued,
+    Running,
+    /// Started once, and queued again because its worker is late.
+    Overdue,
+    Done,
+    Failed,
+}
+
+#[derive(Clone)]
+struct Candidate {
+    /// Never reused, so a result that arrives after its slot is recognized.
+    id: u64,
+    value: Value,
+    priority: Priority,
+    progress: Progress,
+    result: StepResult,
+}
+
+/// What became of the decided value's step.
+pub enum Outcome {
+    Pending,
+    Failed,
+    Applied { was_candidate: bool, execution_count: usize },
+}
+
+#[derive(Clone)]
+pub struct Executor {
+    /// The last executed slot.
+    pub position: CheckpointId,
+    pub period: Period,
+    current: StepResult,
+    /// One more than the candidate limit, for a decided value that was not a candidate.
+    candidates: Box<[Candidate]>,
+    candidate_count: usize,
+    /// Index of the decided value in `candidates`, and whether it was there before the decision.
+    decided: Option<(usize, bool)>,
+    last_candidate_id: u64,
+}
+
+impl Executor {
+    pub fn new(settings: &Settings) -> Self {
+        let (value, result) = (Value::default(), StepResult::new(settings));
+        let candidate = Candidate { id: 0, value, priority: Priority::Decided, progress: Progress::Queued, result };
+        Self {
+            position: CheckpointId::default(),
+            period: 0,
+            current: StepResult::new(settings),
+            candidates: vec![candidate; settings.candidate_limit + 1].into(),
+            candidate_count: 0,
+            decided: None,
+            last_candidate_id: 0,
+        }
+    }
+
+    pub fn get_state(&self) -> &[u8] {
+        &self.current.state
+    }
+
+    /// The setpoints of the last executed slot.
+    pub fn get_setpoints(&self) -> &[f32] {
+        &self.current.setpoints
+    }
+
+    pub fn install_state(&mut self, position: CheckpointId, period: Period, state: &[u8]) {
+        (self.position, self.period, self.candidate_count, self.decided) = (position, period, 0, None);
+        self.current.state.copy_from_slice(state);
+    }
+
+    fn get_candidates(&self) -> &[Candidate] {
+        &self.candidates[..self.candidate_count]
+    }
+
+    fn push_candidate(&mut self, value: &Value, priority: Priority) {
+        self.last_candidate_id += 1;
+        let candidate = &mut self.candidates[self.candidate_count];
+        (candidate.id, candidate.value) = (self.last_candidate_id, *value);
+        (candidate.priority, candidate.progress) = (priority, Progress::Queued);
+        self.candidate_count += 1;
+    }
+
+    /// Drops the candidates that have not started, before they are selected again.
+    pub fn drop_queued_candidates(&mut self) {
+        for index in (0..self.candidate_count).rev() {
+            if self.candidates[index].progress == Progress::Queued {
+                self.candidate_count -= 1;
+                self.candidates.swap(index, self.candidate_count);
+            }
+        }
+    }
+
+    /// Returns false if the limit is reached. Alternatives leave the last entry for a value that gets prepared.
+    pub fn schedule_candidate(&mut self, value: &Value, priority: Priority) -> bool {
+        let limit = self.candidates.len() - 1;
+        if self.get_candidates().iter().any(|candidate| candidate.value == *value) {
+            return true;
+        }
+        let has_room = self.candidate_count + usize::from(priority == Priority::Alternative && limit > 2) < limit;
+        if has_room {
+            self.push_candidate(value, priority);
+        }
+        has_room
+    }
+
+    /// Adopts the result for `value`, the decision of the next slot, or schedules its step ahead of all others.
+    #[inline]
+    pub fn apply_decision(&mut self, value: &Value) -> Outcome {
+        let (index, was_candidate) = self.decided.unwrap_or_else(|| {
+            let found = self.get_candidates().iter().position(|candidate| candidate.value == *value);
+            let index = found.unwrap_or(self.candidate_count);
+            if found.is_none() {
+                self.push_candidate(value, Priority::Decided);
+            }
+            self.candidates[index].priority = Priority::Decided;
+            (index, found.is_some())
+        });
+        self.decided = Some((index, was_candidate));
+        match self.candidates[index].progress {
+            Progress::Failed => Outcome::Failed,
+            Progress::Done => {
+                let execution_count = self.get_candidates().iter().filter(|x| x.progress != Progress::Queued).count();
+                std::mem::swap(&mut self.current, &mut self.candidates[index].result);
+                (self.position.slot, self.period) = (self.position.slot + 1, value.period);
+                (self.candidate_count, self.decided) = (0, None);
+                Outcome::Applied { was_candidate, execution_count }
+            }
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// Index of the best step that waits for a worker. After the decision only the decided value's is left.
+    #[inline]
+    fn find_waiting_index(&self) -> Option<usize> {
+        let indexes = self.decided.map_or(0..self.candidate_count, |(index, _)| index..index + 1);
+        let waiting = indexes.filter(|&i| matches!(self.candidates[i].progress, Progress::Queued | Progress::Overdue));
+        waiting.rev().max_by_key(|&index| self.candidates[index].priority)
+    }
+
+    #[inline]
+    pub fn get_waiting_priority(&self) -> Option<Priority> {
+        self.find_waiting_index().map(|index| self.candidates[index].priority)
+    }
+
+    /// Copies the best waiting step into `job`. `find_input` returns the readings of its value.
+    #[inline]
+    pub fn claim_step<'a>(&mut self, job: &mut StepJob, find_input: impl FnOnce(&Value) -> Input<'a>) -> bool {
+        let Some(index) = self.find_waiting_index() else { return false };
+        let candidate = &mut self.candidates[index];
+        candidate.progress = Progress::Running;
+        (job.candidate_id, job.priority, job.has_failed) = (candidate.id, candidate.priority, false);
+        (job.previous_period, job.is_state_lost) = (self.period, self.position.slot == 0);
+        job.input.set_input(&find_input(&candidate.value));
+        job.result.state.copy_from_slice(&self.current.state);
+        true
+    }
+
+    /// The first result of a candidate wins. Results of discarded candidates are ignored.
+    #[inline]
+    pub fn complete_step(&mut self, job: &mut StepJob) {
+        let mut candidates = self.candidates[..self.candidate_count].iter_mut();
+        if let Some(candidate) = candidates.find(|candidate| candidate.id == job.candidate_id)
+            && matches!(candidate.progress, Progress::Running | Progress::Overdue)
+        {
+            candidate.progress = if job.has_failed { Progress::Failed } else { Progress::Done };
+            std::mem::swap(&mut candidate.result, &mut job.result);
+        }
+    }
+
+    /// Lets other workers claim the steps that are running.
+    pub fn repeat_running_steps(&mut self) {
+        for candidate in &mut self.candidates[..self.candidate_count] {
+            if candidate.progress == Progress::Running {
+                candidate.progress = Progress::Overdue;
+            }
+        }
+    }
+}

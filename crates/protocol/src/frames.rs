@@ -1,0 +1,196 @@
+//! Storage of sensor readings: by period as received from the sources, and by digest within a slot.
+
+use crate::{Rejection, allocate_bytes};
+use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, Value};
+use std::ops::Range;
+
+/// The size of each source's frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FrameLayout {
+    offsets: [u16; SOURCE_COUNT_MAX + 1],
+    /// Bit mask of the sources that a period waits for.
+    required_sources: u8,
+}
+
+impl FrameLayout {
+    /// The first `required_count` sources are sensors. No period waits for the others.
+    pub fn new(frame_sizes: &[usize], required_count: usize) -> Self {
+        let offsets = std::array::from_fn(|source| frame_sizes.iter().take(source).sum::<usize>() as u16);
+        Self { offsets, required_sources: (1 << required_count) - 1 }
+    }
+
+    #[inline]
+    fn get_range(&self, source: usize) -> Range<usize> {
+        self.offsets[source].into()..self.offsets[source + 1].into()
+    }
+
+    pub fn get_total_size(&self) -> usize {
+        self.offsets[SOURCE_COUNT_MAX].into()
+    }
+
+    #[inline]
+    pub fn check_frame(&self, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+        let is_valid = readings.is_empty() || readings.len() == self.get_range(source).len();
+        if is_valid { Ok(()) } else { Err(Rejection::Malformed) }
+    }
+
+    #[inline]
+    pub fn check_frames(&self, frames: &Frames) -> Result<(), Rejection> {
+        frames.iter().enumerate().try_for_each(|(source, readings)| self.check_frame(source, readings))
+    }
+}
+
+/// An owned [`Input`].
+#[derive(Clone, Debug)]
+pub struct InputBuffer {
+    layout: FrameLayout,
+    period: Period,
+    /// Bit mask of the sources whose frame is present.
+    sources: u8,
+    bytes: Box<[u8]>,
+}
+
+impl InputBuffer {
+    pub fn new(layout: FrameLayout) -> Self {
+        Self { layout, period: 0, sources: 0, bytes: allocate_bytes(layout.get_total_size()) }
+    }
+
+    fn has_frame(&self, source: usize) -> bool {
+        self.sources >> source & 1 == 1
+    }
+
+    #[inline]
+    fn set_frame(&mut self, source: usize, readings: &[u8]) {
+        if !readings.is_empty() {
+            self.bytes[self.layout.get_range(source)].copy_from_slice(readings);
+            self.sources |= 1 << source;
+        }
+    }
+
+    #[inline]
+    pub fn set_input(&mut self, input: &Input) {
+        (self.period, self.sources) = (input.period, 0);
+        input.frames.iter().enumerate().for_each(|(source, readings)| self.set_frame(source, readings));
+    }
+
+    #[inline]
+    pub fn get_input(&self) -> Input<'_> {
+        let get_frame =
+            |source| if self.has_frame(source) { &self.bytes[self.layout.get_range(source)] } else { &[][..] };
+        Input { period: self.period, frames: std::array::from_fn(get_frame) }
+    }
+}
+
+/// The local values of recent periods: the first frame received from each source.
+#[derive(Clone, Debug)]
+pub struct LocalFrames([InputBuffer; Self::CAPACITY]);
+
+impl LocalFrames {
+    /// Covers [`FRAME_PERIODS`](crate::FRAME_PERIODS) and the next period.
+    const CAPACITY: usize = 8;
+
+    pub fn new(layout: FrameLayout) -> Self {
+        Self(std::array::from_fn(|_| InputBuffer::new(layout)))
+    }
+
+    /// `period` must be recent or the next one, and `readings` must fit the layout.
+    #[inline]
+    pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) {
+        let buffer = &mut self.0[period as usize % Self::CAPACITY];
+        if buffer.period != period {
+            (buffer.period, buffer.sources) = (period, 0);
+        }
+        if !buffer.has_frame(source) {
+            buffer.set_frame(source, readings);
+        }
+    }
+
+    #[inline]
+    fn find_buffer(&self, period: Period) -> Option<&InputBuffer> {
+        Some(&self.0[period as usize % Self::CAPACITY]).filter(|buffer| buffer.period == period)
+    }
+
+    #[inline]
+    pub fn get_input(&self, period: Period) -> Input<'_> {
+        self.find_buffer(period).map_or(Input { period, ..Input::default() }, InputBuffer::get_input)
+    }
+
+    #[inline]
+    pub fn is_complete(&self, period: Period) -> bool {
+        self.find_buffer(period).is_some_and(|buffer| !buffer.sources & buffer.layout.required_sources == 0)
+    }
+}
+
+/// The distinct frames seen in one slot. Each is hashed once; later copies are recognized by comparing bytes.
+#[derive(Clone, Debug)]
+pub struct FrameTable {
+    layout: FrameLayout,
+    counts: [u8; SOURCE_COUNT_MAX],
+    /// Row 0 holds each source's first frame, so an uncontested slot touches contiguous memory.
+    keys: [[(Period, Digest); SOURCE_COUNT_MAX]; Self::ROW_COUNT],
+    bytes: Box<[u8]>,
+}
+
+impl FrameTable {
+    /// Per source: 4 observations, a true and a false `DECIDED`, and 2 observations that a restart erased.
+    const ROW_COUNT: usize = 8;
+
+    pub fn new(layout: FrameLayout) -> Self {
+        let bytes = allocate_bytes(Self::ROW_COUNT * layout.get_total_size());
+        Self { layout, counts: [0; _], keys: Default::default(), bytes }
+    }
+
+    pub fn clear(&mut self) {
+        self.counts = [0; _];
+    }
+
+    #[inline]
+    fn get_byte_range(&self, row: usize, source: usize) -> Range<usize> {
+        let (row_offset, range) = (row * self.layout.get_total_size(), self.layout.get_range(source));
+        row_offset + range.start..row_offset + range.end
+    }
+
+    /// Returns the period, digest and readings of each stored frame of `source`.
+    #[inline]
+    pub fn get_frames(&self, source: usize) -> impl Iterator<Item = (Period, &Digest, &[u8])> {
+        (0..usize::from(self.counts[source])).map(move |row| {
+            let (period, digest) = &self.keys[row][source];
+            (*period, digest, &self.bytes[self.get_byte_range(row, source)])
+        })
+    }
+
+    /// Returns the frame's digest, and stores the frame if there is room.
+    #[inline]
+    pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) -> Digest {
+        if readings.is_empty() {
+            return Digest::ABSENT;
+        }
+        if let Some((_, digest, _)) = self.get_frames(source).find(|frame| (frame.0, frame.2) == (period, readings)) {
+            return *digest;
+        }
+        let (row, digest) = (usize::from(self.counts[source]), Digest::compute_for_frame(period, source, readings));
+        if row < Self::ROW_COUNT {
+            self.counts[source] += 1;
+            self.keys[row][source] = (period, digest);
+            let range = self.get_byte_range(row, source);
+            self.bytes[range].copy_from_slice(readings);
+        }
+        digest
+    }
+
+    #[inline]
+    pub fn store_input(&mut self, input: &Input) -> Value {
+        let frames = std::array::from_fn(|source| self.store_frame(input.period, source, input.frames[source]));
+        Value { period: input.period, frames }
+    }
+
+    /// Returns `None` unless every frame of `value` is stored.
+    #[inline]
+    pub fn find_input(&self, value: &Value) -> Option<Input<'_>> {
+        let mut input = Input { period: value.period, ..Input::default() };
+        for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
+            input.frames[source] = self.get_frames(source).find(|frame| frame.1 == digest)?.2;
+        }
+        Some(input)
+    }
+}

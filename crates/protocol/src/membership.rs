@@ -1,0 +1,54 @@
+//! Who may vote: this replica's fence, and which peers claim to be voting.
+
+use crate::{Clock, STALL_PERIODS, Timing};
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
+
+#[derive(Clone)]
+pub struct Membership {
+    timing: Timing,
+    index: usize,
+    /// The middle of the fence period on the monotonic clock, so that the fence moves with every clock step.
+    fence_at: Time,
+    /// Per peer: the monotonic time until which it counts as a voter.
+    voting_until: [Time; REPLICA_COUNT],
+    reported_voters: [ReplicaSet; REPLICA_COUNT],
+}
+
+impl Membership {
+    /// A process may have voted before it started, in any slot up to one that follows the next period.
+    pub fn new(timing: Timing, index: usize, clock: Clock) -> Self {
+        let voting_until = [clock.monotonic + STALL_PERIODS * timing.period_ns; _];
+        let mut membership = Self { timing, index, fence_at: 0, voting_until, reported_voters: [ReplicaSet::ALL; _] };
+        membership.set_fence(timing.get_period(clock.now) + 2, clock);
+        membership
+    }
+
+    /// The replica casts no vote in a slot whose previous period is below the fence.
+    #[inline]
+    pub fn get_fence(&self, clock: Clock) -> Period {
+        self.timing.get_period(self.fence_at + clock.get_offset())
+    }
+
+    pub fn set_fence(&mut self, fence: Period, clock: Clock) {
+        self.fence_at = self.timing.get_tick(fence) + self.timing.period_ns / 2 - clock.get_offset();
+    }
+
+    #[inline]
+    pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) {
+        self.reported_voters[peer] = voters;
+        if voters.contains(peer) {
+            self.voting_until[peer] = clock.monotonic + STALL_PERIODS * self.timing.period_ns;
+        }
+    }
+
+    #[inline]
+    pub fn get_voters(&self, is_voting: bool, clock: Clock) -> ReplicaSet {
+        ReplicaSet::from_predicate(|i| if i == self.index { is_voting } else { clock.monotonic < self.voting_until[i] })
+    }
+
+    /// True if the voters are 2 peers that both see only each other voting.
+    #[inline]
+    pub fn is_degraded(&self, voters: ReplicaSet) -> bool {
+        voters.len() == 2 && !voters.contains(self.index) && voters.iter().all(|i| self.reported_voters[i] == voters)
+    }
+}

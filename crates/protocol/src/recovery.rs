@@ -1,0 +1,274 @@
+//! Recovery ballots (S, R, V): two rounds that give every correct replica the same vector of statuses.
+
+use crate::choice::choose_value;
+use crate::frames::FrameTable;
+use crate::quorum::{filter_matching, find_matching};
+use crate::{Context, Slot};
+use arrayvec::ArrayVec;
+use quorumloop_wire::{
+    Ballot, Body, Field, History, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX,
+    STATUS_SIZE_MAX, Status, Time, Value,
+};
+
+/// Ballot `b` starts this many hops after `T(b)`: the time that ballot 0 needs.
+const START_HOP_COUNT: i64 = 3;
+/// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
+const LONG_BALLOT_INTERVAL: Period = 32;
+const LONG_BALLOT_PERIODS: Period = 16;
+const LONG_TIMEOUT_PERIODS: Period = 5;
+
+/// Keeps the first message of the highest ballot.
+#[inline]
+pub fn store_highest(entry: &mut Option<(Ballot, Value)>, ballot: Ballot, value: &Value) {
+    if entry.as_ref().is_none_or(|(stored, _)| *stored < ballot) {
+        *entry = Some((ballot, *value));
+    }
+}
+
+/// The first status, or report of none, of the highest ballot received on one path.
+#[derive(Clone, Debug, Default)]
+struct StoredStatus {
+    /// 0 if nothing was received.
+    ballot: Ballot,
+    bytes: ArrayVec<u8, STATUS_SIZE_MAX>,
+}
+
+impl StoredStatus {
+    fn store_status(&mut self, ballot: Ballot, status: Option<Status>) {
+        if self.ballot < ballot {
+            self.ballot = ballot;
+            self.bytes.clear();
+            let result = self.bytes.try_extend_from_slice(status.map_or(&[], Status::as_bytes));
+            result.expect("a parsed status has at most STATUS_SIZE_MAX bytes");
+        }
+    }
+
+    fn find_status(&self, ballot: Ballot) -> Option<Status<'_>> {
+        (self.ballot == ballot && !self.bytes.is_empty()).then(|| Status::from_trusted_bytes(&self.bytes))
+    }
+}
+
+/// The recovery state of one slot.
+#[derive(Clone, Debug, Default)]
+pub struct Recovery {
+    /// The ballot of this replica's last `STATUS`, or 0.
+    pub ballot: Ballot,
+    relay_ballot: Ballot,
+    vector_ballot: Ballot,
+    /// The result of rule V, until its readings are here and it is prepared.
+    pub chosen: Option<Value>,
+    pub prepares: [Option<(Ballot, Value)>; REPLICA_COUNT],
+    prepared: PreparedTable,
+    statuses: [StoredStatus; REPLICA_COUNT],
+    /// By sender, then by origin.
+    relays: [[StoredStatus; REPLICA_COUNT]; REPLICA_COUNT],
+}
+
+/// Unattached recovery states, and the buffer in which a status is encoded.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryPool {
+    recoveries: Vec<Box<Recovery>>,
+    status_buffer: Vec<u8>,
+}
+
+impl RecoveryPool {
+    pub fn new(count: usize) -> Self {
+        Self { recoveries: vec![Box::default(); count], status_buffer: crate::allocate_vector(STATUS_SIZE_MAX) }
+    }
+
+    pub(crate) fn attach_recovery<'a>(&mut self, attached: &'a mut Option<Box<Recovery>>) -> Option<&'a mut Recovery> {
+        if attached.is_none() {
+            *attached = self.recoveries.pop();
+        }
+        attached.as_deref_mut()
+    }
+
+    pub(crate) fn release_recovery(&mut self, recovery: Option<Box<Recovery>>) {
+        if let Some(mut recovery) = recovery {
+            recovery.clear();
+            self.recoveries.push(recovery);
+        }
+    }
+}
+
+/// The two replicas other than `first` and `second`.
+fn get_third_parties(first: usize, second: usize) -> impl Iterator<Item = usize> + Clone {
+    ReplicaSet::ALL.remove_replica(first).remove_replica(second).iter()
+}
+
+impl Recovery {
+    fn clear(&mut self) {
+        (self.ballot, self.relay_ballot, self.vector_ballot, self.chosen) = (0, 0, 0, None);
+        self.prepares.fill(None);
+        self.prepared.clear();
+        self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(|stored| stored.ballot = 0);
+    }
+
+    pub fn store_message(&mut self, sender: usize, body: &Body) {
+        match *body {
+            Body::Prepare(ballot, ref value) => store_highest(&mut self.prepares[sender], ballot, value),
+            Body::Status(ballot, status) => self.statuses[sender].store_status(ballot, Some(status)),
+            Body::Relay { ballot, origin, status } => self.relays[sender][origin].store_status(ballot, status),
+            _ => {}
+        }
+    }
+
+    /// Returns a value that `count_min` replicas prepared in the current ballot.
+    pub fn find_prepared_value(&self, count_min: usize) -> Option<&Value> {
+        let prepares = self.prepares.iter().flatten().filter(|(ballot, _)| *ballot == self.ballot);
+        filter_matching(prepares.map(|(_, value)| value), count_min).next()
+    }
+
+    /// Rule R.
+    fn send_relays(&mut self, context: &Context, has_timed_out: bool, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
+        let status_count = self.statuses.iter().filter(|stored| stored.ballot == self.ballot).count();
+        if !is_round_complete(status_count, has_timed_out) {
+            return false;
+        }
+        self.relay_ballot = self.ballot;
+        for origin in context.get_peers().iter() {
+            let status = self.statuses[origin].find_status(self.ballot);
+            self.relays[context.index][origin].store_status(self.ballot, status);
+            send(context.get_peers().remove_replica(origin), Body::Relay { ballot: self.ballot, origin, status });
+        }
+        true
+    }
+
+    /// The first half of rule V.
+    fn build_vector(&self, index: usize, has_timed_out: bool) -> Option<[Option<Status<'_>>; REPLICA_COUNT]> {
+        let relay_senders = ReplicaSet::from_predicate(|sender| {
+            get_third_parties(index, sender).all(|origin| self.relays[sender][origin].ballot == self.ballot)
+        });
+        is_round_complete(relay_senders.len(), has_timed_out).then(|| {
+            std::array::from_fn(|origin| {
+                if origin == index {
+                    return self.statuses[index].find_status(self.ballot);
+                }
+                let copies: [_; REPLICA_COUNT] = std::array::from_fn(|sender| {
+                    let is_counted = sender != origin && relay_senders.contains(sender);
+                    self.relays[sender][origin].find_status(self.ballot).filter(|_| is_counted)
+                });
+                find_matching(&copies, 2).copied()
+            })
+        })
+    }
+
+    /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
+    fn send_prepare(
+        &mut self,
+        context: &Context,
+        frames: &FrameTable,
+        send: &mut impl FnMut(ReplicaSet, Body),
+    ) -> bool {
+        let Some(value) = self.chosen.take_if(|value| frames.find_input(value).is_some()) else { return false };
+        if self.prepared.record_prepare(self.ballot, &value) {
+            self.prepares[context.index] = Some((self.ballot, value));
+            send(context.get_peers(), Body::Prepare(self.ballot, value));
+        }
+        true
+    }
+
+    pub fn resend_votes(&self, index: usize, recipient: usize, frames: &FrameTable, send: &mut impl FnMut(Body)) {
+        if let Some(status) = self.statuses[index].find_status(self.ballot) {
+            send(Body::Status(self.ballot, status));
+        }
+        for origin in get_third_parties(index, recipient).filter(|_| self.relay_ballot > 0) {
+            let status = self.relays[index][origin].find_status(self.relay_ballot);
+            send(Body::Relay { ballot: self.relay_ballot, origin, status });
+        }
+        if let Some((ballot, value)) = self.prepares[index] {
+            send(Body::Prepare(ballot, value));
+        }
+        for source in 0..SOURCE_COUNT_MAX {
+            for (period, &content, readings) in frames.get_frames(source) {
+                if self.prepared.find_ballot(&Field { index: 1 + source as u8, content }).is_some() {
+                    let mut input = Input { period, ..Input::default() };
+                    input.frames[source] = readings;
+                    send(Body::Readings(input));
+                }
+            }
+        }
+    }
+}
+
+fn is_round_complete(message_count: usize, has_timed_out: bool) -> bool {
+    message_count == REPLICA_COUNT || (message_count == REPLICA_COUNT - 1 && has_timed_out)
+}
+
+impl Slot {
+    fn is_long_ballot(&self, ballot: Ballot) -> bool {
+        ballot % LONG_BALLOT_INTERVAL == 0 && ballot >= self.previous_period + LONG_BALLOT_INTERVAL
+    }
+
+    /// Ballots follow the clock, so replicas enter the same one without exchanging messages.
+    fn get_running_ballot(&self, context: &Context) -> Ballot {
+        let has_started = context.now >= context.timing.get_hop_time(context.period, START_HOP_COUNT);
+        let period = context.period - Period::from(!has_started);
+        let aligned_period = period - period % LONG_BALLOT_PERIODS;
+        if self.is_long_ballot(aligned_period) { aligned_period } else { period }
+    }
+
+    /// Absolute, so that a faulty replica cannot make one replica's timer expire before another's.
+    fn get_round_deadline(&self, context: &Context, round: i64) -> Time {
+        let (timing, ballot) = (context.timing, self.get_ballot());
+        let timeout =
+            if self.is_long_ballot(ballot) { LONG_TIMEOUT_PERIODS * timing.period_ns } else { timing.delay_bound_ns };
+        timing.get_hop_time(ballot, START_HOP_COUNT) + round * timeout
+    }
+
+    /// Applies the first of S, R and V that is enabled.
+    #[inline]
+    pub(crate) fn advance_recovery(
+        &mut self,
+        context: &Context,
+        pool: &mut RecoveryPool,
+        send: &mut impl FnMut(ReplicaSet, Body),
+    ) -> bool {
+        if !self.is_contested {
+            return false;
+        }
+        let running_ballot = self.get_running_ballot(context);
+        if running_ballot > self.get_ballot() {
+            return self.send_status(running_ballot, context, pool, send);
+        }
+        let has_timed_out = [1, 2].map(|round| context.now >= self.get_round_deadline(context, round));
+        let Some(recovery) = &mut self.recovery else { return false };
+        if recovery.relay_ballot != recovery.ballot {
+            return recovery.send_relays(context, has_timed_out[0], send);
+        }
+        if recovery.vector_ballot != recovery.ballot {
+            let Some(vector) = recovery.build_vector(context.index, has_timed_out[1]) else { return false };
+            recovery.chosen = choose_value(&vector, self.previous_period, context.voters);
+            recovery.vector_ballot = recovery.ballot;
+        }
+        let has_prepared = recovery.send_prepare(context, &self.frames, send);
+        self.has_new_prepare |= has_prepared;
+        has_prepared
+    }
+
+    /// Rule S.
+    fn send_status(
+        &mut self,
+        ballot: Ballot,
+        context: &Context,
+        pool: &mut RecoveryPool,
+        send: &mut impl FnMut(ReplicaSet, Body),
+    ) -> bool {
+        let observation = self.observations[context.index].as_ref().filter(|_| !self.is_fenced(context));
+        if observation.is_some_and(|value| value.period > ballot) || self.is_settled(context.index) {
+            return false;
+        }
+        let Some(recovery) = pool.attach_recovery(&mut self.recovery) else { return false };
+        let status = observation.map_or(Status::UNKNOWN, |&observation| {
+            let history =
+                History { observation, commit: self.commits[context.index], prepared: recovery.prepared.clone() };
+            pool.status_buffer.clear();
+            history.encode(&mut pool.status_buffer);
+            Status::from_trusted_bytes(&pool.status_buffer)
+        });
+        (recovery.ballot, recovery.chosen) = (ballot, None);
+        recovery.statuses[context.index].store_status(ballot, Some(status));
+        send(context.get_peers(), Body::Status(ballot, status));
+        true
+    }
+}

@@ -1,0 +1,85 @@
+//! Connects agreement to the executor: candidates before the decision, the kept result after it.
+
+use super::{Output, Replica};
+use crate::candidates::select_candidates;
+use crate::executor::Outcome;
+use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
+
+impl Replica {
+    /// Returns the priority of the step that [`Self::claim_step`] would return.
+    #[inline]
+    pub fn get_step_priority(&self) -> Option<Priority> {
+        self.executor.get_waiting_priority()
+    }
+
+    /// Copies the best waiting step into `job`. Returns false if there is none.
+    #[inline]
+    pub fn claim_step(&mut self, job: &mut StepJob) -> bool {
+        job.loop_id = self.loop_id;
+        let decided = self.log.find_entry(self.executor.position.slot + 1);
+        self.executor.claim_step(job, |value| match decided {
+            Some(entry) => entry.input.get_input(),
+            None => self.window.get_open_slot().frames.find_input(value).expect("a candidate has its readings"),
+        })
+    }
+
+    /// Takes the result of a claimed step. `job` can then be reused.
+    #[inline]
+    pub fn complete_step(&mut self, job: &mut StepJob) {
+        self.executor.complete_step(job);
+    }
+
+    /// Offers the running steps again and resends this replica's votes, in case the thread that holds them has stalled.
+    pub fn repeat_work(&mut self, effects: &mut impl Effects) {
+        self.executor.repeat_running_steps();
+        if self.is_unreplicated() {
+            return;
+        }
+        let is_recent = self.window.head_period >= self.period;
+        let first_slot = self.window.head.slot + i64::from(!is_recent);
+        self.get_peers().iter().for_each(|peer| self.resend_votes(peer, first_slot.., effects));
+    }
+
+    /// Returns the newest setpoints if this replica may sign them and their period has not ended.
+    #[inline]
+    pub fn find_output(&self) -> Option<Output<'_>> {
+        let (epoch, period) = (self.executor.position.epoch, self.executor.period);
+        // The actuator's clock may be up to Δ behind.
+        let is_timely = self.clock.now < self.settings.timing.get_hop_time(period + 1, 1);
+        (self.has_output && is_timely).then(|| Output { epoch, period, setpoints: self.executor.get_setpoints() })
+    }
+
+    #[inline]
+    pub(super) fn advance_execution(&mut self, effects: &mut impl Effects) {
+        while let Some(entry) = self.log.find_entry(self.executor.position.slot + 1) {
+            let previous_period = self.executor.period;
+            let (was_candidate, execution_count) = match self.executor.apply_decision(&entry.value) {
+                Outcome::Pending => return,
+                Outcome::Failed => return self.restart(RestartCause::StepFailed, effects),
+                Outcome::Applied { was_candidate, execution_count } => (was_candidate, execution_count),
+            };
+            self.has_output = entry.is_voted && self.is_voting();
+            let (position, period, state) = (self.executor.position, entry.value.period, self.executor.get_state());
+            effects.report_execution(&Execution {
+                loop_id: self.loop_id,
+                position,
+                value: &entry.value,
+                setpoints: self.executor.get_setpoints(),
+                state,
+                is_output: self.find_output().is_some(),
+                was_candidate,
+                execution_count,
+                milestones: entry.milestones,
+            });
+            let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
+            if get_interval(period) > get_interval(previous_period) && !self.is_unreplicated() {
+                self.checkpoints.store_snapshot(position, period, state, self.has_output);
+            }
+        }
+        let slot = &mut self.window.slots[0];
+        if self.settings.mode == ExecutionMode::Eager && std::mem::take(&mut slot.has_new_prepare) {
+            self.executor.drop_queued_candidates();
+            select_candidates(slot, self.index, |value, priority| self.executor.schedule_candidate(value, priority));
+        }
+    }
+}

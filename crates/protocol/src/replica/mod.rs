@@ -1,0 +1,263 @@
+//! One replica of one control loop.
+
+mod execution;
+mod rejoin;
+
+use crate::checkpoints::Checkpoints;
+use crate::executor::Executor;
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::retransmission::{Request, Retransmission};
+use crate::transfer::Transfer;
+use crate::window::Window;
+use crate::{
+    Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
+};
+use quorumloop_wire::{
+    Body, Certificate, CheckpointId, Epoch, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time, Value,
+};
+
+/// Setpoints that the replica vouches for.
+#[derive(Clone, Copy, Debug)]
+pub struct Output<'a> {
+    pub epoch: Epoch,
+    pub period: Period,
+    pub setpoints: &'a [f32],
+}
+
+/// The state machine of one replica.
+///
+/// Call order: [`set_clock`](Self::set_clock); then the `store_*` methods and [`complete_step`](Self::complete_step)
+/// for all pending input; then [`apply_rules`](Self::apply_rules). Repeat on new input and at
+/// [`get_wake_time`](Self::get_wake_time). After `apply_rules`, the caller takes the work that is too slow to do under
+/// a lock: steps to run, outputs and checkpoints to sign, certificates to verify and requests to answer.
+#[derive(Clone)]
+pub struct Replica {
+    settings: Settings,
+    loop_id: LoopId,
+    index: usize,
+    /// Shifts the periods in which checkpoints are taken.
+    checkpoint_phase: Period,
+    clock: Clock,
+    period: Period,
+    highest_time: Time,
+    fence: Period,
+    membership: Membership,
+    window: Window,
+    milestones: Milestones,
+    local_frames: LocalFrames,
+    log: Log,
+    executor: Executor,
+    /// The executor's setpoints may be signed.
+    has_output: bool,
+    retransmission: Retransmission,
+    checkpoints: Checkpoints,
+    transfers: [Transfer; REPLICA_COUNT],
+    /// Period and signers of the checkpoint from which the state derives.
+    origin: (Period, ReplicaSet),
+    has_rejoined: bool,
+    /// Monotonic time at which the stall alarm is raised.
+    alarm_at: Time,
+}
+
+impl Replica {
+    /// Starts fenced, from the initial state. Pass a checkpoint from disk to [`Self::store_certificate`].
+    ///
+    /// All replicas of a loop must have the same `checkpoint_phase`. Loops that share it sign their checkpoints in
+    /// the same period, and so in one batch.
+    pub fn new(
+        settings: &Settings,
+        loop_id: LoopId,
+        index: usize,
+        checkpoint_phase: Period,
+        initial_state: &[u8],
+        clock: Clock,
+    ) -> Self {
+        let size_max = Certificate::get_size_max(settings.state_size);
+        let mut replica = Self {
+            settings: settings.clone(),
+            loop_id,
+            index,
+            checkpoint_phase,
+            clock,
+            period: settings.timing.get_period(clock.now),
+            highest_time: clock.now,
+            fence: 0,
+            membership: Membership::new(settings.timing, index, clock),
+            window: Window::new(settings.frame_layout),
+            milestones: Milestones::default(),
+            local_frames: LocalFrames::new(settings.frame_layout),
+            log: Log::new(settings.frame_layout),
+            executor: Executor::new(settings),
+            has_output: false,
+            retransmission: Retransmission::new(settings.timing),
+            checkpoints: Checkpoints::new(loop_id, initial_state),
+            transfers: std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max })),
+            origin: Default::default(),
+            has_rejoined: false,
+            alarm_at: 0,
+        };
+        replica.forget_volatile_state();
+        replica
+    }
+
+    #[inline]
+    pub fn set_clock(&mut self, clock: Clock, effects: &mut impl Effects) {
+        if clock != self.clock {
+            (self.clock, self.period) = (clock, self.settings.timing.get_period(clock.now));
+            self.fence = self.membership.get_fence(clock);
+            self.highest_time = self.highest_time.max(clock.now);
+            if self.has_clock_stepped_back() {
+                self.restart(RestartCause::ClockSteppedBack, effects);
+            }
+        }
+    }
+
+    /// The last decided slot and its period.
+    pub fn get_head(&self) -> (CheckpointId, Period) {
+        (self.window.head, self.window.head_period)
+    }
+
+    /// True if neither the open slot nor the last decided one is fenced.
+    #[inline]
+    pub fn is_voting(&self) -> bool {
+        let period = self.window.previous.as_ref().map_or(self.window.head_period, |slot| slot.previous_period);
+        period >= self.fence || self.is_unreplicated()
+    }
+
+    #[inline]
+    pub fn get_voters(&self) -> ReplicaSet {
+        self.membership.get_voters(self.is_voting(), self.clock)
+    }
+
+    fn is_unreplicated(&self) -> bool {
+        self.settings.mode == ExecutionMode::Unreplicated
+    }
+
+    #[inline]
+    pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+        self.settings.frame_layout.check_frame(source, readings)?;
+        if period <= self.period - FRAME_PERIODS || period > self.period + 1 {
+            return Err(Rejection::OutOfRange);
+        }
+        self.local_frames.store_frame(period, source, readings);
+        Ok(())
+    }
+
+    /// `sender` must be an authenticated peer.
+    #[inline]
+    pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
+        self.membership.store_report(sender, message.voters, self.clock);
+        let position = CheckpointId { epoch: message.epoch, slot: message.slot };
+        match &message.body {
+            Body::Fetch(certified) => {
+                let request = Request { open_slot: position, certified: *certified };
+                self.retransmission.store_request(sender, request, self.clock);
+                return Ok(());
+            }
+            Body::Checkpoint(part) if position > self.checkpoints.certified.id => {
+                return self.transfers[sender].store_part(position, part);
+            }
+            Body::Checkpoint(_) => return Ok(()),
+            Body::Observation(input) | Body::Logged(input) | Body::Readings(input) => {
+                self.settings.frame_layout.check_frames(&input.frames)?;
+            }
+            body if body.get_ballot() > Some(self.period + 1) => return Err(Rejection::OutOfRange),
+            _ => {}
+        }
+        self.window.store_message(sender, message)
+    }
+
+    /// Applies every enabled rule.
+    pub fn apply_rules(&mut self, effects: &mut impl Effects) {
+        self.apply_rejoin_rules(effects);
+        while self.advance_agreement(effects) {}
+        self.advance_execution(effects);
+        if !self.is_unreplicated() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
+            let body = Body::Fetch(self.checkpoints.certified.id);
+            effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, body));
+        }
+        self.report_liveness(effects);
+    }
+
+    /// Decides the open slot, or applies one other rule. Returns false if none is enabled.
+    #[inline]
+    fn advance_agreement(&mut self, effects: &mut impl Effects) -> bool {
+        let (voters, head) = (self.get_voters(), self.window.head);
+        let execution_lag = head.slot - self.executor.position.slot;
+        let context = Context {
+            timing: self.settings.timing,
+            index: self.index,
+            now: self.clock.now,
+            period: self.period,
+            fence: self.fence,
+            voters,
+            is_degraded: self.membership.is_degraded(voters),
+            can_propose: execution_lag < 2,
+            local_frames: &self.local_frames,
+        };
+        let decision = match self.settings.mode {
+            ExecutionMode::Unreplicated => self.window.slots[0].decide_local_value(&context),
+            _ if execution_lag < Log::CAPACITY => self.window.slots[0].decide_value(&context),
+            _ => None,
+        };
+        if let Some(value) = decision {
+            self.log_decision(&value);
+            return true;
+        }
+        if self.settings.mode == ExecutionMode::Unreplicated {
+            return false;
+        }
+        let Window { previous, slots, recovery_pool, .. } = &mut self.window;
+        let (loop_id, epoch, milestones) = (self.loop_id, head.epoch, &mut self.milestones);
+        let mut send = |slot, recipients, body: Body| {
+            effects.send_message(recipients, &Message { loop_id, voters, epoch, slot, body });
+        };
+        previous.as_mut().is_some_and(|slot| {
+            slot.apply_next_rule(&context, recovery_pool, &mut |recipients, body| send(head.slot, recipients, body))
+        }) || slots[0].apply_next_rule(&context, recovery_pool, &mut |recipients, body| {
+            match body {
+                Body::Observation(_) => milestones.observed_at = context.now,
+                Body::Commit(..) => milestones.committed_at = context.now,
+                Body::Status(..) => milestones.needed_recovery = true,
+                _ => {}
+            }
+            send(head.slot + 1, recipients, body);
+        })
+    }
+
+    fn log_decision(&mut self, value: &Value) {
+        // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
+        let timing = self.settings.timing;
+        let joinable_period = timing.get_period(self.clock.now + timing.delay_bound_ns - 1) + 1;
+        let earliest_period = if self.window.get_open_slot().is_contested { joinable_period } else { 0 };
+        self.window.advance_head(value.period, earliest_period);
+
+        let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
+        let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
+        let milestones = Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) };
+        self.log.push_entry(value, &input, self.is_voting(), milestones);
+        self.retransmission.note_decision(value.period, self.clock);
+        self.postpone_alarm();
+    }
+
+    /// Returns the time on the shared clock at which [`Self::apply_rules`] is due if no input arrives.
+    #[inline]
+    pub fn get_wake_time(&self) -> Time {
+        let is_idle = self.window.head_period == self.period
+            && self.window.get_open_slot().is_unused()
+            && !self.local_frames.is_complete(self.period + 1)
+            && self.window.previous.as_ref().is_none_or(|slot| self.is_unreplicated() || slot.is_finished(self.index))
+            && self.has_rejoined;
+        let timing = self.settings.timing;
+        if is_idle { timing.get_hop_time(self.period + 1, 1) } else { timing.get_next_boundary(self.clock.now) }
+    }
+
+    fn get_peers(&self) -> ReplicaSet {
+        ReplicaSet::ALL.remove_replica(self.index)
+    }
+
+    fn create_message<'a>(&self, slot: SlotIndex, body: Body<'a>) -> Message<'a> {
+        Message { loop_id: self.loop_id, voters: self.get_voters(), epoch: self.window.head.epoch, slot, body }
+    }
+}

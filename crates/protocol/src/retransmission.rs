@@ -1,0 +1,70 @@
+//! When to ask peers for missing messages, and which of their requests to answer.
+
+use crate::{Clock, Timing};
+use quorumloop_wire::{CheckpointId, Period, REPLICA_COUNT, Time};
+
+/// Without backoff, the replies would keep the queues full after an overload has ended.
+const FETCH_INTERVAL_PERIODS_MAX: Period = 4;
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    /// The requester's open slot.
+    pub open_slot: CheckpointId,
+    /// The requester's newest certified checkpoint.
+    pub certified: CheckpointId,
+}
+
+/// Intervals are measured on the monotonic clock.
+#[derive(Clone)]
+pub struct Retransmission {
+    timing: Timing,
+    fetch_at: Time,
+    fetch_interval: Time,
+    /// Per peer: the newest unanswered request.
+    requests: [Option<Request>; REPLICA_COUNT],
+    /// Per peer: requests before this time are ignored.
+    accept_at: [Time; REPLICA_COUNT],
+}
+
+impl Retransmission {
+    pub fn new(timing: Timing) -> Self {
+        let fetch_interval = 2 * timing.delay_bound_ns;
+        Self { timing, fetch_at: Time::MIN, fetch_interval, requests: [None; _], accept_at: [Time::MIN; _] }
+    }
+
+    /// Only a timely decision shows that the network has recovered.
+    #[inline]
+    pub fn note_decision(&mut self, period: Period, clock: Clock) {
+        if clock.now <= self.timing.get_hop_time(period, 4) {
+            (self.fetch_at, self.fetch_interval) = (Time::MIN, 2 * self.timing.delay_bound_ns);
+        }
+    }
+
+    /// Returns true if a `FETCH` must be sent now.
+    #[inline]
+    pub fn start_fetch(&mut self, head_period: Period, clock: Clock) -> bool {
+        // Timers are polled at multiples of Δ. Half of Δ absorbs the jitter of those polls.
+        let is_due = clock.now >= self.timing.get_hop_time(head_period + 1, 2)
+            && clock.monotonic + self.timing.delay_bound_ns / 2 >= self.fetch_at;
+        if is_due {
+            self.fetch_at = clock.monotonic + self.fetch_interval;
+            self.fetch_interval = (2 * self.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * self.timing.period_ns);
+        }
+        is_due
+    }
+
+    pub fn store_request(&mut self, peer: usize, request: Request, clock: Clock) {
+        if clock.monotonic >= self.accept_at[peer] {
+            self.accept_at[peer] = clock.monotonic + self.timing.delay_bound_ns;
+            self.requests[peer] = Some(request);
+        }
+    }
+
+    pub fn has_request(&self, peer: usize) -> bool {
+        self.requests[peer].is_some()
+    }
+
+    pub fn take_request(&mut self, peer: usize) -> Option<Request> {
+        self.requests[peer].take()
+    }
+}

@@ -1,0 +1,106 @@
+//! Protocol constants, timing and the settings that all replicas of a loop share.
+
+use crate::FrameLayout;
+use quorumloop_wire::{Period, SlotIndex, Time};
+
+/// Slots from the open one for which messages are stored.
+pub const SLOT_WINDOW: SlotIndex = 32;
+/// Periods for which a local value can still be proposed.
+pub const FRAME_PERIODS: Period = 4;
+/// Periods between checkpoints.
+pub const CHECKPOINT_PERIODS: Period = 16;
+/// Periods of silence after which a peer stops being a voter. Must exceed a long ballot.
+pub const STALL_PERIODS: Period = 64;
+/// Periods between `RESET`s, so that slow replicas still sign the same one.
+pub const RESET_PERIODS: Period = 8;
+/// Periods without a decision after which a loop raises the stall alarm. A new epoch takes fewer.
+pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Clock {
+    /// The shared clock, which defines periods and may step.
+    pub now: Time,
+    pub monotonic: Time,
+}
+
+impl Clock {
+    /// Changes only when the shared clock steps.
+    pub fn get_offset(&self) -> Time {
+        self.now - self.monotonic
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Timing {
+    pub period_ns: Time,
+    /// Δ: the bound on one hop, including clock offset and processing. At most an eighth of the period.
+    pub delay_bound_ns: Time,
+}
+
+impl Timing {
+    #[inline]
+    pub fn get_period(&self, time: Time) -> Period {
+        time.div_euclid(self.period_ns)
+    }
+
+    /// Saturates well below overflow, because `period` may come from a peer.
+    #[inline]
+    pub fn get_tick(&self, period: Period) -> Time {
+        period.saturating_mul(self.period_ns).min(1 << 62)
+    }
+
+    /// Returns `T(period) + hop_count * Δ`.
+    #[inline]
+    pub fn get_hop_time(&self, period: Period, hop_count: i64) -> Time {
+        self.get_tick(period) + hop_count * self.delay_bound_ns
+    }
+
+    /// Returns the first tick or multiple of Δ past a tick that follows `now`. Every timer expires at one.
+    pub fn get_next_boundary(&self, now: Time) -> Time {
+        let period = self.get_period(now);
+        let hop_count = (now - self.get_tick(period)) / self.delay_bound_ns + 1;
+        self.get_hop_time(period, hop_count).min(self.get_tick(period + 1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum ExecutionMode {
+    /// Execute plausible values during agreement.
+    #[default]
+    Eager,
+    /// Decide, then execute. A baseline.
+    Sequential,
+    /// One replica decides its own observation. A baseline that tolerates no fault.
+    Unreplicated,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub timing: Timing,
+    pub mode: ExecutionMode,
+    /// Executions per slot before the decision.
+    pub candidate_limit: usize,
+    pub frame_layout: FrameLayout,
+    pub state_size: usize,
+    pub setpoint_count: usize,
+}
+
+impl Settings {
+    /// The number of matching signatures on which an actuator applies.
+    pub fn get_vote_quorum(&self) -> usize {
+        if self.mode == ExecutionMode::Unreplicated { 1 } else { 2 }
+    }
+}
+
+/// Allocates a buffer and touches its pages, so that first use causes no page fault.
+pub fn allocate_bytes(size: usize) -> Box<[u8]> {
+    vec![u8::MAX; size].into()
+}
+
+/// As [`allocate_bytes`], for a buffer that is appended to.
+pub fn allocate_vector(capacity: usize) -> Vec<u8> {
+    let mut bytes = allocate_bytes(capacity).into_vec();
+    bytes.clear();
+    bytes
+}

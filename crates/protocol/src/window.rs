@@ -1,0 +1,108 @@
+//! The slots for which a replica stores votes: the last decided one, the open one and those after it.
+
+use crate::{FrameLayout, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
+use quorumloop_wire::{Body, CheckpointId, Message, Period};
+use std::collections::VecDeque;
+
+/// Recovery messages are stored for the last decided slot, the open one and the next. A replica further behind
+/// gets them again in the next ballot or in reply to its `FETCH`.
+const RECOVERY_SLOT_COUNT: usize = 3;
+
+#[derive(Clone)]
+pub struct Window {
+    /// The last decided slot.
+    pub head: CheckpointId,
+    pub head_period: Period,
+    /// Absent after a checkpoint was installed.
+    pub previous: Option<Box<Slot>>,
+    /// The open slot and the later ones that have messages.
+    pub slots: VecDeque<Box<Slot>>,
+    pub recovery_pool: RecoveryPool,
+    /// A stack, so that steady operation reuses the few slots that are in the cache.
+    #[expect(clippy::vec_box, reason = "the boxes move between the stack and the window")]
+    free_slots: Vec<Box<Slot>>,
+}
+
+impl Window {
+    pub fn new(layout: FrameLayout) -> Self {
+        let slot_count = SLOT_WINDOW as usize + 1;
+        let mut window = Self {
+            head: CheckpointId::default(),
+            head_period: 0,
+            previous: None,
+            slots: VecDeque::with_capacity(slot_count),
+            recovery_pool: RecoveryPool::new(RECOVERY_SLOT_COUNT),
+            free_slots: vec![Box::new(Slot::new(layout)); slot_count],
+        };
+        window.open_slot(0);
+        window
+    }
+
+    pub fn get_open_slot(&self) -> &Slot {
+        &self.slots[0]
+    }
+
+    #[inline]
+    pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
+        let distance = message.slot - self.head.slot;
+        if message.epoch != self.head.epoch || !(0..=SLOT_WINDOW).contains(&distance) {
+            return Err(Rejection::OutOfRange);
+        }
+        let distance = distance as usize;
+        self.extend_slots(distance);
+        let slot = if distance == 0 { self.previous.as_mut() } else { self.slots.get_mut(distance - 1) };
+        let Some(slot) = slot else { return Ok(()) };
+        match &message.body {
+            body if distance < RECOVERY_SLOT_COUNT => slot.store_message(sender, body, &mut self.recovery_pool),
+            Body::Status(..) => slot.store_message(sender, &Body::Contested, &mut self.recovery_pool),
+            Body::Prepare(..) | Body::Relay { .. } => {}
+            body => slot.store_message(sender, body, &mut self.recovery_pool),
+        }
+        Ok(())
+    }
+
+    fn extend_slots(&mut self, slot_count: usize) {
+        while self.slots.len() < slot_count {
+            self.slots.push_back(self.free_slots.pop().expect("the window has a slot for every distance"));
+        }
+    }
+
+    fn release_slot(&mut self, slot: Option<Box<Slot>>) {
+        if let Some(mut slot) = slot {
+            slot.clear(&mut self.recovery_pool);
+            self.free_slots.push(slot);
+        }
+    }
+
+    fn open_slot(&mut self, earliest_period: Period) {
+        self.extend_slots(1);
+        self.slots[0].open(self.head_period, earliest_period);
+    }
+
+    /// Makes the open slot, which decided `period`, the last decided one.
+    pub fn advance_head(&mut self, period: Period, earliest_period: Period) {
+        let retired = std::mem::replace(&mut self.previous, self.slots.pop_front());
+        self.release_slot(retired);
+        (self.head.slot, self.head_period) = (self.head.slot + 1, period);
+        self.open_slot(earliest_period);
+    }
+
+    /// Moves to a checkpoint. Keeps the messages for later slots only if it is ahead in the same epoch.
+    pub fn move_head(&mut self, head: CheckpointId, period: Period) {
+        let is_ahead = head.epoch == self.head.epoch && head.slot > self.head.slot;
+        let skipped_count = if is_ahead { (head.slot - self.head.slot).min(SLOT_WINDOW) } else { SLOT_WINDOW };
+        for _ in 0..skipped_count {
+            let skipped = self.slots.pop_front();
+            self.release_slot(skipped);
+        }
+        let previous = self.previous.take();
+        self.release_slot(previous);
+        (self.head, self.head_period) = (head, period);
+        self.open_slot(0);
+    }
+
+    /// Forgets every vote.
+    pub fn clear(&mut self) {
+        self.move_head(CheckpointId::default(), 0);
+    }
+}
