@@ -17,7 +17,7 @@ pub trait Controller: Send + Sync + 'static {
     /// Declares the channels, sources, setpoints and command fields.
     fn get_description(&self) -> Description;
 
-    /// Returns the state of loop `loop_id` before its first step, and after its state was lost.
+    /// Returns the state of loop `loop_id` before its first step.
     fn get_initial_state(&self, loop_id: u32) -> Self::State;
 
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.

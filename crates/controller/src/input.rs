@@ -1,8 +1,10 @@
 //! What one control step can read.
 
+use std::ops::Range;
+
 use zerocopy::little_endian::{F32, U16};
 
-/// The age of a channel that has had no valid reading since the state was created, or none for this many periods.
+/// The age of a channel that has had no valid reading since the state was created or lost, or none for this many periods.
 pub const AGE_UNKNOWN: u16 = u16::MAX;
 
 /// The agreed input of one step. Methods that take a channel index panic if it is out of range.
@@ -16,7 +18,8 @@ pub struct Input<'a> {
     pub elapsed_periods: u32,
     /// The length of one period.
     pub period_ns: i64,
-    /// Set in the first step from the initial state: after a cold start, or after the replicas lost their state.
+    /// Set after a cold start, and after the replicas lost recent steps: the state is then the initial one or an old
+    /// one, and only the readings of this period and later have a known age.
     pub is_state_lost: bool,
     /// The operator command in force, with one value per declared field.
     pub command: Option<&'a [f32]>,
@@ -35,6 +38,12 @@ impl Input<'_> {
     #[inline]
     pub fn get_age(&self, channel_index: usize) -> u16 {
         self.ages[channel_index].get()
+    }
+
+    /// Returns the largest age among `channel_indexes`.
+    #[inline]
+    pub fn get_age_max(&self, channel_indexes: Range<usize>) -> u16 {
+        self.ages[channel_indexes].iter().fold(0, |age_max, age| age_max.max(age.get()))
     }
 
     /// Returns a channel's last valid reading if it is at most `age_max` periods old.

@@ -18,7 +18,7 @@ pub struct StepContext {
     /// The period of the step that produced the state; ignored if `is_state_lost` is set.
     pub previous_period: i64,
     pub period_ns: i64,
-    /// Set in the first step of an epoch, which starts from the initial state.
+    /// Set in the first step of an epoch, which starts from the initial state or from an old checkpoint.
     pub is_state_lost: bool,
 }
 
