@@ -5,6 +5,7 @@
 //! this crate depends on replication.
 
 mod channel_merge;
+mod closed_loop;
 mod controller;
 mod description;
 mod input;
@@ -13,6 +14,7 @@ mod plant;
 mod program;
 mod registry;
 
+pub use closed_loop::ClosedLoop;
 pub use controller::Controller;
 pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,

@@ -1,1 +1,40 @@
-//! The reference battery inverter controller and plant of quorumloop.
+//! The reference controller of a 2.5 MW, 5 MWh battery storage site, and a plant model to run it against.
+//!
+//! `docs/inverter.md` describes the control functions. Active power is in per unit of 2500 kW and positive when
+//! discharging; reactive power is in per unit of 2750 kVA and positive when injecting.
+
+mod battery_limits;
+mod controller;
+mod grid_support;
+pub mod mpc;
+mod plant;
+mod protection;
+pub mod settings;
+mod signal;
+pub mod site;
+mod tracking;
+
+pub use controller::{InverterController, get_default_dispatch_kw};
+pub use plant::{EVENT_KINDS, GridModel, InverterPlant};
+use quorumloop_controller::{PlantSettings, Registry};
+pub use settings::{Settings, Tracking};
+pub use signal::Limits;
+
+/// Registers `inverter` and `droop` on the IEEE 1547 profile, and `inverter-50hz` and `droop-50hz` on the GB profile.
+///
+/// # Panics
+///
+/// If `registry` already has one of these names.
+pub fn register_controllers(registry: &mut Registry) {
+    for (suffix, profile) in [("", Settings::new_ieee_1547()), ("-50hz", Settings::new_gb())] {
+        for (name, tracking) in [("inverter", Tracking::Predictive), ("droop", Tracking::Proportional)] {
+            let grid = GridModel::new_interconnected(profile.nominal_frequency_hz);
+            let settings = Settings { tracking, ..profile.clone() };
+            let controller = InverterController::new(format!("{name}{suffix}"), settings);
+            let create_plant = move |settings: &PlantSettings| InverterPlant::new(settings, grid);
+            if let Err(error) = registry.register(controller, create_plant, &EVENT_KINDS) {
+                panic!("{error}");
+            }
+        }
+    }
+}

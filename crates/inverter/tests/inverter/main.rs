@@ -1,0 +1,5 @@
+//! Tests of the reference controller through its `Program`, in closed loop with the plant.
+
+mod closed_loop;
+mod fixture;
+mod protection;

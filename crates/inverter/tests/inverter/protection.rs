@@ -1,0 +1,143 @@
+//! Trips, stale inputs and lost state.
+
+use quorumloop_controller::ClosedLoop;
+use quorumloop_inverter::Settings;
+use quorumloop_inverter::site::{Mode, channel, setpoint, switch};
+
+use crate::fixture::*;
+
+fn create_tripped_loop() -> ClosedLoop {
+    let mut site = create_settled_loop(Settings::new_ieee_1547());
+    run_periods(&mut site, 100, impose_grid(1.25, 60.0));
+    assert_eq!(get_mode(&site), Mode::Trip);
+    site
+}
+
+fn lose_state(site: &mut ClosedLoop, replacement_state: &[u8]) {
+    site.state.copy_from_slice(replacement_state);
+    site.context.is_state_lost = true;
+    site.context.previous_period = i64::MIN;
+}
+
+/// Returns the initial state, and a state from before any trip.
+fn create_replacement_states() -> [Vec<u8>; 2] {
+    [create_registered_loop("inverter", 0, 0.0).state, create_settled_loop(Settings::new_ieee_1547()).state]
+}
+
+#[test]
+fn stale_channels_give_the_safe_setpoints_until_they_return() {
+    for (channel_index, age_limit) in [
+        (channel::FREQUENCY, 50),
+        (channel::DC_CURRENT, 50),
+        (channel::STATE_OF_CHARGE, 1500),
+        (channel::FEEDBACK.start, 50),
+    ] {
+        let mut site = create_settled_loop(Settings::new_ieee_1547());
+        run_periods(&mut site, age_limit, |readings| readings[channel_index] = f32::NAN);
+        assert_near(get_power_kw(&site), DISPATCH_KW, 0.1);
+        run_periods(&mut site, 1, |readings| readings[channel_index] = f32::INFINITY);
+        assert_eq!(site.applied, site.program.get_default_setpoints());
+        site.run_period().unwrap();
+        assert_eq!(get_mode(&site), Mode::Run);
+        assert_near(get_power_kw(&site), 25.0, 0.01);
+    }
+}
+
+#[test]
+fn alarms_and_switches_trip_at_once() {
+    let closed = switch::BREAKER_CLOSED | switch::CONTACTOR_CLOSED;
+    for (channel_index, reading) in [
+        (channel::BATTERY_ALARMS, 8.0),
+        (channel::HYDROGEN, 1500.0),
+        (channel::INSULATION_RESISTANCE, 0.05),
+        (channel::SWITCH_STATUS, (closed | switch::EMERGENCY_STOP) as f32),
+        (channel::SWITCH_STATUS, switch::BREAKER_CLOSED as f32),
+        (channel::SWITCH_STATUS, switch::CONTACTOR_CLOSED as f32),
+    ] {
+        let mut site = create_settled_loop(Settings::new_ieee_1547());
+        run_periods(&mut site, 1, |readings| readings[channel_index] = reading);
+        assert_eq!((get_mode(&site), get_power_kw(&site)), (Mode::Trip, 0.0), "channel {channel_index}");
+    }
+}
+
+#[test]
+fn trip_timers_count_skipped_periods_only_after_the_excursion_was_seen() {
+    let mut site = create_settled_loop(Settings::new_ieee_1547());
+    (0..200).for_each(|_| site.skip_period());
+    run_periods(&mut site, 1, impose_grid(1.25, 60.0));
+    (0..77).for_each(|_| site.skip_period());
+    run_periods(&mut site, 1, impose_grid(1.25, 60.0));
+    assert_eq!(get_mode(&site), Mode::Cease);
+    run_periods(&mut site, 1, impose_grid(1.25, 60.0));
+    assert_eq!(get_mode(&site), Mode::Trip);
+}
+
+#[test]
+fn a_tripped_site_returns_after_300_s_and_ramps_for_300_s() {
+    let mut site = create_tripped_loop();
+    run_periods(&mut site, 10 * PERIODS_PER_S, |_| {});
+    run_periods(&mut site, 1, impose_grid(1.0, 60.2));
+    run_periods(&mut site, 300 * PERIODS_PER_S - 1, |_| {});
+    assert_eq!(get_mode(&site), Mode::Trip);
+    site.run_period().unwrap();
+    assert_eq!((get_mode(&site), get_power_kw(&site)), (Mode::Run, 0.0));
+    run_periods(&mut site, 30 * PERIODS_PER_S, |_| {});
+    assert_near(get_power_kw(&site), 250.0, 1.0);
+}
+
+#[test]
+fn the_actuator_keeps_a_trip_latched_through_missed_periods() {
+    let mut site = create_tripped_loop();
+    site.skip_period();
+    site.skip_period();
+    assert_eq!(site.applied, [0.0, 0.0, Mode::Trip.to_value(), 100.0]);
+}
+
+#[test]
+fn a_trip_stays_latched_after_lost_state() {
+    let applied_mode_channel = channel::FEEDBACK.start + setpoint::MODE;
+    for replacement_state in create_replacement_states() {
+        for invalid_channel in [applied_mode_channel, channel::SWITCH_STATUS] {
+            let mut site = create_tripped_loop();
+            lose_state(&mut site, &replacement_state);
+            run_periods(&mut site, 1, |readings| readings[invalid_channel] = f32::NAN);
+            assert_eq!(get_mode(&site), Mode::Trip);
+            run_periods(&mut site, PERIODS_PER_S, |_| {});
+            assert_eq!(get_mode(&site), Mode::Trip);
+        }
+    }
+}
+
+#[test]
+fn after_lost_state_the_controller_waits_for_the_feedback_and_the_breaker() {
+    let hide_status = |readings: &mut [f32]| {
+        readings[channel::SWITCH_STATUS] = f32::NAN;
+        readings[channel::FEEDBACK].fill(f32::NAN);
+    };
+    for replacement_state in create_replacement_states() {
+        for (mut site, expected_mode) in
+            [(create_tripped_loop(), Mode::Trip), (create_settled_loop(Settings::new_ieee_1547()), Mode::Run)]
+        {
+            lose_state(&mut site, &replacement_state);
+            for _ in 0..10 {
+                run_periods(&mut site, 1, hide_status);
+                assert_eq!(site.applied, site.program.get_default_setpoints());
+            }
+            site.run_period().unwrap();
+            assert_eq!(get_mode(&site), expected_mode);
+        }
+    }
+}
+
+#[test]
+fn the_operator_can_stop_and_trip_the_site() {
+    for (requested_mode, mode_after_expiry) in [(Mode::Standby, Mode::Run), (Mode::Trip, Mode::Trip)] {
+        let mut site = create_settled_loop(Settings::new_ieee_1547());
+        site.command = Some(vec![1000.0, 0.0, requested_mode.to_value()]);
+        site.run_period().unwrap();
+        assert_eq!((get_mode(&site), get_power_kw(&site)), (requested_mode, 0.0));
+        site.command = None;
+        site.run_period().unwrap();
+        assert_eq!(get_mode(&site), mode_after_expiry);
+    }
+}
