@@ -1,1 +1,26 @@
-//! Schedules the control loops of one quorumloop node, without I/O.
+//! Runs the many loops of one node: routing, batching, budgets and step scheduling. It does no I/O and starts no
+//! thread. A driver creates the node's [`Worker`]s and polls each with a [`Host`], in real or in virtual time.
+//!
+//! No work depends on one worker. Each has its usual shards, for the cache, but takes over any shard that its usual
+//! worker leaves unattended, and repeats work that another has held for too long. A shard's lock covers only protocol
+//! transitions, never a step, a signature or a system call.
+
+mod actuator;
+mod budget;
+mod cluster;
+mod host;
+mod lane;
+mod link;
+mod record;
+mod replica;
+mod roots;
+mod schedule;
+mod sensor;
+
+pub use actuator::{ActuatorDevice, create_actuator_workers};
+pub use cluster::{Cluster, ClusterError, Node, Role, SHARD_SIZE_MAX, Shard};
+pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
+pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing};
+pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};
+pub use replica::create_replica_workers;
+pub use sensor::{SensorDevice, create_sensor_workers};

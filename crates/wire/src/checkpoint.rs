@@ -18,7 +18,7 @@ impl CheckpointId {
         output.extend(self.slot.to_le_bytes());
     }
 
-    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self { epoch: reader.read_number("epoch")?, slot: reader.read_number("slot")? })
     }
 }

@@ -54,7 +54,7 @@ impl ReplicaSet {
         (0..REPLICA_COUNT).filter(move |&replica| self.contains(replica))
     }
 
-    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.read_index("replica_set", 1 << REPLICA_COUNT).map(|bits| Self(bits as u8))
     }
 }

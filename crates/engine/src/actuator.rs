@@ -1,0 +1,254 @@
+//! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
+
+use crate::budget::Budget;
+use crate::lane::Lane;
+use crate::link::Datagram;
+use crate::roots::RootCache;
+use crate::schedule::{Board, Service, Station, create_workers};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
+use quorumloop_wire::{
+    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, MerkleTree, OutputStatement, Period, Sample, SignedBatch, Time,
+    decode_floats, encode_floats,
+};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+/// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
+/// verifies half as many again, so a correct replica is never refused and a faulty one cannot use up its time.
+pub(crate) const ROOT_RATE: usize = 8;
+pub(crate) const ROOT_BURST: usize = 4;
+
+/// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
+pub trait ActuatorDevice: Send {
+    /// Called at most once per period, in increasing order and before the deadline, with setpoints that 2 replicas signed.
+    fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]);
+    /// `period` has ended without setpoints. The device must hold `safe_setpoints`.
+    fn signal_miss(&mut self, period: Period, safe_setpoints: &[f32]);
+}
+
+struct Loop {
+    actuator: Actuator,
+    device: Box<dyn ActuatorDevice>,
+    /// What the device last applied or was told to hold.
+    held: Vec<f32>,
+}
+
+struct ActuatorService {
+    /// Per lane and loop: the last period that was applied. Workers read it to skip votes without taking the lock.
+    applied_periods: Arc<[Box<[AtomicI64]>]>,
+    roots: RootCache,
+    tree: MerkleTree,
+    /// Indexes of the inbox's datagrams whose signature is valid.
+    verified: Vec<usize>,
+    last_link_index: usize,
+    feedback: DatagramBuffer,
+    setpoint_bytes: Vec<u8>,
+    encoded_sample: Vec<u8>,
+}
+
+pub fn create_actuator_workers(
+    node: Node,
+    clock: Clock,
+    mut create_device: impl FnMut(LoopId) -> Box<dyn ActuatorDevice>,
+) -> Vec<Box<dyn Worker>> {
+    let cluster = &node.cluster;
+    let create_budget = || Budget::new(ROOT_RATE * 3 / 2, cluster.settings.timing.period_ns, ROOT_BURST * 3 / 2);
+    let create_lane = |shard: &Shard| {
+        let loops = shard.loops.clone().map(|loop_id| Loop {
+            actuator: Actuator::new(&cluster.settings, clock),
+            device: create_device(loop_id),
+            held: cluster.program.get_default_setpoints(),
+        });
+        Lane::new(&node, shard, loops.collect(), create_budget)
+    };
+    let lanes = node.get_shards().map(create_lane).collect();
+    let applied_periods: Arc<[_]> = node.get_shards().map(|x| x.loops.clone().map(|_| 0.into()).collect()).collect();
+    create_workers(node, lanes, |_| ActuatorService {
+        applied_periods: applied_periods.clone(),
+        roots: RootCache::new(),
+        tree: MerkleTree::default(),
+        verified: Vec::with_capacity(256),
+        last_link_index: 0,
+        feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
+        setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
+        encoded_sample: allocate_vector(2 * FRAME_SIZE_MAX),
+    })
+}
+
+impl ActuatorService {
+    /// Takes one link at a time, in turn. A worker that stalls then holds the votes of only one replica, and a faulty
+    /// replica gets no more than its share of the verifications.
+    fn select_link(&mut self, links: LinkSet) -> LinkSet {
+        let later_links = links >> self.last_link_index >> 1 << self.last_link_index << 1;
+        let links = if later_links == 0 { links } else { later_links };
+        self.last_link_index = links.trailing_zeros() as usize % LinkSet::BITS as usize;
+        links & links.wrapping_neg()
+    }
+
+    /// Returns the batch if one of its votes is for a period that has not been applied and has not long ended.
+    fn find_useful_batch<'a>(
+        &self,
+        board: &Board<Vec<Loop>>,
+        lane_index: usize,
+        datagram: Datagram<'a>,
+        period: Period,
+    ) -> Result<Option<SignedBatch<'a>>, DropReason> {
+        let lane = &board.lanes[lane_index];
+        if !matches!((datagram.kind, lane.links[datagram.link_index].role), (Kind::Outputs, Role::Replica(_))) {
+            return Err(DropReason::Malformed);
+        }
+        let batch = SignedBatch::parse(datagram.payload)?;
+        for statement in batch.get_statements() {
+            let vote = OutputStatement::parse(statement)?;
+            let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
+            if vote.period >= period && vote.period > self.applied_periods[lane_index][loop_index].load(Relaxed) {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    fn verify_batches(&mut self, station: &Station<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
+        let (board, lane) = (&*station.board, &station.board.lanes[lane_index]);
+        let period = board.node.cluster.settings.timing.get_period(host.read_clock().now);
+        self.verified.clear();
+        for (index, datagram) in station.inbox.get_datagrams().enumerate() {
+            let link = &lane.links[datagram.link_index];
+            let result = self.find_useful_batch(board, lane_index, datagram, period).and_then(|batch| {
+                let Some(batch) = batch else { return Ok(()) };
+                station.duty.leave_lanes(board, host);
+                let root = batch.compute_root(&mut self.tree)?;
+                self.roots.verify_root(&board.node, link.peer, &root, Some(link), host)?;
+                self.verified.push(index);
+                Ok(())
+            });
+            if let Err(reason) = result {
+                lane.count_drops(link, reason, 1);
+            }
+        }
+    }
+
+    /// Applies or signals whatever is due for one loop. The clock is read anew before each action.
+    fn poll_loop(&mut self, node: &Node, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
+        let mut applied_period = None;
+        loop {
+            let clock = visit.host.read_clock();
+            let period = match state.actuator.poll_action(clock) {
+                None => return applied_period,
+                Some(Action::Apply { epoch, period, setpoints, voters }) => {
+                    state.held.iter_mut().zip(decode_floats(setpoints)).for_each(|(held, value)| *held = value);
+                    state.device.apply_setpoints(period, &state.held);
+                    let delay = clock.monotonic - visit.clock.monotonic;
+                    visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
+                    self.push_feedback(loop_id, period, &state.held);
+                    period
+                }
+                Some(Action::SignalMiss { first_period, period_count }) => {
+                    let last_period = first_period + period_count - 1;
+                    node.cluster.program.write_safe_setpoints(&mut state.held);
+                    state.device.signal_miss(last_period, &state.held);
+                    self.push_feedback(loop_id, last_period, &state.held);
+                    let setpoints = &self.setpoint_bytes;
+                    visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
+                    continue;
+                }
+            };
+            applied_period = Some(period);
+            if !state.actuator.has_enough_votes() {
+                return applied_period;
+            }
+        }
+    }
+
+    /// Leaves the encoded `setpoints` in `setpoint_bytes`.
+    fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
+        self.setpoint_bytes.clear();
+        encode_floats(setpoints, &mut self.setpoint_bytes);
+        self.encoded_sample.clear();
+        Sample { loop_id, period, source: 0, values: &self.setpoint_bytes }.encode(&mut self.encoded_sample);
+        self.feedback.push_message(Kind::Feedback, &self.encoded_sample);
+    }
+}
+
+/// What is needed while the lock is held.
+struct Visit<'a> {
+    clock: Clock,
+    block: &'a mut BlockWriter,
+    host: &'a mut dyn Host,
+}
+
+/// Stores the votes of a verified batch.
+fn store_votes(
+    lane: &Lane<Vec<Loop>>,
+    loops: &mut [Loop],
+    datagram: Datagram,
+    visit: &mut Visit,
+) -> Result<(), DropReason> {
+    let Role::Replica(replica) = lane.links[datagram.link_index].role else { return Err(DropReason::Malformed) };
+    visit.block.push_record(&Record::Votes { replica, payload: datagram.payload });
+    let statements = SignedBatch::parse(datagram.payload)?.get_statements();
+    visit.host.note_work(Work::Messages(statements.len()));
+    for statement in statements {
+        let vote = OutputStatement::parse(statement)?;
+        let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
+        loops[loop_index].actuator.store_vote(replica, &vote, visit.clock)?;
+    }
+    Ok(())
+}
+
+impl Service for ActuatorService {
+    type State = Vec<Loop>;
+
+    fn serve_lane(
+        &mut self,
+        station: &mut Station<Vec<Loop>>,
+        lane_index: usize,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> bool {
+        let lane = &station.board.lanes[lane_index];
+        let mut links = host.poll_links(lane.shard.id);
+        let mut has_read = false;
+        while !has_read && links != 0 {
+            let link = self.select_link(links);
+            links &= !link;
+            has_read = station.inbox.receive_datagrams(&station.board.node, lane, link, now, host);
+        }
+        if !has_read {
+            if !lane.is_due(now) {
+                return false;
+            }
+            station.inbox.clear();
+        }
+        self.verify_batches(station, lane_index, host);
+
+        let Station { board, inbox, sender, block, .. } = station;
+        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        let Some((mut loops, clock)) = lane.lock_state(host) else { return true };
+        block.start_block(clock);
+        inbox.record_late_hops(node, lane, clock, block);
+        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);
+        let visit = &mut Visit { clock, block, host };
+        for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
+            if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
+                lane.count_drops(&lane.links[datagram.link_index], reason, 1);
+            }
+        }
+        for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
+            if (is_due || state.actuator.has_enough_votes())
+                && let Some(period) = self.poll_loop(node, loop_id, state, visit)
+            {
+                self.applied_periods[lane_index][loop_index].store(period, Relaxed);
+            }
+        }
+        if is_due {
+            let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
+            lane.wake_at.store(wake_times.min().expect("a shard has a loop"), Relaxed);
+        }
+        lane.record_block(block, host);
+        drop(loops);
+        sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
+        true
+    }
+}

@@ -1,0 +1,197 @@
+//! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
+
+use arrayvec::ArrayVec;
+use quorumloop_controller::Program;
+use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
+use quorumloop_wire::{
+    BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
+    SOURCE_COUNT_MAX, SecretKey, ShardId,
+};
+use std::ops::Range;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The outputs of one shard fit in one signed batch.
+pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
+pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
+
+/// Consecutive loops on the same nodes. They share datagrams, signatures and, within a node, a lock.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard {
+    pub id: ShardId,
+    pub loops: Range<LoopId>,
+    /// By replica index. The unreplicated baseline has only one.
+    pub replicas: Vec<NodeId>,
+    /// The sensor node of each source.
+    pub sources: Vec<NodeId>,
+    pub actuator: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// With its replica index.
+    Replica(usize),
+    Sensor,
+    Actuator,
+}
+
+impl Shard {
+    pub fn find_role(&self, node_id: NodeId) -> Option<Role> {
+        (self.replicas.iter().position(|&id| id == node_id).map(Role::Replica))
+            .or(self.sources.contains(&node_id).then_some(Role::Sensor))
+            .or((self.actuator == node_id).then_some(Role::Actuator))
+    }
+
+    /// The nodes with which `node_id` exchanges this shard's datagrams. The order defines the link indexes.
+    pub fn get_peers(&self, node_id: NodeId) -> ArrayVec<NodeId, LINK_COUNT_MAX> {
+        let is_sensor = self.sources.contains(&node_id);
+        let sensors = self.sources.iter().filter(|_| !is_sensor);
+        let mut peers = ArrayVec::new();
+        for &peer in sensors.chain(&self.replicas).chain([&self.actuator]) {
+            if peer != node_id && !peers.contains(&peer) {
+                peers.push(peer);
+            }
+        }
+        peers
+    }
+
+    /// The index of `loop_id` within the shard.
+    #[inline]
+    pub fn find_loop_index(&self, loop_id: LoopId) -> Option<usize> {
+        self.loops.contains(&loop_id).then(|| (loop_id - self.loops.start) as usize)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClusterError {
+    #[error(
+        "period_us={period_us} is too short for delay_bound_us={delay_bound_us}: a period must last 8 delay bounds"
+    )]
+    PeriodTooShort { period_us: i64, delay_bound_us: i64 },
+    #[error("shard {0} must have 1 to {SHARD_SIZE_MAX} loops, and each of its roles on a different known node")]
+    InvalidShard(ShardId),
+    #[error(transparent)]
+    Key(#[from] KeyError),
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub id: ClusterId,
+    pub program: Program,
+    pub settings: Settings,
+    /// Indexed by shard id, in loop order.
+    pub shards: Vec<Shard>,
+    /// Indexed by node id.
+    pub public_keys: Vec<PublicKey>,
+    pub fingerprint: Fingerprint,
+}
+
+impl Cluster {
+    pub fn new(
+        id: ClusterId,
+        program: Program,
+        timing: Timing,
+        mode: ExecutionMode,
+        candidate_limit: usize,
+        shards: Vec<Shard>,
+        public_keys: Vec<PublicKey>,
+    ) -> Result<Self, ClusterError> {
+        if timing.delay_bound_ns <= 0 || timing.period_ns < 8 * timing.delay_bound_ns {
+            let (period_us, delay_bound_us) = (timing.period_ns / 1000, timing.delay_bound_ns / 1000);
+            return Err(ClusterError::PeriodTooShort { period_us, delay_bound_us });
+        }
+        let description = program.get_description();
+        let replica_count = if mode == ExecutionMode::Unreplicated { 1 } else { REPLICA_COUNT };
+        for (index, shard) in shards.iter().enumerate() {
+            let has_role = |node_id: NodeId, role| {
+                usize::from(node_id) < public_keys.len() && shard.find_role(node_id) == Some(role)
+            };
+            let is_valid = usize::from(shard.id) == index
+                && (1..=SHARD_SIZE_MAX).contains(&shard.loops.len())
+                && (shard.replicas.len(), shard.sources.len()) == (replica_count, description.sources.len())
+                && shard.replicas.iter().enumerate().all(|(index, &id)| has_role(id, Role::Replica(index)))
+                && shard.sources.iter().all(|&id| has_role(id, Role::Sensor))
+                && has_role(shard.actuator, Role::Actuator);
+            if !is_valid {
+                return Err(ClusterError::InvalidShard(shard.id));
+            }
+        }
+        let frame_sizes: Vec<_> =
+            description.sources.iter().map(|x| x.channel_indexes.len() * size_of::<f32>()).collect();
+        let settings = Settings {
+            timing,
+            mode,
+            candidate_limit,
+            frame_layout: FrameLayout::new(&frame_sizes, frame_sizes.len()),
+            state_size: program.get_state_size(),
+            setpoint_count: description.setpoints.len(),
+        };
+        let fingerprint = compute_fingerprint(&program, timing, &shards);
+        Ok(Self { id, program, settings, shards, public_keys, fingerprint })
+    }
+
+    /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes.
+    pub fn get_shards_of(&self, node_id: NodeId) -> impl Iterator<Item = &Shard> + Clone {
+        self.shards.iter().filter(move |shard| shard.find_role(node_id).is_some())
+    }
+
+    pub fn find_shard(&self, loop_id: LoopId) -> Option<&Shard> {
+        let shard = self.shards.get(self.shards.partition_point(|shard| shard.loops.end <= loop_id))?;
+        shard.loops.contains(&loop_id).then_some(shard)
+    }
+}
+
+fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard]) -> Fingerprint {
+    fn hash_numbers(numbers: impl IntoIterator<Item = i64>) -> u64 {
+        xxh3_64(&numbers.into_iter().flat_map(i64::to_le_bytes).collect::<Vec<_>>())
+    }
+    let placement = shards.iter().flat_map(|shard| {
+        let nodes = shard.replicas.iter().chain(&shard.sources).chain([&shard.actuator]).map(|&id| i64::from(id));
+        nodes.chain([shard.loops.start.into(), shard.loops.end.into()])
+    });
+    Fingerprint {
+        controller: program.get_fingerprint() as u32,
+        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns]) as u16,
+        placement: hash_numbers(placement) as u16,
+    }
+}
+
+/// One node's view of the cluster.
+#[derive(Clone)]
+pub struct Node {
+    pub cluster: Arc<Cluster>,
+    pub keyring: Arc<Keyring>,
+    pub worker_count: usize,
+    /// Must be freshly random in every process: it makes the MAC nonces unique.
+    pub nonce_seed: u128,
+}
+
+impl Node {
+    /// Derives keys only for the node's own peers, so the cost does not grow with the fleet.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        node_id: NodeId,
+        secret_key: &SecretKey,
+        worker_count: usize,
+        nonce_seed: u128,
+    ) -> Result<Self, ClusterError> {
+        let peers = cluster.get_shards_of(node_id).flat_map(|shard| shard.get_peers(node_id));
+        let node_ids: std::collections::BTreeSet<NodeId> = peers.chain([node_id]).collect();
+        let public_keys = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)]));
+        let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
+        Ok(Self { cluster, keyring, worker_count, nonce_seed })
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.keyring.node_id
+    }
+
+    pub fn get_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.cluster.get_shards_of(self.get_id())
+    }
+
+    /// The worker that usually serves a lane.
+    pub fn get_usual_worker(&self, lane_index: usize) -> usize {
+        lane_index % self.worker_count
+    }
+}

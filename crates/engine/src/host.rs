@@ -1,0 +1,92 @@
+//! The boundary between the engine and whatever drives it.
+
+use quorumloop_controller::{Program, StepContext, StepError};
+use quorumloop_protocol::Clock;
+use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
+
+/// The most bytes that one [`Host::receive_datagrams`] returns.
+pub const RECEIVE_SIZE_MAX: usize = 65536;
+
+/// Bit `i` represents link `i` of a shard, in the order of [`Shard::get_peers`](crate::Shard::get_peers).
+pub type LinkSet = u16;
+
+/// One thread's share of a node. Workers of one node may be polled concurrently.
+pub trait Worker: Send {
+    /// Does one short unit of work, if there is any. Only a slow control step makes it long.
+    fn poll(&mut self, host: &mut dyn Host) -> Poll;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Poll {
+    /// Poll again at once.
+    Busy,
+    /// Poll again when a datagram arrives, after [`Host::wake_workers`], or at the monotonic time `wake_at`.
+    Idle {
+        wake_at: Time,
+        /// A datagram is waiting that the worker may not read yet, so waiting for one would not block.
+        is_throttled: bool,
+    },
+}
+
+/// Consecutive datagrams from one peer.
+#[derive(Clone, Copy, Debug)]
+pub struct Reception {
+    pub size: usize,
+    /// The size of each datagram but the last.
+    pub segment_size: usize,
+}
+
+/// The arguments of one control step.
+pub struct Step<'a> {
+    pub program: &'a Program,
+    pub context: StepContext,
+    pub frames: &'a [&'a [u8]],
+    pub state: &'a mut [u8],
+    pub setpoints: &'a mut [f32],
+}
+
+impl Step<'_> {
+    pub fn execute(&mut self) -> Result<(), StepError> {
+        self.program.execute_step(&self.context, self.frames, self.state, self.setpoints)
+    }
+}
+
+/// Computation that a worker has just done.
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// Handled this many messages, frames or votes.
+    Messages(usize),
+    Sign,
+    Verify,
+}
+
+/// One worker's clock, network and storage. No method may block.
+pub trait Host {
+    fn read_clock(&mut self) -> Clock;
+
+    /// Returns the links of `shard` on which a datagram may be waiting.
+    fn poll_links(&mut self, shard: ShardId) -> LinkSet;
+
+    /// `buffer` has at least [`RECEIVE_SIZE_MAX`] bytes.
+    fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception>;
+
+    /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They may be lost.
+    fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
+
+    /// Takes an encoded [`Block`](crate::Block). The engine records an action before any datagram shows its effect,
+    /// and the blocks of one shard in order.
+    fn record_block(&mut self, shard: ShardId, block: &[u8]);
+
+    /// Queues a loop's newest certificate for the disk. Returns false to be asked again later.
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool;
+
+    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
+        step.execute()
+    }
+
+    /// There is work that this worker will not reach soon.
+    fn wake_workers(&mut self) {}
+
+    /// Lets a simulator advance its virtual clock.
+    fn note_work(&mut self, _work: Work) {}
+}

@@ -1,0 +1,143 @@
+//! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
+
+use crate::budget::Budget;
+use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Shard};
+use crossbeam_utils::CachePadded;
+use quorumloop_protocol::{Clock, Rejection};
+use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Time};
+use spin::mutex::{SpinMutex, SpinMutexGuard};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
+
+/// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
+const LOCK_TIMEOUT: Time = 200_000;
+
+pub struct Link {
+    pub peer: NodeId,
+    pub role: Role,
+    /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer.
+    pub receive_budget: Budget,
+    /// In signature verifications.
+    pub verify_budget: Budget,
+    drop_counts: [AtomicU32; DropReason::ALL.len()],
+}
+
+pub struct Lane<State> {
+    pub shard: Shard,
+    pub links: Vec<Link>,
+    state: CachePadded<SpinMutex<State>>,
+    /// Until this time the usual worker is expected to look at the lane again, so others leave it alone.
+    pub attended_until: CachePadded<AtomicI64>,
+    /// The next timer; [`Time::MIN`] if work is ready. This and the other times here are monotonic.
+    pub wake_at: AtomicI64,
+    pub visited_at: AtomicI64,
+    /// A worker is overdue with work from this lane.
+    pub needs_repeat: AtomicBool,
+    has_drops: AtomicBool,
+}
+
+/// Datagrams per period that a correct replica stays under: a recovery ballot and retransmissions on every loop.
+pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
+    let settings = &node.cluster.settings;
+    let loop_size = 2000 + 4 * settings.frame_layout.get_total_size() + settings.state_size;
+    24 + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX
+}
+
+impl<State> Lane<State> {
+    pub fn new(node: &Node, shard: &Shard, state: State, create_verify_budget: impl Fn() -> Budget) -> Self {
+        let (rate, period_ns) = (get_datagram_rate(node, shard), node.cluster.settings.timing.period_ns);
+        let links = shard.get_peers(node.get_id()).into_iter().map(|peer| Link {
+            peer,
+            role: shard.find_role(peer).expect("a peer has a role in the shard"),
+            receive_budget: Budget::new(rate, period_ns, 8 * rate),
+            verify_budget: create_verify_budget(),
+            drop_counts: Default::default(),
+        });
+        Self {
+            shard: shard.clone(),
+            links: links.collect(),
+            state: SpinMutex::new(state).into(),
+            attended_until: Default::default(),
+            wake_at: AtomicI64::new(Time::MIN),
+            visited_at: AtomicI64::new(Time::MAX),
+            needs_repeat: AtomicBool::new(false),
+            has_drops: AtomicBool::new(false),
+        }
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.state.is_locked()
+    }
+
+    /// Returns the state and a clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then
+    /// drops its input: retransmission and repetition recover it, and the worker stays available for other lanes.
+    #[inline]
+    pub fn lock_state(&self, host: &mut dyn Host) -> Option<(SpinMutexGuard<'_, State>, Clock)> {
+        let mut deadline = None;
+        loop {
+            let guard = if self.is_locked() { None } else { self.state.try_lock() };
+            let clock = host.read_clock();
+            if let Some(guard) = guard {
+                self.visited_at.store(clock.monotonic, Relaxed);
+                return Some((guard, clock));
+            }
+            if clock.monotonic > *deadline.get_or_insert(clock.monotonic + LOCK_TIMEOUT) {
+                self.links.iter().for_each(|link| self.count_drops(link, DropReason::ShardLocked, 1));
+                self.needs_repeat.store(true, Relaxed);
+                return None;
+            }
+            std::hint::spin_loop();
+        }
+    }
+
+    #[inline]
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.wake_at.load(Relaxed) || self.needs_repeat.load(Relaxed)
+    }
+
+    /// Returns true, once, if the holder of the lock must repeat the lane's work.
+    #[inline]
+    pub fn take_repeat(&self, block: &mut BlockWriter) -> bool {
+        let needs_repeat = self.needs_repeat.load(Relaxed) && self.needs_repeat.swap(false, Relaxed);
+        if needs_repeat {
+            block.push_record(&Record::Repeated);
+        }
+        needs_repeat
+    }
+
+    #[cold]
+    pub fn count_drops(&self, link: &Link, reason: DropReason, count: u32) {
+        link.drop_counts[reason as usize].fetch_add(count, Relaxed);
+        self.has_drops.store(true, Relaxed);
+    }
+
+    /// Adds the drop counts to `block` and passes it to the host. The caller holds the lock.
+    #[inline]
+    pub fn record_block(&self, block: &mut BlockWriter, host: &mut dyn Host) {
+        if self.has_drops.load(Relaxed) && self.has_drops.swap(false, Relaxed) {
+            for link in &self.links {
+                let counts = DropReason::ALL.into_iter().zip(&link.drop_counts);
+                for (reason, count) in counts.filter(|(_, count)| count.load(Relaxed) > 0) {
+                    block.push_record(&Record::Dropped { peer: link.peer, reason, count: count.swap(0, Relaxed) });
+                }
+            }
+        }
+        if let Some(bytes) = block.find_block() {
+            host.record_block(self.shard.id, bytes);
+        }
+    }
+}
+
+impl From<Rejection> for DropReason {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Malformed => Self::Malformed,
+            Rejection::OutOfRange => Self::OutOfRange,
+        }
+    }
+}
+
+impl From<quorumloop_wire::DecodeError> for DropReason {
+    fn from(_: quorumloop_wire::DecodeError) -> Self {
+        Self::Malformed
+    }
+}

@@ -1,0 +1,202 @@
+//! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
+
+use crate::cluster::LINK_COUNT_MAX;
+use crate::lane::{Lane, Link};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
+use quorumloop_protocol::{Clock, SLOT_WINDOW, allocate_bytes};
+use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Datagrams read from one link per visit, so that a busy link cannot delay the others.
+const VISIT_DATAGRAM_COUNT: usize = 32;
+/// Reads that empty a full socket buffer.
+const DISCARD_READ_COUNT_MAX: usize = 4096;
+
+/// An authenticated datagram in the [`Inbox`].
+#[derive(Clone, Copy)]
+pub struct Datagram<'a> {
+    pub link_index: usize,
+    pub kind: Kind,
+    pub payload: &'a [u8],
+}
+
+pub struct Inbox {
+    bytes: Box<[u8]>,
+    used_size: usize,
+    datagrams: Vec<(usize, Kind, Range<usize>)>,
+    /// Per link: the earliest cause of its datagrams.
+    caused_at: [Time; LINK_COUNT_MAX],
+    /// Links that have more datagrams than the visit read.
+    pub unfinished_links: LinkSet,
+    /// When a link that is over its budget can be read again.
+    pub throttled_until: Option<Time>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self {
+            bytes: allocate_bytes(8 * RECEIVE_SIZE_MAX),
+            used_size: 0,
+            datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
+            caused_at: [Time::MAX; _],
+            unfinished_links: 0,
+            throttled_until: None,
+        }
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        (self.used_size, self.unfinished_links, self.caused_at) = (0, 0, [Time::MAX; _]);
+        self.datagrams.clear();
+    }
+
+    pub fn get_datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
+        let datagrams = self.datagrams.iter().cloned();
+        datagrams.map(|(link_index, kind, range)| Datagram { link_index, kind, payload: &self.bytes[range] })
+    }
+
+    /// Replaces the contents with datagrams from `links`. Returns true if anything was read, even if it was dropped.
+    #[inline]
+    pub fn receive_datagrams<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        links: LinkSet,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> bool {
+        self.clear();
+        let is_backlog = now - lane.visited_at.load(Relaxed) > SLOT_WINDOW * node.cluster.settings.timing.period_ns;
+        let mut has_read = false;
+        for (link_index, link) in lane.links.iter().enumerate().filter(|(index, _)| links >> index & 1 == 1) {
+            let ready_at = link.receive_budget.get_ready_time();
+            if is_backlog {
+                self.discard_backlog(lane, link, host);
+            } else if now < ready_at {
+                self.throttled_until = Some(self.throttled_until.map_or(ready_at, |time| time.min(ready_at)));
+            } else {
+                let count = self.read_link(node, lane, link_index, host);
+                link.receive_budget.spend_tokens(count, now);
+                has_read |= count > 0;
+            }
+        }
+        has_read
+    }
+
+    /// After a long pause a checkpoint is both newer and cheaper than what the sockets hold.
+    #[cold]
+    fn discard_backlog<State>(&mut self, lane: &Lane<State>, link: &Link, host: &mut dyn Host) {
+        let receptions = std::iter::from_fn(|| host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes));
+        let counts = receptions.take(DISCARD_READ_COUNT_MAX).map(|x| x.size.div_ceil(x.segment_size.max(1)) as u32);
+        lane.count_drops(link, DropReason::Backlog, counts.sum());
+    }
+
+    /// Returns the number of datagrams read.
+    fn read_link<State>(&mut self, node: &Node, lane: &Lane<State>, link_index: usize, host: &mut dyn Host) -> usize {
+        let link = &lane.links[link_index];
+        let mut count = 0;
+        while count < VISIT_DATAGRAM_COUNT && self.bytes.len() - self.used_size >= RECEIVE_SIZE_MAX {
+            let buffer = &mut self.bytes[self.used_size..][..RECEIVE_SIZE_MAX];
+            let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, buffer) else { return count };
+            let (start, end) = (self.used_size, self.used_size + reception.size);
+            self.used_size = end;
+            let segment_size = reception.segment_size.max(1);
+            count += reception.size.div_ceil(segment_size).max(1);
+            for offset in (start..end).step_by(segment_size) {
+                if let Err(reason) =
+                    self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size))
+                {
+                    lane.count_drops(link, reason, 1);
+                }
+            }
+        }
+        self.unfinished_links |= 1 << link_index;
+        count
+    }
+
+    #[inline]
+    fn accept_datagram<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        link_index: usize,
+        range: Range<usize>,
+    ) -> Result<(), DropReason> {
+        let link = &lane.links[link_index];
+        let key = node.keyring.get_incoming_key(link.peer);
+        let (header, kind, payload) =
+            open_datagram(&self.bytes[range], key).map_err(|_| DropReason::Unauthenticated)?;
+        if matches!(kind, Kind::Messages | Kind::Checkpoints) {
+            compare_fingerprints(header.fingerprint, node.cluster.fingerprint)?;
+        }
+        if (header.sender, header.shard) != (link.peer, lane.shard.id)
+            || self.datagrams.len() == self.datagrams.capacity()
+        {
+            return Err(DropReason::Malformed);
+        }
+        let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
+        self.datagrams.push((link_index, kind, start..start + payload.len()));
+        if kind != Kind::Feedback {
+            self.caused_at[link_index] = self.caused_at[link_index].min(header.caused_at);
+        }
+        Ok(())
+    }
+
+    /// Records the links whose datagrams, handled at `clock`, took longer than the delay bound.
+    #[inline]
+    pub fn record_late_hops<State>(&self, node: &Node, lane: &Lane<State>, clock: Clock, block: &mut BlockWriter) {
+        for (link, &caused_at) in lane.links.iter().zip(&self.caused_at) {
+            if caused_at < clock.now - node.cluster.settings.timing.delay_bound_ns {
+                block.push_record(&Record::LateHop { peer: link.peer, caused_at });
+            }
+        }
+    }
+}
+
+fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<(), DropReason> {
+    match received {
+        _ if received.controller != expected.controller => Err(DropReason::ControllerDiffers),
+        _ if received.timing != expected.timing => Err(DropReason::TimingDiffers),
+        _ if received.placement != expected.placement => Err(DropReason::PlacementDiffers),
+        _ => Ok(()),
+    }
+}
+
+/// Authenticates and sends a worker's datagrams.
+pub struct Sender {
+    nonces: NonceSequence,
+}
+
+impl Sender {
+    pub fn new(node: &Node, worker_index: usize) -> Self {
+        Self { nonces: NonceSequence::new(node.nonce_seed.wrapping_add((worker_index as u128) << 64)) }
+    }
+
+    /// Sends `buffer` on the links whose role passes `is_recipient`, and empties it.
+    #[inline]
+    pub fn send_buffer<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        buffer: &mut DatagramBuffer,
+        caused_at: Time,
+        host: &mut dyn Host,
+        is_recipient: impl Fn(Role) -> bool,
+    ) {
+        if buffer.is_empty() {
+            return;
+        }
+        let header =
+            Header { sender: node.get_id(), shard: lane.shard.id, fingerprint: node.cluster.fingerprint, caused_at };
+        let overflow_count = buffer.take_overflow_count();
+        for link in lane.links.iter().filter(|link| is_recipient(link.role)) {
+            let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
+            host.send_datagrams(lane.shard.id, link.peer, datagrams);
+            if overflow_count > 0 {
+                lane.count_drops(link, DropReason::Overflow, overflow_count);
+            }
+        }
+        buffer.clear();
+    }
+}

@@ -1,0 +1,288 @@
+//! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
+//! and then sends, signs or executes without the lock.
+
+mod outbox;
+mod shard;
+mod signatures;
+mod steps;
+
+use crate::budget::Budget;
+use crate::lane::Lane;
+use crate::schedule::{Board, Service, Station, create_workers};
+use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use outbox::{Outbox, VisitEffects};
+use quorumloop_protocol::{Clock, Priority};
+use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
+use shard::ReplicaShard;
+use signatures::Verifier;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use steps::StepBatch;
+
+/// Why a worker visits a lane, which decides the work that it takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// Outputs, and quick steps of values that are decided or likely.
+    Urgent,
+    /// One slow step of at least this priority.
+    SlowStep(Priority),
+    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
+    Background,
+}
+
+/// A lane's less urgent work, published so that idle workers find it without the lock.
+#[derive(Default)]
+struct Backlog {
+    has_slow_decided_step: AtomicBool,
+    has_slow_candidate: AtomicBool,
+    /// Agreement is in progress on a loop with a quick step.
+    has_quick_candidate: AtomicBool,
+    /// Monotonic.
+    background_at: AtomicI64,
+}
+
+struct Shared {
+    backlogs: Vec<crossbeam_utils::CachePadded<Backlog>>,
+    /// Workers that are executing a slow candidate.
+    speculating_count: AtomicUsize,
+}
+
+struct ReplicaService {
+    shared: Arc<Shared>,
+    outbox: Outbox,
+    steps: StepBatch,
+    verifier: Verifier,
+    batch: BatchBuilder,
+    signed: DatagramBuffer,
+    /// The lane for which `steps` or `verifier` hold results.
+    unfinished_lane: Option<usize>,
+    is_speculating: bool,
+}
+
+/// `load_certificate` returns a loop's certificate from the disk. One whose signatures do not verify is ignored.
+pub fn create_replica_workers<'a>(
+    node: Node,
+    host: &mut dyn Host,
+    load_certificate: impl Fn(LoopId) -> Option<&'a [u8]>,
+) -> Vec<Box<dyn Worker>> {
+    let period_ns = node.cluster.settings.timing.period_ns;
+    let mut verifier = Verifier::new(&node.cluster.settings);
+    let clock = host.read_clock();
+    let create_lane = |shard: &Shard| {
+        let mut state = ReplicaShard::new(&node, shard, clock);
+        for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
+            let certificate = load_certificate(loop_id);
+            if let Some(bytes) =
+                certificate.filter(|x| verifier.verify_certificate(&node, shard, x, None, host).is_ok())
+            {
+                // A certificate of another controller has another size. The peers then supply the state.
+                _ = replica.store_certificate(bytes);
+            }
+        }
+        Lane::new(&node, shard, state, || Budget::new(2, period_ns, 16))
+    };
+    let lanes: Vec<_> = node.get_shards().map(create_lane).collect();
+    let backlogs = lanes.iter().map(|_| Default::default()).collect();
+    let shared = Arc::new(Shared { backlogs, speculating_count: 0.into() });
+    create_workers(node, lanes, |node| ReplicaService {
+        shared: shared.clone(),
+        outbox: Outbox::new(&node.cluster.settings),
+        steps: StepBatch::new(&node.cluster.settings),
+        verifier: Verifier::new(&node.cluster.settings),
+        batch: BatchBuilder::default(),
+        signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
+        unfinished_lane: None,
+        is_speculating: false,
+    })
+}
+
+/// What a worker took from the lane to do without the lock.
+#[derive(Clone, Copy)]
+enum Task {
+    None,
+    /// With the time at which the oldest output became ready.
+    SignOutputs(Time),
+    SignCheckpoints,
+    /// With the index of the link that they came from.
+    VerifyCertificates(usize),
+    ExecuteSteps,
+}
+
+impl ReplicaService {
+    fn visit_lane(
+        &mut self,
+        station: &mut Station<ReplicaShard>,
+        lane_index: usize,
+        purpose: Purpose,
+        host: &mut dyn Host,
+    ) {
+        let Station { board, inbox, sender, block, duty } = station;
+        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        self.verifier.verify_signature_batches(node, lane, inbox, host);
+        self.unfinished_lane = None;
+        let Some((mut state, clock)) = lane.lock_state(host) else {
+            self.steps.clear();
+            return self.verifier.clear();
+        };
+        block.start_block(clock);
+        inbox.record_late_hops(node, lane, clock, block);
+        let caused_at = state.get_cause_time(clock);
+        let is_repeat = lane.take_repeat(block);
+        let effects = &mut VisitEffects::new(&mut self.outbox, block, &lane.shard);
+
+        state.store_results(&mut self.steps, &mut self.verifier, clock, effects);
+        state.store_datagrams(lane, inbox, clock, effects, host);
+        state.advance_loops(is_repeat, clock, effects, host);
+        let task = match purpose {
+            Purpose::Urgent => (state.take_outputs(&mut self.batch, clock).map(Task::SignOutputs))
+                .or_else(|| state.take_quick_steps(&mut self.steps, Priority::Observed).then_some(Task::ExecuteSteps)),
+            Purpose::SlowStep(priority) => {
+                state.take_slow_step(&mut self.steps, priority).then_some(Task::ExecuteSteps)
+            }
+            Purpose::Background => take_background_task(
+                &mut state,
+                lane,
+                &mut self.steps,
+                &mut self.verifier,
+                &mut self.batch,
+                clock,
+                effects,
+            ),
+        }
+        .unwrap_or(Task::None);
+        state.publish_status(lane, &self.shared.backlogs[lane_index]);
+        lane.record_block(block, host);
+        drop(state);
+
+        let expected_duration = self.steps.get_expected_duration();
+        let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * expected_duration;
+        duty.announce_work(board, lane_index, clock.monotonic + timeout);
+        if self.steps.is_slow() {
+            duty.leave_lanes(board, host);
+        }
+        for (replica, buffer) in self.outbox.buffers.iter_mut().enumerate() {
+            sender.send_buffer(node, lane, buffer, caused_at, host, |role| role == Role::Replica(replica));
+        }
+        match task {
+            Task::None => return,
+            Task::SignOutputs(ready_at) => {
+                self.sign_batch(node, Kind::Outputs, host);
+                return sender.send_buffer(node, lane, &mut self.signed, ready_at, host, |role| role == Role::Actuator);
+            }
+            Task::SignCheckpoints => {
+                self.sign_batch(node, Kind::Checkpoints, host);
+                self.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
+                sender.send_buffer(node, lane, &mut self.signed, clock.now, host, |role| {
+                    matches!(role, Role::Replica(_))
+                });
+            }
+            Task::VerifyCertificates(link_index) => self.verifier.verify_certificates(node, lane, link_index, host),
+            Task::ExecuteSteps => self.steps.execute_steps(node, host),
+        }
+        self.unfinished_lane = Some(lane_index);
+    }
+
+    fn sign_batch(&mut self, node: &Node, kind: Kind, host: &mut dyn Host) {
+        self.batch.sign_batch(kind, &node.keyring, &mut self.signed);
+        host.note_work(Work::Sign);
+    }
+
+    /// A slow candidate cannot be interrupted. It may start only where it delays no other loop's agreement, and only
+    /// if a worker stays free for whatever is decided meanwhile.
+    fn start_speculation(&mut self, board: &Board<ReplicaShard>, usual_lanes: &[usize]) -> bool {
+        let Shared { backlogs, speculating_count } = &*self.shared;
+        let admit = |count| (count + 1 < board.node.worker_count).then_some(count + 1);
+        self.is_speculating = !usual_lanes.iter().any(|&index| backlogs[index].has_quick_candidate.load(Relaxed))
+            && speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
+        self.is_speculating
+    }
+
+    fn stop_speculation(&mut self) {
+        if std::mem::take(&mut self.is_speculating) {
+            self.shared.speculating_count.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
+    fn find_background_work(&mut self, station: &Station<ReplicaShard>, now: Time) -> Result<(usize, Purpose), Time> {
+        let (board, duty) = (&*station.board, &station.duty);
+        let find_lane = |has_work: fn(&Backlog) -> &AtomicBool| {
+            (0..board.lanes.len())
+                .find(|&i| has_work(&self.shared.backlogs[i]).load(Relaxed) && !board.lanes[i].is_locked())
+        };
+        if let Some(lane_index) = find_lane(|backlog| &backlog.has_slow_decided_step) {
+            return Ok((lane_index, Purpose::SlowStep(Priority::Decided)));
+        }
+        if let Some(lane_index) = find_lane(|backlog| &backlog.has_slow_candidate)
+            && self.start_speculation(board, &duty.usual_lanes)
+        {
+            return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
+        }
+        let lanes = duty.get_open_lanes(board, now).filter(|&index| !board.lanes[index].is_locked());
+        match lanes.map(|index| (self.shared.backlogs[index].background_at.load(Relaxed), index)).min() {
+            Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
+            next => Err(next.map_or(Time::MAX, |(background_at, _)| background_at)),
+        }
+    }
+}
+
+fn take_background_task(
+    state: &mut ReplicaShard,
+    lane: &Lane<ReplicaShard>,
+    steps: &mut StepBatch,
+    verifier: &mut Verifier,
+    batch: &mut BatchBuilder,
+    clock: Clock,
+    effects: &mut VisitEffects,
+) -> Option<Task> {
+    if state.answer_requests(clock, effects) {
+        return None;
+    }
+    (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
+        .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
+        .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps))
+}
+
+impl Service for ReplicaService {
+    type State = ReplicaShard;
+
+    fn serve_lane(
+        &mut self,
+        station: &mut Station<ReplicaShard>,
+        lane_index: usize,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> bool {
+        self.stop_speculation();
+        let lane = &station.board.lanes[lane_index];
+        let links = host.poll_links(lane.shard.id);
+        let has_read = station.inbox.receive_datagrams(&station.board.node, lane, links, now, host);
+        let has_work = has_read || lane.is_due(now) || self.unfinished_lane.is_some();
+        if has_work {
+            self.visit_lane(station, lane_index, Purpose::Urgent, host);
+        }
+        has_work
+    }
+
+    fn find_unfinished_lane(&self) -> Option<usize> {
+        self.unfinished_lane
+    }
+
+    fn serve_background(
+        &mut self,
+        station: &mut Station<ReplicaShard>,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> Result<(), Time> {
+        let (lane_index, purpose) = self.find_background_work(station, now)?;
+        // Timers may expire during any visit, and the rules require that all pending input is read first.
+        let lane = &station.board.lanes[lane_index];
+        let links = host.poll_links(lane.shard.id);
+        station.inbox.receive_datagrams(&station.board.node, lane, links, now, host);
+        self.visit_lane(station, lane_index, purpose, host);
+        if self.unfinished_lane.is_none() {
+            self.stop_speculation();
+        }
+        Ok(())
+    }
+}

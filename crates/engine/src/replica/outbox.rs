@@ -1,0 +1,81 @@
+//! Turns the effects of a visit into datagrams and records.
+
+use super::shard::LoopSet;
+use crate::{BlockWriter, Decision, Record, SHARD_SIZE_MAX, Shard, hash_state, truncate_digest};
+use quorumloop_protocol::{Effects, Event, Execution, Settings, allocate_vector};
+use quorumloop_wire::{
+    DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, encode_floats,
+};
+
+/// A worker's unsent messages.
+pub struct Outbox {
+    /// By replica index of the recipient.
+    pub buffers: [DatagramBuffer; REPLICA_COUNT],
+    scratch: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn new(settings: &Settings) -> Self {
+        // Every loop can send two observations and a recovery round in one visit.
+        let datagram_count =
+            48 + SHARD_SIZE_MAX * (1 + (2 * settings.frame_layout.get_total_size()).div_ceil(PAYLOAD_SIZE_MAX));
+        Self {
+            buffers: std::array::from_fn(|_| DatagramBuffer::new(datagram_count)),
+            scratch: allocate_vector(PAYLOAD_SIZE_MAX),
+        }
+    }
+}
+
+pub struct VisitEffects<'a> {
+    pub outbox: &'a mut Outbox,
+    block: &'a mut BlockWriter,
+    shard: &'a Shard,
+    /// Loops that have executed a slot whose setpoints must be signed.
+    pub outputs: LoopSet,
+}
+
+impl<'a> VisitEffects<'a> {
+    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard) -> Self {
+        Self { outbox, block, shard, outputs: LoopSet::EMPTY }
+    }
+}
+
+impl Effects for VisitEffects<'_> {
+    #[inline]
+    fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
+        let Outbox { buffers, scratch } = self.outbox;
+        scratch.clear();
+        message.encode(scratch);
+        recipients.iter().for_each(|replica| buffers[replica].push_message(Kind::Messages, scratch));
+    }
+
+    #[inline]
+    fn report_execution(&mut self, execution: &Execution) {
+        let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
+        self.outputs.set_member(loop_index, execution.is_output);
+        let setpoints = &mut self.outbox.scratch;
+        setpoints.clear();
+        encode_floats(execution.setpoints, setpoints);
+        self.block.push_record(&Record::Decision(Decision {
+            loop_id: execution.loop_id,
+            position: execution.position,
+            period: execution.value.period,
+            frames: execution.value.frames.each_ref().map(truncate_digest),
+            setpoints,
+            state_hash: hash_state(execution.state),
+            is_output: execution.is_output,
+            was_candidate: execution.was_candidate,
+            execution_count: execution.execution_count as u8,
+            milestones: execution.milestones,
+        }));
+    }
+
+    fn report_event(&mut self, loop_id: LoopId, event: Event) {
+        self.block.push_record(&match event {
+            Event::Installed(certificate) => Record::Installed { certificate },
+            Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },
+            Event::Restarted(cause) => Record::Restarted { loop_id, cause },
+            Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },
+        });
+    }
+}

@@ -1,0 +1,398 @@
+//! The replicas of one shard: everything that a visit does while it holds the lock.
+
+use super::Backlog;
+use super::outbox::VisitEffects;
+use super::signatures::Verifier;
+use super::steps::{StepBatch, StepEstimate};
+use crate::actuator::{ROOT_BURST, ROOT_RATE};
+use crate::budget::Budget;
+use crate::lane::{Lane, get_datagram_rate};
+use crate::link::{Datagram, Inbox};
+use crate::{DropReason, Host, Node, Role, Shard, Work};
+use quorumloop_protocol::{Clock, Priority, Replica, Timing};
+use quorumloop_wire::{
+    BatchBuilder, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time,
+};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Visits in a row that may only store input, while a backlog is read.
+const DEFERRAL_COUNT_MAX: u32 = 64;
+/// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
+const REPLY_DATAGRAM_COUNT: usize = 12;
+/// Extra receive tokens for a datagram with a message that no correct peer in step would send.
+const REJECTION_TOKEN_COUNT: usize = 3;
+
+/// Bit `i` represents loop `i` of a shard.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct LoopSet(u64);
+
+impl LoopSet {
+    pub const EMPTY: Self = Self(0);
+
+    #[inline]
+    pub fn set_member(&mut self, index: usize, is_member: bool) {
+        self.0 = self.0 & !(1 << index) | u64::from(is_member) << index;
+    }
+
+    fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    fn select(self, other: Self, is_member: bool) -> Self {
+        Self(self.0 & if is_member { other.0 } else { !other.0 })
+    }
+}
+
+impl Iterator for LoopSet {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        let index = (self.0 != 0).then(|| self.0.trailing_zeros() as usize);
+        self.0 &= self.0.wrapping_sub(1);
+        index
+    }
+}
+
+/// Which loops have which work, so that a visit touches only those.
+#[derive(Default)]
+struct Pending {
+    input: LoopSet,
+    decided_steps: LoopSet,
+    likely_steps: LoopSet,
+    alternative_steps: LoopSet,
+    /// Loops whose open slot has not been decided, though its period has started.
+    undecided: LoopSet,
+    outputs: LoopSet,
+    unsigned_checkpoints: LoopSet,
+    /// By peer.
+    certificates: [LoopSet; REPLICA_COUNT],
+    requests: [LoopSet; REPLICA_COUNT],
+}
+
+pub struct ReplicaShard {
+    pub replicas: Vec<Replica>,
+    first_loop_id: LoopId,
+    timing: Timing,
+    pending: Pending,
+    estimates: Vec<StepEstimate>,
+    slow_loops: LoopSet,
+    /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
+    wake_times: Vec<Time>,
+    wake_at: Time,
+    oldest_output_at: Time,
+    checkpoints_due_at: Time,
+    root_budget: Budget,
+    /// By peer, in datagrams.
+    reply_budgets: [Budget; REPLICA_COUNT],
+    /// By peer: the loop after the last one answered.
+    reply_cursors: [usize; REPLICA_COUNT],
+    deferral_count: u32,
+}
+
+impl ReplicaShard {
+    pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
+        let (settings, program) = (&node.cluster.settings, &node.cluster.program);
+        let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
+        let mut state = vec![0; settings.state_size];
+        let replicas = shard.loops.clone().map(|loop_id| {
+            program.write_initial_state(loop_id, &mut state);
+            Replica::new(settings, loop_id, index, shard.id.into(), &state, clock)
+        });
+        let reply_rate = get_datagram_rate(node, shard) / 2;
+        Self {
+            replicas: replicas.collect(),
+            first_loop_id: shard.loops.start,
+            timing: settings.timing,
+            pending: Pending::default(),
+            estimates: vec![StepEstimate::default(); shard.loops.len()],
+            slow_loops: LoopSet::EMPTY,
+            wake_times: vec![clock.monotonic; shard.loops.len()],
+            wake_at: clock.monotonic,
+            oldest_output_at: 0,
+            checkpoints_due_at: 0,
+            root_budget: Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST),
+            reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 6 * reply_rate)),
+            reply_cursors: [0; _],
+            deferral_count: 0,
+        }
+    }
+
+    /// When this visit should have happened, on the shared clock: earlier than now if a timer is overdue.
+    pub fn get_cause_time(&self, clock: Clock) -> Time {
+        self.wake_at.min(clock.monotonic) + clock.get_offset()
+    }
+
+    /// Returns a loop's replica, ready for input.
+    #[inline]
+    fn open_replica(&mut self, loop_index: usize, clock: Clock, effects: &mut VisitEffects) -> &mut Replica {
+        self.pending.input.set_member(loop_index, true);
+        self.replicas[loop_index].set_clock(clock, effects);
+        &mut self.replicas[loop_index]
+    }
+
+    /// Takes what the worker computed without the lock.
+    pub fn store_results(
+        &mut self,
+        steps: &mut StepBatch,
+        verifier: &mut Verifier,
+        clock: Clock,
+        effects: &mut VisitEffects,
+    ) {
+        for step in steps.get_steps() {
+            self.estimates[step.loop_index].add_sample(step.duration);
+            self.slow_loops.set_member(step.loop_index, self.estimates[step.loop_index].is_slow());
+            self.open_replica(step.loop_index, clock, effects).complete_step(&mut step.job);
+        }
+        // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
+        for (signature, proof) in verifier.get_signatures() {
+            let replica = self.open_replica(signature.loop_index, clock, effects);
+            _ = replica.store_signature(signature.signer, signature.checkpoint, proof);
+        }
+        for (loop_index, certificate) in verifier.get_certificates() {
+            _ = self.open_replica(loop_index, clock, effects).store_certificate(certificate);
+        }
+        steps.clear();
+        verifier.clear();
+    }
+
+    pub fn store_datagrams(
+        &mut self,
+        lane: &Lane<Self>,
+        inbox: &Inbox,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        host: &mut dyn Host,
+    ) {
+        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints) {
+            let (link, mut reader) = (&lane.links[datagram.link_index], Reader::new(datagram.payload));
+            let (mut message_count, mut has_rejection) = (0, false);
+            while !reader.is_empty() {
+                message_count += 1;
+                if let Err(reason) = self.store_next_message(lane, datagram, &mut reader, clock, effects) {
+                    lane.count_drops(link, reason, 1);
+                    has_rejection = true;
+                    if reason == DropReason::Malformed {
+                        break;
+                    }
+                }
+            }
+            if has_rejection {
+                link.receive_budget.spend_tokens(REJECTION_TOKEN_COUNT, clock.monotonic);
+            }
+            host.note_work(Work::Messages(message_count));
+        }
+        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
+        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
+        self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
+    }
+
+    #[inline]
+    fn store_next_message(
+        &mut self,
+        lane: &Lane<Self>,
+        datagram: Datagram,
+        reader: &mut Reader,
+        clock: Clock,
+        effects: &mut VisitEffects,
+    ) -> Result<(), DropReason> {
+        let link = &lane.links[datagram.link_index];
+        let find_index = |loop_id| lane.shard.find_loop_index(loop_id).ok_or(DropReason::OutOfRange);
+        match (datagram.kind, link.role) {
+            (Kind::Messages, Role::Replica(sender)) => {
+                let message = Message::decode(reader)?;
+                Ok(self.open_replica(find_index(message.loop_id)?, clock, effects).store_message(sender, &message)?)
+            }
+            (Kind::Frames, Role::Sensor) => {
+                let Sample { loop_id, period, source, values } = Sample::decode(reader)?;
+                if lane.shard.sources.get(source) != Some(&link.peer) {
+                    return Err(DropReason::Malformed);
+                }
+                Ok(self.open_replica(find_index(loop_id)?, clock, effects).store_frame(period, source, values)?)
+            }
+            _ => Err(DropReason::Malformed),
+        }
+    }
+
+    /// Applies the rules of every loop that has input or an expired timer.
+    pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, effects: &mut VisitEffects, host: &mut dyn Host) {
+        for index in 0..if is_repeat || clock.monotonic >= self.wake_at { self.replicas.len() } else { 0 } {
+            if is_repeat {
+                let replica = self.open_replica(index, clock, effects);
+                replica.repeat_work(effects);
+                effects.outputs.set_member(index, replica.find_output().is_some());
+            } else if clock.monotonic >= self.wake_times[index] {
+                self.pending.input.set_member(index, true);
+            }
+        }
+        let had_outputs = !self.pending.outputs.is_empty();
+        let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
+        for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
+            let replica = &mut self.replicas[index];
+            replica.set_clock(clock, effects);
+            replica.apply_rules(effects);
+            replica.save_certificate(|bytes| host.save_certificate(self.first_loop_id + index as LoopId, bytes));
+            self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
+            self.update_pending_work(index);
+        }
+        self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
+        self.pending.outputs.0 |= effects.outputs.0;
+        if !had_outputs {
+            self.oldest_output_at = clock.monotonic;
+        }
+        if !had_checkpoints {
+            // Late in the period, when neither signing nor the peers' verification delays an output.
+            self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
+        }
+    }
+
+    #[inline]
+    fn update_pending_work(&mut self, index: usize) {
+        self.update_pending_step(index);
+        let (replica, pending) = (&self.replicas[index], &mut self.pending);
+        pending.undecided.set_member(index, replica.is_agreeing());
+        pending.unsigned_checkpoints.set_member(index, replica.has_unsigned_checkpoint());
+        for peer in 0..REPLICA_COUNT {
+            pending.certificates[peer].set_member(index, replica.has_unverified_certificate(peer));
+            pending.requests[peer].set_member(index, replica.has_request(peer));
+        }
+    }
+
+    #[inline]
+    fn update_pending_step(&mut self, index: usize) {
+        let (priority, pending) = (self.replicas[index].get_step_priority(), &mut self.pending);
+        pending.decided_steps.set_member(index, priority == Some(Priority::Decided));
+        pending
+            .likely_steps
+            .set_member(index, priority.is_some_and(|x| (Priority::Observed..Priority::Decided).contains(&x)));
+        pending.alternative_steps.set_member(index, priority == Some(Priority::Alternative));
+    }
+
+    /// The loops that have a step of at least `priority_min`, the most important first.
+    fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> impl Iterator<Item = usize> + use<> {
+        let classes = [
+            (Priority::Decided, self.pending.decided_steps),
+            (Priority::Observed, self.pending.likely_steps),
+            (Priority::Alternative, self.pending.alternative_steps),
+        ];
+        let slow_loops = self.slow_loops;
+        let classes = classes.into_iter().filter(move |(priority, _)| *priority >= priority_min);
+        classes.flat_map(move |(_, loops)| loops.select(slow_loops, is_slow))
+    }
+
+    fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
+        self.get_waiting_loops(is_slow, priority_min).next().is_some()
+    }
+
+    fn take_step(&mut self, index: usize, steps: &mut StepBatch) {
+        steps.add_step(index, self.estimates[index], |job| self.replicas[index].claim_step(job));
+        self.update_pending_step(index);
+    }
+
+    pub fn take_quick_steps(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
+        for index in self.get_waiting_loops(false, priority_min) {
+            if steps.is_full() {
+                break;
+            }
+            self.take_step(index, steps);
+        }
+        !steps.is_empty()
+    }
+
+    pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
+        if let Some(index) = self.get_waiting_loops(true, priority_min).next() {
+            self.take_step(index, steps);
+        }
+        !steps.is_empty()
+    }
+
+    /// Outputs wait for the quick steps that are already decided, to share their signature, but not for long.
+    fn get_flush_time(&self) -> Time {
+        if self.pending.outputs.is_empty() {
+            return Time::MAX;
+        }
+        let delay = if self.has_waiting_step(false, Priority::Decided) { self.timing.delay_bound_ns / 2 } else { 0 };
+        (self.oldest_output_at + delay).max(self.root_budget.get_ready_time())
+    }
+
+    /// Returns when the oldest of the outputs became ready, on the shared clock.
+    pub fn take_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> Option<Time> {
+        if clock.monotonic < self.get_flush_time() {
+            return None;
+        }
+        for index in std::mem::take(&mut self.pending.outputs) {
+            if let Some(output) = self.replicas[index].find_output() {
+                let loop_id = self.first_loop_id + index as LoopId;
+                batch.add_statement(|bytes| {
+                    OutputStatement::encode(loop_id, output.epoch, output.period, output.setpoints, bytes)
+                });
+            }
+        }
+        self.root_budget.spend_tokens(1, clock.monotonic);
+        (!batch.is_empty()).then_some(self.oldest_output_at + clock.get_offset())
+    }
+
+    pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
+        if clock.monotonic >= self.checkpoints_due_at {
+            for index in std::mem::take(&mut self.pending.unsigned_checkpoints) {
+                if let Some(checkpoint) = self.replicas[index].take_unsigned_checkpoint() {
+                    batch.add_statement(|bytes| checkpoint.encode(bytes));
+                }
+            }
+        }
+        !batch.is_empty()
+    }
+
+    /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
+    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
+        let peer = self.pending.certificates.iter().position(|loops| !loops.is_empty())?;
+        while verifier.has_room_for_certificate()
+            && let Some(index) = self.pending.certificates[peer].next()
+        {
+            if let Some(certificate) = self.replicas[index].take_unverified_certificate(peer) {
+                verifier.push_certificate(index, certificate);
+            }
+        }
+        lane.links.iter().position(|link| link.role == Role::Replica(peer))
+    }
+
+    /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
+    pub fn answer_requests(&mut self, clock: Clock, effects: &mut VisitEffects) -> bool {
+        let is_ready = |peer: usize| clock.monotonic >= self.get_reply_time(peer);
+        let peers = ReplicaSet::from_predicate(is_ready);
+        for peer in peers.iter() {
+            let (requests, cursor) = (self.pending.requests[peer], self.reply_cursors[peer]);
+            for index in requests.filter(|&index| index >= cursor).chain(requests.filter(|&index| index < cursor)) {
+                self.replicas[index].set_clock(clock, effects);
+                self.replicas[index].answer_request(peer, effects);
+                self.update_pending_work(index);
+                self.reply_cursors[peer] = index + 1;
+                if effects.outbox.buffers[peer].get_datagram_count() >= REPLY_DATAGRAM_COUNT {
+                    break;
+                }
+            }
+            self.reply_budgets[peer].spend_tokens(effects.outbox.buffers[peer].get_datagram_count(), clock.monotonic);
+        }
+        !peers.is_empty()
+    }
+
+    fn get_reply_time(&self, peer: usize) -> Time {
+        if self.pending.requests[peer].is_empty() { Time::MAX } else { self.reply_budgets[peer].get_ready_time() }
+    }
+
+    /// Tells the other workers when this lane has which work.
+    pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog) {
+        let is_ready = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
+        lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(self.get_flush_time()) }, Relaxed);
+
+        let pending = &self.pending;
+        backlog.has_slow_decided_step.store(self.has_waiting_step(true, Priority::Decided), Relaxed);
+        backlog.has_slow_candidate.store(self.has_waiting_step(true, Priority::Alternative), Relaxed);
+        backlog.has_quick_candidate.store(!pending.undecided.select(self.slow_loops, false).is_empty(), Relaxed);
+        let is_ready =
+            self.has_waiting_step(false, Priority::Alternative) || pending.certificates.iter().any(|x| !x.is_empty());
+        let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };
+        let background_at = (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at, Time::min);
+        backlog.background_at.store(if is_ready { Time::MIN } else { background_at }, Relaxed);
+    }
+}

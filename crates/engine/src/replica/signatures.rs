@@ -1,0 +1,171 @@
+//! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
+
+use crate::lane::{Lane, Link};
+use crate::link::Inbox;
+use crate::roots::RootCache;
+use crate::{DropReason, Host, Node, Role, SHARD_SIZE_MAX, Shard};
+use quorumloop_protocol::{Settings, allocate_vector};
+use quorumloop_wire::{
+    Certificate, Checkpoint, DatagramBuffer, Kind, MerkleTree, PROOF_SIZE_MAX, REPLICA_COUNT, SignedBatch,
+};
+use std::ops::Range;
+
+/// Two batches from each replica.
+const SIGNATURE_COUNT_MAX: usize = 2 * REPLICA_COUNT * SHARD_SIZE_MAX;
+const CERTIFICATE_COUNT_MAX: usize = 16;
+
+pub struct Signature {
+    pub loop_index: usize,
+    pub signer: usize,
+    pub checkpoint: Checkpoint,
+    proof: Range<usize>,
+}
+
+pub struct Verifier {
+    roots: RootCache,
+    tree: MerkleTree,
+    signatures: Vec<Signature>,
+    proof_bytes: Vec<u8>,
+    /// Loop index and position in `certificate_bytes`.
+    certificates: Vec<(usize, Range<usize>)>,
+    certificate_bytes: Vec<u8>,
+}
+
+impl Verifier {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            roots: RootCache::new(),
+            tree: MerkleTree::default(),
+            signatures: Vec::with_capacity(SIGNATURE_COUNT_MAX),
+            proof_bytes: allocate_vector(SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
+            certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
+            certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.signatures.clear();
+        self.proof_bytes.clear();
+        self.certificates.clear();
+        self.certificate_bytes.clear();
+    }
+
+    /// Each verified signature with its encoded proof.
+    pub fn get_signatures(&self) -> impl Iterator<Item = (&Signature, &[u8])> {
+        self.signatures.iter().map(|signature| (signature, &self.proof_bytes[signature.proof.clone()]))
+    }
+
+    /// Each verified certificate with its loop index.
+    pub fn get_certificates(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.certificates.iter().map(|(loop_index, range)| (*loop_index, &self.certificate_bytes[range.clone()]))
+    }
+
+    #[inline]
+    pub fn verify_signature_batches<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        inbox: &Inbox,
+        host: &mut dyn Host,
+    ) {
+        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
+            let link = &lane.links[datagram.link_index];
+            if let Err(reason) = self.verify_signature_batch(node, &lane.shard, link, datagram.payload, host) {
+                lane.count_drops(link, reason, 1);
+            }
+        }
+    }
+
+    fn verify_signature_batch(
+        &mut self,
+        node: &Node,
+        shard: &Shard,
+        link: &Link,
+        payload: &[u8],
+        host: &mut dyn Host,
+    ) -> Result<(), DropReason> {
+        let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
+        let batch = SignedBatch::parse(payload)?;
+        let root = batch.compute_root(&mut self.tree)?;
+        self.roots.verify_root(node, link.peer, &root, Some(link), host)?;
+        self.split_batch(shard, signer, &batch)
+    }
+
+    /// This replica's signatures count towards its own certificates.
+    pub fn accept_own_signatures(&mut self, node: &Node, shard: &Shard, datagrams: &DatagramBuffer) {
+        let Some(Role::Replica(signer)) = shard.find_role(node.get_id()) else { return };
+        for (_, payload) in datagrams.get_payloads() {
+            let batch = SignedBatch::parse(payload).expect("this worker encoded the batch");
+            batch.compute_root(&mut self.tree).expect("this worker built the proof");
+            self.split_batch(shard, signer, &batch).expect("the batch holds this shard's checkpoints");
+        }
+    }
+
+    /// Gives each statement its own proof, from the nodes in `tree`.
+    fn split_batch(&mut self, shard: &Shard, signer: usize, batch: &SignedBatch) -> Result<(), DropReason> {
+        for (index, statement) in batch.get_statements().enumerate() {
+            let checkpoint = Checkpoint::parse(statement)?;
+            let loop_index = shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
+            if self.signatures.iter().rev().take_while(|x| x.signer == signer).count()
+                == SIGNATURE_COUNT_MAX / REPLICA_COUNT
+            {
+                return Err(DropReason::OverBudget);
+            }
+            let start = self.proof_bytes.len();
+            batch.select_range(index..index + 1, &self.tree, |single| single.proof.encode(&mut self.proof_bytes));
+            self.signatures.push(Signature { loop_index, signer, checkpoint, proof: start..self.proof_bytes.len() });
+        }
+        Ok(())
+    }
+
+    pub fn has_room_for_certificate(&self) -> bool {
+        self.certificates.len() < CERTIFICATE_COUNT_MAX
+    }
+
+    /// [`Self::verify_certificates`] must follow before the certificates are used.
+    pub fn push_certificate(&mut self, loop_index: usize, certificate: &[u8]) {
+        let start = self.certificate_bytes.len();
+        self.certificate_bytes.extend_from_slice(certificate);
+        self.certificates.push((loop_index, start..self.certificate_bytes.len()));
+    }
+
+    /// Keeps only the valid ones of the certificates that came from one link.
+    pub fn verify_certificates<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        link_index: usize,
+        host: &mut dyn Host,
+    ) {
+        let link = &lane.links[link_index];
+        let (mut certificates, bytes) =
+            (std::mem::take(&mut self.certificates), std::mem::take(&mut self.certificate_bytes));
+        certificates.retain(|(_, range)| {
+            let result = self.verify_certificate(node, &lane.shard, &bytes[range.clone()], Some(link), host);
+            result.map_err(|reason| lane.count_drops(link, reason, 1)).is_ok()
+        });
+        (self.certificates, self.certificate_bytes) = (certificates, bytes);
+    }
+
+    pub fn verify_certificate(
+        &mut self,
+        node: &Node,
+        shard: &Shard,
+        bytes: &[u8],
+        payer: Option<&Link>,
+        host: &mut dyn Host,
+    ) -> Result<(), DropReason> {
+        let certificate = Certificate::parse(bytes)?;
+        for (signer, proof) in certificate.proofs.iter().enumerate().filter_map(|(i, proof)| Some((i, (*proof)?))) {
+            let root = proof.compute_root([certificate.statement].into_iter(), &mut self.tree)?;
+            self.roots.verify_root(
+                node,
+                *shard.replicas.get(signer).ok_or(DropReason::Malformed)?,
+                &root,
+                payer,
+                host,
+            )?;
+        }
+        Ok(())
+    }
+}

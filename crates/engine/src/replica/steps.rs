@@ -1,0 +1,100 @@
+//! Control steps that a worker has claimed, and how long each loop's step is expected to take.
+
+use crate::{Host, Node, Step};
+use quorumloop_controller::StepContext;
+use quorumloop_protocol::{Settings, StepJob};
+use quorumloop_wire::Time;
+
+/// A worker looks at its links again after about this much execution.
+const BATCH_DURATION: Time = 20_000;
+const BATCH_SIZE: usize = 32;
+/// A step that takes longer runs alone, and only on a worker that has nothing urgent to do.
+const SLOW_STEP_DURATION: Time = 30_000;
+
+/// The lower of a loop's last two step durations, which ignores a single preemption.
+#[derive(Clone, Copy, Default)]
+pub struct StepEstimate {
+    pub duration: Time,
+    last_duration: Option<Time>,
+}
+
+impl StepEstimate {
+    pub fn add_sample(&mut self, duration: Time) {
+        self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.duration > SLOW_STEP_DURATION
+    }
+}
+
+pub struct ClaimedStep {
+    pub loop_index: usize,
+    pub job: StepJob,
+    /// Measured when the job is executed.
+    pub duration: Time,
+}
+
+pub struct StepBatch {
+    steps: Vec<ClaimedStep>,
+    step_count: usize,
+    expected_duration: Time,
+    is_slow: bool,
+}
+
+impl StepBatch {
+    pub fn new(settings: &Settings) -> Self {
+        let steps = (0..BATCH_SIZE).map(|_| ClaimedStep { loop_index: 0, job: StepJob::new(settings), duration: 0 });
+        Self { steps: steps.collect(), step_count: 0, expected_duration: 0, is_slow: false }
+    }
+
+    pub fn clear(&mut self) {
+        (self.step_count, self.expected_duration, self.is_slow) = (0, 0, false);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.step_count == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.step_count == BATCH_SIZE || self.expected_duration >= BATCH_DURATION
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub fn get_expected_duration(&self) -> Time {
+        self.expected_duration
+    }
+
+    /// `claim` fills in the job. The batch must not be full.
+    #[inline]
+    pub fn add_step(&mut self, loop_index: usize, estimate: StepEstimate, claim: impl FnOnce(&mut StepJob) -> bool) {
+        let step = &mut self.steps[self.step_count];
+        if claim(&mut step.job) {
+            step.loop_index = loop_index;
+            self.step_count += 1;
+            self.expected_duration += estimate.duration;
+            self.is_slow |= estimate.is_slow();
+        }
+    }
+
+    pub fn get_steps(&mut self) -> &mut [ClaimedStep] {
+        &mut self.steps[..self.step_count]
+    }
+
+    pub fn execute_steps(&mut self, node: &Node, host: &mut dyn Host) {
+        let (program, period_ns) = (&node.cluster.program, node.cluster.settings.timing.period_ns);
+        let mut started_at = host.read_clock().monotonic;
+        for ClaimedStep { job, duration, .. } in self.get_steps() {
+            let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
+            let (input, state, setpoints) = job.get_arguments();
+            let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
+            let result = host.execute_step(&mut Step { program, context, frames: &input.frames, state, setpoints });
+            job.has_failed = result.is_err();
+            let ended_at = host.read_clock().monotonic;
+            *duration = ended_at - std::mem::replace(&mut started_at, ended_at);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Verifies the signature of a Merkle root once, however many datagrams and certificates share it.
+
+use crate::lane::Link;
+use crate::{DropReason, Host, Node, Work};
+use quorumloop_wire::{NodeId, Root};
+
+/// One worker's recently verified roots.
+pub struct RootCache {
+    roots: [Option<(NodeId, Root)>; 16],
+    next_index: usize,
+}
+
+impl RootCache {
+    pub fn new() -> Self {
+        Self { roots: [None; _], next_index: 0 }
+    }
+
+    /// A verification counts against the budget of `payer`, the link on which the root arrived.
+    pub fn verify_root(
+        &mut self,
+        node: &Node,
+        signer: NodeId,
+        root: &Root,
+        payer: Option<&Link>,
+        host: &mut dyn Host,
+    ) -> Result<(), DropReason> {
+        if self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified == root) {
+            return Ok(());
+        }
+        if payer.is_some_and(|link| !link.verify_budget.try_spend_token(host.read_clock().monotonic)) {
+            return Err(DropReason::OverBudget);
+        }
+        host.note_work(Work::Verify);
+        if !root.verify_signature(&node.cluster.id, signer, node.keyring.get_verifying_key(signer)) {
+            return Err(DropReason::InvalidSignature);
+        }
+        self.roots[self.next_index] = Some((signer, *root));
+        self.next_index = (self.next_index + 1) % self.roots.len();
+        Ok(())
+    }
+}
