@@ -195,3 +195,28 @@ impl Node {
         lane_index % self.worker_count
     }
 }
+
+/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards, and spreads those evenly over
+/// `replica_nodes`. The result depends only on the arguments, so every node computes it alone.
+pub fn place_loops(
+    loop_count: usize,
+    shard_count_min: usize,
+    replica_nodes: &[NodeId],
+    sources: &[NodeId],
+    actuator: NodeId,
+) -> Vec<Shard> {
+    let replica_count = replica_nodes.len().min(REPLICA_COUNT);
+    let required_count = loop_count.div_ceil(SHARD_SIZE_MAX);
+    let shard_count = required_count.next_multiple_of(shard_count_min).min(loop_count);
+    let get_first_loop = |index: usize| (index * loop_count / shard_count) as LoopId;
+    let create_shard = |index: usize| Shard {
+        id: index as ShardId,
+        loops: get_first_loop(index)..get_first_loop(index + 1),
+        replicas: (0..replica_count)
+            .map(|i| replica_nodes[(index * replica_count + i) % replica_nodes.len()])
+            .collect(),
+        sources: sources.to_vec(),
+        actuator,
+    };
+    (0..shard_count).map(create_shard).collect()
+}

@@ -18,7 +18,7 @@ mod schedule;
 mod sensor;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
-pub use cluster::{Cluster, ClusterError, Node, Role, SHARD_SIZE_MAX, Shard};
+pub use cluster::{Cluster, ClusterError, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing};
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};

@@ -1,1 +1,5 @@
-//! Scenarios, fault injection, simulator and promise checker of quorumloop.
+//! Runs a scenario with faults, on real processes or in virtual time, and checks the promises against the recording.
+
+pub mod entry;
+pub mod manifest;
+pub mod scenario;

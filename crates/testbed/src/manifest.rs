@@ -1,0 +1,103 @@
+//! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
+
+use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_replica_node};
+use anyhow::{Context, Result, ensure};
+use quorumloop_controller::{Registration, Registry};
+use quorumloop_engine::{Cluster, place_loops};
+use quorumloop_wire::{ClusterId, PublicKey, SecretKey, Time};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::sync::Arc;
+
+const VERSION: u32 = 1;
+const FILE_NAME: &str = "manifest.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Driver {
+    Run,
+    Simulate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeKeys {
+    #[serde(with = "hex")]
+    pub signing_key: [u8; 32],
+    #[serde(with = "hex")]
+    pub exchange_key: [u8; 32],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u32,
+    pub driver: Driver,
+    /// The scenario's TOML source.
+    pub scenario: String,
+    #[serde(with = "hex")]
+    pub cluster_id: ClusterId,
+    /// Public keys by node id.
+    pub nodes: Vec<NodeKeys>,
+    pub shard_count_min: usize,
+    /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
+    pub monotonic_offset: Option<Time>,
+}
+
+/// A manifest, interpreted.
+#[derive(Clone)]
+pub struct Setup {
+    pub manifest: Manifest,
+    pub scenario: Arc<Scenario>,
+    pub cluster: Arc<Cluster>,
+    pub registration: Registration,
+}
+
+impl Manifest {
+    pub fn new(
+        driver: Driver,
+        scenario: &Scenario,
+        cluster_id: ClusterId,
+        secret_keys: &[SecretKey],
+        shard_count_min: usize,
+        monotonic_offset: Option<Time>,
+    ) -> Self {
+        let public_keys = secret_keys.iter().map(SecretKey::derive_public_key);
+        let nodes = public_keys.map(|key| NodeKeys { signing_key: key.signing, exchange_key: key.exchange }).collect();
+        let scenario = scenario.text.clone();
+        Self { version: VERSION, driver, scenario, cluster_id, nodes, shard_count_min, monotonic_offset }
+    }
+
+    pub fn read_from(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let manifest: Self =
+            serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
+        ensure!(manifest.version == VERSION, "{}: version is {}, expected {VERSION}", path.display(), manifest.version);
+        Ok(manifest)
+    }
+
+    pub fn write_to(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        std::fs::write(&path, serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Setup {
+    pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
+        let scenario = Scenario::parse(&manifest.scenario, "the recorded scenario", registry)?;
+        let registration = registry.get(&scenario.controller)?.clone();
+        ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
+        let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
+        let sources = vec![SENSOR_NODE; registration.program.get_description().sources.len()];
+        let cluster = Cluster::new(
+            manifest.cluster_id,
+            registration.program.clone(),
+            scenario.timing,
+            scenario.mode,
+            scenario.candidate_limit,
+            place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
+            manifest.nodes.iter().map(|x| PublicKey { signing: x.signing_key, exchange: x.exchange_key }).collect(),
+        )?;
+        Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
+    }
+}

@@ -1,0 +1,148 @@
+//! A validated scenario: the load, the grid events and the faults of one run. `docs/scenarios.md` describes the file.
+
+mod file;
+mod names;
+
+pub use file::ScenarioError;
+pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
+
+use quorumloop_engine::{ExecutionMode, Timing};
+use quorumloop_wire::{LoopId, NodeId, Time};
+use serde::Deserialize;
+use std::ops::Range;
+
+/// Times are nanoseconds from time 0.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The TOML source, which a recording stores.
+    pub text: String,
+    pub seed: u64,
+    pub duration: Time,
+    pub loop_count: usize,
+    pub timing: Timing,
+    pub controller: String,
+    pub mode: ExecutionMode,
+    pub candidate_limit: usize,
+    pub replica_node_count: usize,
+    /// Per replica node.
+    pub worker_count: Option<usize>,
+    pub shard_count: Option<usize>,
+    pub polling: Option<Polling>,
+    pub recording_budget_mib: u64,
+    pub loads: Vec<Load>,
+    pub events: Vec<Event>,
+    /// In order of their start.
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Polling {
+    Busy,
+    Sleep,
+    /// Sleep until just before the tick.
+    Hybrid,
+}
+
+/// Sorted loop ids, or `None` for all loops.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Loops(pub Option<Vec<LoopId>>);
+
+impl Loops {
+    #[inline]
+    pub fn contains(&self, loop_id: LoopId) -> bool {
+        self.0.as_ref().is_none_or(|loops| loops.binary_search(&loop_id).is_ok())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Load {
+    pub loops: Loops,
+    pub extra_step_time: Time,
+    pub noise_scale: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub at: Time,
+    pub kind: String,
+    pub loops: Loops,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// Ends at [`Time::MAX`] if nothing ends it. Empty for a restart.
+    pub interval: Range<Time>,
+    /// The faulty node; `None` for a fault of the network.
+    pub node: Option<NodeId>,
+    pub loops: Loops,
+    pub kind: FaultKind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultKind {
+    /// If it ends, a [`FaultKind::Restart`] follows at that time.
+    Crash,
+    Restart(Disk),
+    Pause,
+    /// A partition is given as links with a loss of 1.
+    Link(Link),
+    ClockOffset(Time),
+    CorruptState {
+        interval_periods: Option<i64>,
+    },
+    /// Each step of the loops panics.
+    PanicStep,
+    /// Writing a checkpoint fails as on a full disk.
+    FullDisk,
+    /// Writing a checkpoint takes this long.
+    SlowDisk(Time),
+    Equivocate {
+        variant_count: u32,
+    },
+    Withhold,
+    FalseOutput,
+    FalseCheckpoint,
+    Replay,
+    Flood {
+        rate_per_s: f64,
+    },
+    DivergentSensor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Intact,
+    Empty,
+    /// The data directory as it was at time 0.
+    Old,
+    Corrupt,
+}
+
+/// Impairs the datagrams from each of `senders` to each of `recipients`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Link {
+    pub senders: Vec<NodeId>,
+    pub recipients: Vec<NodeId>,
+    pub loss: f64,
+    pub delay: Time,
+    pub jitter: Time,
+    pub duplicate: f64,
+}
+
+impl Scenario {
+    pub fn get_period_count(&self) -> i64 {
+        self.duration / self.timing.period_ns
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        usize::from(get_replica_node(self.replica_node_count))
+    }
+
+    /// The last `[[load]]` that names the loop applies.
+    pub fn find_load(&self, loop_id: LoopId) -> Option<&Load> {
+        self.loads.iter().rfind(|load| load.loops.contains(loop_id))
+    }
+}
