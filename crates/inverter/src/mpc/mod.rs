@@ -5,6 +5,7 @@
 
 mod model;
 mod solver;
+mod tableau;
 
 use std::sync::OnceLock;
 

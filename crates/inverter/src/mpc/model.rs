@@ -48,7 +48,7 @@ impl Cost {
 }
 
 /// Returns the differences of consecutive `inputs`, with 0 before the first.
-pub(super) fn compute_moves(inputs: &Vector) -> Vector {
+fn compute_moves(inputs: &Vector) -> Vector {
     array::from_fn(|step| if step == 0 { inputs[0] } else { inputs[step] - inputs[step - 1] })
 }
 

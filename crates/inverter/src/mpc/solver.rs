@@ -1,68 +1,182 @@
-//! Solves the quadratic program with a fixed number of ADMM iterations.
+//! Solves the quadratic program exactly, with the dual active-set method of Goldfarb and Idnani.
+//!
+//! The solver starts at the unconstrained optimum. It takes the most violated constraint and raises its multiplier
+//! until the constraint holds, releasing on the way any active constraint whose multiplier reaches 0. Every iterate is
+//! optimal for its active set, so the first feasible one is the solution.
 
 use std::array;
 
 use quorumloop_controller::math;
 
-use super::model::{Cost, Matrix, Vector, compute_dot_product, compute_moves, create_unit_vector, invert, multiply};
+use super::model::{Cost, Matrix, Vector, compute_dot_product, create_unit_vector, invert, multiply};
+use super::tableau::{CONSTRAINT_COUNT, Column, PIVOT_COUNT_MAX, Tableau};
 use super::{HORIZON, Problem};
+use crate::signal::Limits;
 
-const ITERATION_COUNT: usize = 200;
-const INPUT_PENALTY: f64 = 0.3;
-const MOVE_PENALTY: f64 = 3.0;
+/// A constraint that is violated by less than this holds.
+const FEASIBILITY_TOLERANCE: f64 = 1e-10;
+/// A constraint with a smaller diagonal entry in the tableau is a linear combination of the active ones.
+const DEPENDENCE_TOLERANCE: f64 = 1e-8;
 
 /// The matrices for one period length.
 pub struct Solver {
-    cost: Cost,
-    /// The inverse of the Hessian of the augmented Lagrangian.
-    inverse: Matrix,
+    /// `A H^-1 A'` for the constraint matrix `A`: how each multiplier moves each constrained quantity.
+    sensitivities: [Column; CONSTRAINT_COUNT],
+    /// The unconstrained optimum of each constrained quantity per unit of `p - r`, and per unit of `u[-1] - r`.
+    power_gains: Column,
+    previous_input_gains: Column,
 }
 
 impl Solver {
     pub fn new(period_ns: i64) -> Self {
         let cost = Cost::new(period_ns);
-        let input_moves: Matrix = array::from_fn(|input| compute_moves(&create_unit_vector(input)));
-        let augmented = array::from_fn(|row| {
-            array::from_fn(|column| {
-                cost.hessian[row][column]
-                    + INPUT_PENALTY * create_unit_vector(row)[column]
-                    + MOVE_PENALTY * compute_dot_product(&input_moves[row], &input_moves[column])
-            })
-        });
-        Self { cost, inverse: invert(augmented) }
+        let inverse: Matrix = invert(cost.hessian);
+        let normals: [Vector; CONSTRAINT_COUNT] = array::from_fn(create_constraint_normal);
+        let compute_response = |force: &Vector| -> Column {
+            let inputs = multiply(&inverse, force);
+            array::from_fn(|row| compute_dot_product(&normals[row], &inputs))
+        };
+        let mut previous_input_gains = compute_response(&cost.previous_input_gradient).map(|gain| -gain);
+        previous_input_gains[0] -= 1.0;
+        Self {
+            sensitivities: array::from_fn(|column| compute_response(&normals[column])),
+            power_gains: compute_response(&cost.power_gradient).map(|gain| -gain),
+            previous_input_gains,
+        }
     }
 
-    /// Returns the optimal inputs.
+    /// Returns the optimal inputs. The work is bounded by a fixed number of pivots.
     pub fn solve(&self, problem: &Problem) -> [f64; HORIZON] {
-        let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
-        let previous = previous_input - reference;
-        let lower = math::min(input_limits.lower - reference, previous + step_max);
-        let upper = math::max(input_limits.upper - reference, previous - step_max);
-        let gradient: Vector = array::from_fn(|k| {
-            self.cost.power_gradient[k] * (power - reference) + self.cost.previous_input_gradient[k] * previous
-        });
-        let move_centers = create_unit_vector(0).map(|entry| entry * previous);
-
-        let (mut inputs, mut limited_inputs, mut limited_moves) =
-            ([previous; HORIZON], [previous; HORIZON], move_centers);
-        let (mut input_duals, mut move_duals) = ([0.0; HORIZON], [0.0; HORIZON]);
-        for _ in 0..ITERATION_COUNT {
-            let move_terms: Vector = array::from_fn(|k| MOVE_PENALTY * (limited_moves[k] - move_duals[k]));
-            let right_side = array::from_fn(|k| {
-                INPUT_PENALTY * (limited_inputs[k] - input_duals[k]) + move_terms[k]
-                    - move_terms.get(k + 1).unwrap_or(&0.0)
-                    - gradient[k]
-            });
-            inputs = multiply(&self.inverse, &right_side);
-            let moves = compute_moves(&inputs);
-            for k in 0..HORIZON {
-                limited_inputs[k] = math::clamp(inputs[k] + input_duals[k], lower, upper);
-                limited_moves[k] =
-                    math::clamp(moves[k] + move_duals[k], move_centers[k] - step_max, move_centers[k] + step_max);
-                input_duals[k] += inputs[k] - limited_inputs[k];
-                move_duals[k] += moves[k] - limited_moves[k];
+        let mut search = Search::new(self, problem);
+        while let Some(index) = search.find_most_violated() {
+            if search.enforce_constraint(index).is_none() {
+                break;
             }
         }
-        inputs.map(|input| input + reference)
+        array::from_fn(|step| problem.reference + search.get_quantity(HORIZON + step))
+    }
+}
+
+/// Constraint `k` limits move `k`, and constraint `HORIZON + k` limits input `k`.
+fn create_constraint_normal(index: usize) -> Vector {
+    let mut normal = create_unit_vector(index % HORIZON);
+    if (1..HORIZON).contains(&index) {
+        normal[index - 1] = -1.0;
+    }
+    normal
+}
+
+/// The current iterate. Inputs are relative to the reference.
+struct Search<'a> {
+    tableau: Tableau<'a>,
+    move_limits: Limits,
+    input_limits: Limits,
+    /// For an inactive constraint, the constrained quantity. For an active one, its multiplier, which is positive at
+    /// an upper limit and negative at a lower limit.
+    values: Column,
+    /// The range of each of `values`.
+    lower_bounds: Column,
+    upper_bounds: Column,
+}
+
+impl<'a> Search<'a> {
+    fn new(solver: &'a Solver, problem: &Problem) -> Self {
+        let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
+        let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
+        let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
+        Self {
+            tableau: Tableau::new(&solver.sensitivities),
+            move_limits: Limits::new_symmetric(step_max),
+            input_limits: Limits { lower, upper },
+            values: array::from_fn(|index| {
+                solver.power_gains[index] * (power - reference)
+                    + solver.previous_input_gains[index] * (previous_input - reference)
+            }),
+            lower_bounds: array::from_fn(|index| if index < HORIZON { -step_max } else { lower }),
+            upper_bounds: array::from_fn(|index| if index < HORIZON { step_max } else { upper }),
+        }
+    }
+
+    fn get_limits(&self, index: usize) -> Limits {
+        if index < HORIZON { self.move_limits } else { self.input_limits }
+    }
+
+    /// Returns 1 if the active constraint `index` is at its upper limit, and -1 if it is at its lower limit.
+    fn get_active_sign(&self, index: usize) -> f64 {
+        1f64.copysign(self.lower_bounds[index] + self.upper_bounds[index])
+    }
+
+    /// Returns the move or the input that constraint `index` limits.
+    fn get_quantity(&self, index: usize) -> f64 {
+        if !self.tableau.is_active(index) {
+            return self.values[index];
+        }
+        let Limits { lower, upper } = self.get_limits(index);
+        if self.get_active_sign(index) > 0.0 { upper } else { lower }
+    }
+
+    fn set_variable(&mut self, index: usize, value: f64, bounds: Limits) {
+        (self.values[index], self.lower_bounds[index], self.upper_bounds[index]) = (value, bounds.lower, bounds.upper);
+    }
+
+    fn find_most_violated(&self) -> Option<usize> {
+        let (mut worst_index, mut worst_violation) = (None, FEASIBILITY_TOLERANCE);
+        for (index, value) in self.values.iter().enumerate() {
+            let violation = math::max(value - self.upper_bounds[index], self.lower_bounds[index] - value);
+            if violation > worst_violation {
+                (worst_index, worst_violation) = (Some(index), violation);
+            }
+        }
+        worst_index
+    }
+
+    /// Makes the violated constraint `index` active. Returns `None` if the pivots are used up or the constraints
+    /// contradict each other.
+    fn enforce_constraint(&mut self, index: usize) -> Option<()> {
+        let limit = self.get_limits(index).clamp(self.values[index]);
+        let sign = 1f64.copysign(self.values[index] - limit);
+        let mut multiplier = 0.0;
+        while self.tableau.get_pivot_count() < PIVOT_COUNT_MAX {
+            let column = self.tableau.compute_column(index);
+            let is_independent = column[index] > DEPENDENCE_TOLERANCE;
+            let full_step =
+                if is_independent { (self.values[index] - limit).abs() / column[index] } else { f64::INFINITY };
+            let (step, released_index) = self.limit_step(&column, sign, full_step);
+            if step == f64::INFINITY {
+                return None;
+            }
+            multiplier += sign * step;
+            self.values = array::from_fn(|row| self.values[row] - sign * step * column[row]);
+            let Some(released_index) = released_index else {
+                self.set_variable(index, multiplier, get_multiplier_bounds(sign));
+                self.tableau.pivot(index, column);
+                return Some(());
+            };
+            self.set_variable(released_index, self.get_quantity(released_index), self.get_limits(released_index));
+            self.tableau.pivot(released_index, self.tableau.compute_column(released_index));
+        }
+        None
+    }
+
+    /// Shortens `step` to the point where the first active multiplier reaches 0, and returns that multiplier's index.
+    fn limit_step(&self, column: &Column, sign: f64, mut step: f64) -> (f64, Option<usize>) {
+        let mut released_index = None;
+        for index in self.tableau.get_active_indexes() {
+            let active_sign = self.get_active_sign(index);
+            let (magnitude, decrease_rate) = (active_sign * self.values[index], active_sign * sign * column[index]);
+            if decrease_rate > DEPENDENCE_TOLERANCE && magnitude < step * decrease_rate {
+                (step, released_index) = (magnitude / decrease_rate, Some(index));
+            }
+        }
+        (step, released_index)
+    }
+}
+
+/// Returns the range of a multiplier with `sign`. It extends past 0, so that rounding never looks like a violation.
+fn get_multiplier_bounds(sign: f64) -> Limits {
+    if sign > 0.0 {
+        Limits { lower: -1.0, upper: f64::INFINITY }
+    } else {
+        Limits { lower: f64::NEG_INFINITY, upper: 1.0 }
     }
 }
