@@ -3,4 +3,5 @@
 mod closed_loop;
 mod determinism;
 mod fixture;
+mod oracles;
 mod protection;
