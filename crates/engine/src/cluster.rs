@@ -190,6 +190,11 @@ impl Node {
         self.cluster.get_shards_of(self.get_id())
     }
 
+    /// The loop count of the node's largest shard, which sizes the workers' buffers.
+    pub fn get_shard_size_max(&self) -> usize {
+        self.get_shards().map(|shard| shard.loops.len()).max().unwrap_or(0)
+    }
+
     /// The worker that usually serves a lane.
     pub fn get_usual_worker(&self, lane_index: usize) -> usize {
         lane_index % self.worker_count

@@ -36,7 +36,7 @@ pub struct Inbox {
 impl Inbox {
     pub fn new() -> Self {
         Self {
-            bytes: allocate_bytes(8 * RECEIVE_SIZE_MAX),
+            bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
             used_size: 0,
             datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
             caused_at: [Time::MAX; _],

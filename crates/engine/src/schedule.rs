@@ -14,8 +14,6 @@ const TAKEOVER_DELAY: Time = 50_000;
 const ATTENDANCE_INTERVAL: Time = 10_000;
 /// How soon to look again at a lane that another worker has locked.
 const LOCK_RETRY_DELAY: Time = 20_000;
-/// Enough for the records of a visit in which every loop of a shard catches up.
-const BLOCK_CAPACITY: usize = 1 << 19;
 
 /// Work that a worker has taken out of a lane and not yet finished.
 struct Assignment {
@@ -108,6 +106,8 @@ pub fn create_workers<S: Service>(
     lanes: Vec<Lane<S::State>>,
     mut create_service: impl FnMut(&Node) -> S,
 ) -> Vec<Box<dyn Worker>> {
+    // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
+    let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
     let create_assignment = |_| Assignment { lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
     let board = Arc::new(Board { assignments: (0..node.worker_count).map(create_assignment).collect(), node, lanes });
     let create_worker = |index| -> Box<dyn Worker> {
@@ -121,7 +121,7 @@ pub fn create_workers<S: Service>(
             board: board.clone(),
             inbox: Inbox::new(),
             sender: Sender::new(&board.node, index),
-            block: BlockWriter::new(BLOCK_CAPACITY),
+            block: BlockWriter::new(block_capacity),
             duty: Duty { index, usual_lanes, other_lanes, has_assignment: false },
         };
         Box::new(ScheduledWorker { station, service: create_service(&board.node), board: board.clone() })

@@ -1,1 +1,15 @@
-//! Drives a quorumloop engine with threads, UDP, clocks and a disk.
+//! Drives a node's engine with threads, UDP sockets, the system clocks and a disk. It holds no protocol rule.
+
+mod host;
+mod network;
+mod ring;
+mod runtime;
+mod storage;
+#[allow(unsafe_code)]
+mod system;
+
+pub use host::{SystemHost, read_system_clock};
+pub use network::{Network, NetworkError};
+pub use ring::RecordRings;
+pub use runtime::{Polling, Runtime, Scheduling, draw_random_bytes};
+pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};

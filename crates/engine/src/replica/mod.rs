@@ -86,7 +86,7 @@ pub fn create_replica_workers<'a>(
     let shared = Arc::new(Shared { backlogs, speculating_count: 0.into() });
     create_workers(node, lanes, |node| ReplicaService {
         shared: shared.clone(),
-        outbox: Outbox::new(&node.cluster.settings),
+        outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         steps: StepBatch::new(&node.cluster.settings),
         verifier: Verifier::new(&node.cluster.settings),
         batch: BatchBuilder::default(),

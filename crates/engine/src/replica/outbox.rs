@@ -1,7 +1,7 @@
 //! Turns the effects of a visit into datagrams and records.
 
 use super::shard::LoopSet;
-use crate::{BlockWriter, Decision, Record, SHARD_SIZE_MAX, Shard, hash_state, truncate_digest};
+use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
 use quorumloop_protocol::{Effects, Event, Execution, Settings, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, encode_floats,
@@ -15,10 +15,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, shard_size: usize) -> Self {
         // Every loop can send two observations and a recovery round in one visit.
         let datagram_count =
-            48 + SHARD_SIZE_MAX * (1 + (2 * settings.frame_layout.get_total_size()).div_ceil(PAYLOAD_SIZE_MAX));
+            32 + shard_size * (1 + (2 * settings.frame_layout.get_total_size()).div_ceil(PAYLOAD_SIZE_MAX));
         Self {
             buffers: std::array::from_fn(|_| DatagramBuffer::new(datagram_count)),
             scratch: allocate_vector(PAYLOAD_SIZE_MAX),

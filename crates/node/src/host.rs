@@ -1,0 +1,156 @@
+//! The engine's [`Host`] on a real machine.
+
+use crate::{CheckpointStore, Network, RecordRings};
+use crossbeam_utils::CachePadded;
+use quorumloop_engine::{Clock, Host, LinkSet, Node, Reception};
+use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
+use rustix::time::{ClockId, clock_gettime};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Two readings further apart than this were interrupted, and say nothing about the offset between the clocks.
+const CLOCK_PAIR_TOLERANCE: Time = 2_000;
+
+#[inline]
+fn read_time(clock: ClockId) -> Time {
+    let time = clock_gettime(clock);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
+/// The shared clock is `CLOCK_REALTIME`, which NTP or PTP must keep within the delay bound of the other hosts.
+pub fn read_system_clock() -> Clock {
+    let mut tolerance = CLOCK_PAIR_TOLERANCE;
+    loop {
+        let [before, now, monotonic] = [ClockId::Monotonic, ClockId::Realtime, ClockId::Monotonic].map(read_time);
+        if monotonic - before <= tolerance {
+            return Clock { now, monotonic };
+        }
+        tolerance *= 2;
+    }
+}
+
+struct Sleeper {
+    is_sleeping: AtomicBool,
+    wake_event: OwnedFd,
+}
+
+/// What the hosts of one node share.
+struct Resources {
+    node: Node,
+    network: Network,
+    rings: RecordRings,
+    store: CheckpointStore,
+    sleepers: Vec<CachePadded<Sleeper>>,
+}
+
+#[derive(Clone)]
+pub struct SystemHost {
+    resources: Arc<Resources>,
+    worker_index: usize,
+    /// The last reading, whose offset holds until the shared clock steps.
+    clock: Clock,
+}
+
+impl SystemHost {
+    pub fn new(node: &Node, network: Network, rings: RecordRings) -> io::Result<Self> {
+        let create_sleeper = |_| {
+            let wake_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+            Ok(Sleeper { is_sleeping: false.into(), wake_event }.into())
+        };
+        let sleepers = (0..node.worker_count).map(create_sleeper).collect::<io::Result<_>>()?;
+        let replicated = node.get_shards().filter(|shard| shard.replicas.contains(&node.get_id()));
+        let size_max = Certificate::get_size_max(node.cluster.settings.state_size);
+        let store = CheckpointStore::new(replicated.flat_map(|shard| shard.loops.clone()), size_max);
+        let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers });
+        Ok(Self { resources, worker_index: 0, clock: read_system_clock() })
+    }
+
+    pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
+        Self { worker_index, ..self.clone() }
+    }
+
+    pub fn get_node(&self) -> &Node {
+        &self.resources.node
+    }
+
+    pub fn get_network(&self) -> &Network {
+        &self.resources.network
+    }
+
+    pub fn get_rings(&self) -> &RecordRings {
+        &self.resources.rings
+    }
+
+    pub fn get_store(&self) -> &CheckpointStore {
+        &self.resources.store
+    }
+
+    /// Returns a function that sleeps for a duration, or until the worker is woken or, if asked, a datagram arrives.
+    pub(crate) fn create_sleep(&self) -> impl FnMut(Time, bool) + '_ {
+        let Resources { node, network, sleepers, .. } = &*self.resources;
+        let sleeper = &sleepers[self.worker_index];
+        let mut descriptors = Vec::with_capacity(1 + network.get_lane_descriptors().count());
+        move |duration, watches_network| {
+            // A worker that sleeps wakes for its own lanes. One that is awake may be busy, so its lanes are watched too.
+            let is_watched = |lane_index| {
+                let usual_worker = node.get_usual_worker(lane_index);
+                watches_network
+                    && (usual_worker == self.worker_index || !sleepers[usual_worker].is_sleeping.load(SeqCst))
+            };
+            sleeper.is_sleeping.store(true, SeqCst);
+            descriptors.clear();
+            descriptors.push(PollFd::new(&sleeper.wake_event, PollFlags::IN));
+            let lanes = network.get_lane_descriptors().enumerate().filter(|(index, _)| is_watched(*index));
+            descriptors.extend(lanes.map(|(_, lane)| PollFd::from_borrowed_fd(lane, PollFlags::IN)));
+            let timeout = Timespec { tv_sec: duration / 1_000_000_000, tv_nsec: duration % 1_000_000_000 };
+            // An interrupted wait only ends the sleep early.
+            _ = rustix::event::poll(&mut descriptors, Some(&timeout));
+            sleeper.is_sleeping.store(false, SeqCst);
+            if !descriptors[0].revents().is_empty() {
+                _ = rustix::io::read(&sleeper.wake_event, &mut [0; 8]);
+            }
+        }
+    }
+}
+
+impl Host for SystemHost {
+    #[inline]
+    fn read_clock(&mut self) -> Clock {
+        let (monotonic, now) = (read_time(ClockId::Monotonic), read_time(ClockId::Realtime));
+        let expected = Clock { now: monotonic + self.clock.get_offset(), monotonic };
+        self.clock =
+            if (now - expected.now).abs() <= 2 * CLOCK_PAIR_TOLERANCE { expected } else { read_system_clock() };
+        self.clock
+    }
+
+    #[inline]
+    fn poll_links(&mut self, shard: ShardId) -> LinkSet {
+        self.resources.network.poll_links(shard)
+    }
+
+    fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        self.resources.network.receive_datagrams(shard, peer, buffer)
+    }
+
+    fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        self.resources.network.send_datagrams(shard, peer, datagrams);
+    }
+
+    fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        self.resources.rings.write_block(self.resources.network.get_lane_index(shard), block);
+    }
+
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        self.resources.store.offer_certificate(loop_id, certificate)
+    }
+
+    fn wake_workers(&mut self) {
+        for sleeper in self.resources.sleepers.iter().filter(|sleeper| sleeper.is_sleeping.load(SeqCst)) {
+            // The only failure is a counter that is already full.
+            _ = rustix::io::write(&sleeper.wake_event, &1_u64.to_ne_bytes());
+        }
+    }
+}

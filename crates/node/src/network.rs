@@ -1,0 +1,174 @@
+//! A node's UDP sockets: one per lane and peer, so that a flooding or unreachable peer fills only its own buffers.
+//!
+//! Lane `i` of a node uses the port of the node's address plus `i`. The lane's sockets share that port, and each is
+//! connected to one peer, so the kernel sorts the datagrams and drops those of strangers.
+
+use crate::system::udp;
+use quorumloop_engine::{LinkSet, Node, Reception};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, ShardId};
+use rustix::event::{Timespec, epoll};
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
+use std::io;
+use std::mem::MaybeUninit;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+/// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_SIZE: usize = 1 << 20;
+/// One send is limited to 65,507 bytes.
+const SEGMENT_COUNT_MAX: usize = 44;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("cannot use the address {address}: {cause}")]
+    Socket { address: SocketAddr, cause: io::Error },
+    #[error("the address {address} leaves no room for {port_count} consecutive ports")]
+    PortRange { address: SocketAddr, port_count: usize },
+}
+
+struct Link {
+    peer: NodeId,
+    socket: Socket,
+    can_segment: AtomicBool,
+}
+
+struct Lane {
+    links: Vec<Link>,
+    epoll: OwnedFd,
+}
+
+pub struct Network {
+    lanes: Vec<Lane>,
+    /// By shard id.
+    lane_indexes: Vec<usize>,
+    send_error_count: AtomicU64,
+}
+
+impl Link {
+    fn open(peer: NodeId, local: SocketAddr, remote: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
+        socket.bind(&local.into())?;
+        socket.connect(&remote.into())?;
+        // Both offloads only save system calls, so a kernel without them still works.
+        _ = udp::enable_coalescing(socket.as_fd());
+        let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok().into();
+        Ok(Self { peer, socket, can_segment })
+    }
+
+    fn send_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        // A pending error is about an earlier datagram, sent while the peer was down.
+        self.socket.send(bytes).or_else(|error| match error.kind() {
+            io::ErrorKind::ConnectionRefused => self.socket.send(bytes),
+            _ => Err(error),
+        })
+    }
+
+    /// Returns the number of failed sends.
+    fn send_datagrams(&self, datagrams: &[u8]) -> u64 {
+        let segment_count = if self.can_segment.load(Relaxed) { SEGMENT_COUNT_MAX } else { 1 };
+        let send_chunk = |chunk: &[u8]| match self.send_bytes(chunk).map_err(|error| Errno::from_io_error(&error)) {
+            Ok(_) => 0,
+            // The route's device cannot segment, or its MTU is too small for that.
+            Err(Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE)) if segment_count > 1 => {
+                self.can_segment.store(false, Relaxed);
+                _ = udp::set_segment_size(self.socket.as_fd(), 0);
+                1 + self.send_datagrams(chunk)
+            }
+            Err(_) => 1,
+        };
+        datagrams.chunks(segment_count * DATAGRAM_SIZE_MAX).map(send_chunk).sum()
+    }
+}
+
+impl Lane {
+    fn open(local: SocketAddr, remotes: Vec<(NodeId, SocketAddr)>) -> io::Result<Self> {
+        // The links share the port with each other, but must not share it with another process.
+        drop(UdpSocket::bind(local)?);
+        let mut lane = Self { links: Vec::new(), epoll: epoll::create(epoll::CreateFlags::CLOEXEC)? };
+        for (peer, remote) in remotes {
+            let link = Link::open(peer, local, remote)?;
+            epoll::add(
+                &lane.epoll,
+                &link.socket,
+                epoll::EventData::new_u64(1 << lane.links.len()),
+                epoll::EventFlags::IN,
+            )?;
+            lane.links.push(link);
+        }
+        Ok(lane)
+    }
+}
+
+impl Network {
+    /// `addresses` has each node's first address, by node id.
+    pub fn open(node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
+        let mut network = Self { lanes: Vec::new(), lane_indexes: Vec::new(), send_error_count: 0.into() };
+        let mut lane_counts = vec![0; addresses.len()];
+        for shard in &node.cluster.shards {
+            let get_address = |node_id: NodeId| {
+                let (address, lane_index) = (addresses[usize::from(node_id)], lane_counts[usize::from(node_id)]);
+                let port = u16::try_from(usize::from(address.port()) + lane_index);
+                let port = port.map_err(|_| NetworkError::PortRange { address, port_count: lane_index + 1 })?;
+                Ok(SocketAddr::new(address.ip(), port))
+            };
+            network.lane_indexes.push(network.lanes.len());
+            if shard.find_role(node.get_id()).is_some() {
+                let address = get_address(node.get_id())?;
+                let remotes = shard.get_peers(node.get_id()).into_iter().map(|peer| Ok((peer, get_address(peer)?)));
+                let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
+                network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
+            }
+            for node_id in shard.get_peers(shard.actuator).into_iter().chain([shard.actuator]) {
+                lane_counts[usize::from(node_id)] += 1;
+            }
+        }
+        Ok(network)
+    }
+
+    /// Sends that failed, mostly because a peer was unreachable or its buffer full.
+    pub fn get_send_error_count(&self) -> u64 {
+        self.send_error_count.load(Relaxed)
+    }
+
+    #[inline]
+    pub(crate) fn get_lane_index(&self, shard: ShardId) -> usize {
+        self.lane_indexes[usize::from(shard)]
+    }
+
+    /// Each lane's descriptor, which is readable while one of its sockets is.
+    pub(crate) fn get_lane_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.lanes.iter().map(|lane| lane.epoll.as_fd())
+    }
+
+    #[inline]
+    fn get_link(&self, shard: ShardId, peer: NodeId) -> &Link {
+        let mut links = self.lanes[self.get_lane_index(shard)].links.iter();
+        links.find(|link| link.peer == peer).expect("the engine uses only the shard's links")
+    }
+
+    #[inline]
+    pub fn poll_links(&self, shard: ShardId) -> LinkSet {
+        let mut events = [MaybeUninit::uninit(); LinkSet::BITS as usize];
+        let result =
+            epoll::wait(&self.lanes[self.get_lane_index(shard)].epoll, &mut events, Some(&Timespec::default()));
+        result.map_or(0, |(events, _)| events.iter().map(|event| event.data.u64() as LinkSet).sum())
+    }
+
+    #[inline]
+    pub fn receive_datagrams(&self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        udp::receive_segments(self.get_link(shard, peer).socket.as_fd(), buffer).ok()
+    }
+
+    #[inline]
+    pub fn send_datagrams(&self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        let error_count = self.get_link(shard, peer).send_datagrams(datagrams);
+        if error_count > 0 {
+            self.send_error_count.fetch_add(error_count, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Carries a node's records off the 2 ms path: one ring buffer per lane, in memory that another thread or process
+//! drains. Writing takes no system call, and what was written survives a kill or a pause of the node.
+
+use crate::system::mapping::Mapping;
+use quorumloop_engine::{Cluster, Role};
+use quorumloop_wire::NodeId;
+use rustix::fs::{MemfdFlags, memfd_create};
+use spin::mutex::SpinMutex;
+use std::fs::File;
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+/// Word offsets in a ring. The counters that different threads write are a cache line pair apart.
+const WRITTEN: usize = 0;
+const LOST: usize = 1;
+const READ: usize = 16;
+const HEADER_WORD_COUNT: usize = 32;
+/// The reader may stall this long before blocks are lost.
+const SLACK_PERIODS: usize = 512;
+/// Attempts to take a lane's writer lock. The engine already serializes nearly all writes of a lane.
+const LOCK_ATTEMPT_COUNT: usize = 10_000;
+
+pub struct RecordRings {
+    file: File,
+    mapping: Mapping,
+    writer_locks: Vec<crossbeam_utils::CachePadded<SpinMutex<()>>>,
+}
+
+impl RecordRings {
+    pub fn create(cluster: &Cluster, node_id: NodeId) -> io::Result<Self> {
+        let shards = cluster.get_shards_of(node_id);
+        let settings = &cluster.settings;
+        let get_period_size = |shard: &quorumloop_engine::Shard| {
+            let loop_size = match shard.find_role(node_id) {
+                Some(Role::Sensor) => 64 + settings.frame_layout.get_total_size(),
+                Some(Role::Actuator) => 128 + 16 * settings.setpoint_count,
+                _ => 96 + 4 * settings.setpoint_count,
+            };
+            512 + shard.loops.len() * loop_size
+        };
+        let ring_size = (SLACK_PERIODS * shards.clone().map(get_period_size).max().unwrap_or(0)).next_multiple_of(4096);
+        let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC)?);
+        file.set_len((HEADER_WORD_COUNT * 8 + shards.count() * ring_size) as u64)?;
+        Self::open(file, cluster, node_id)
+    }
+
+    /// Opens the [`file`](Self::get_file) of rings that another process created, and continues after their contents.
+    pub fn open(file: File, cluster: &Cluster, node_id: NodeId) -> io::Result<Self> {
+        let writer_locks = cluster.get_shards_of(node_id).map(|_| Default::default()).collect();
+        Ok(Self { mapping: Mapping::new(&file)?, file, writer_locks })
+    }
+
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
+    /// Words through which a supervising process and the node can signal each other. They start at 0.
+    pub fn get_mailbox(&self) -> &[AtomicU64] {
+        &self.mapping.get_words()[..HEADER_WORD_COUNT]
+    }
+
+    #[inline]
+    fn get_ring(&self, lane_index: usize) -> (&[AtomicU64], &[AtomicU64]) {
+        let words = &self.mapping.get_words()[HEADER_WORD_COUNT..];
+        let word_count = words.len() / self.writer_locks.len();
+        words[lane_index * word_count..][..word_count].split_at(HEADER_WORD_COUNT)
+    }
+
+    /// Appends `block`, or counts it as lost if the ring is full.
+    #[inline]
+    pub fn write_block(&self, lane_index: usize, block: &[u8]) {
+        let (header, data) = self.get_ring(lane_index);
+        let guard = (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.writer_locks[lane_index].try_lock());
+        let (written, word_count) = (header[WRITTEN].load(Relaxed), 1 + block.len().div_ceil(8) as u64);
+        if guard.is_none() || written + word_count - header[READ].load(Acquire) > data.len() as u64 {
+            header[LOST].fetch_add(1, Relaxed);
+            return;
+        }
+        let (chunks, remainder) = block.as_chunks();
+        let mut last_chunk = [0; 8];
+        last_chunk[..remainder.len()].copy_from_slice(remainder);
+        let size_chunk = [(block.len() as u64).to_le_bytes()];
+        let mut position = written;
+        for chunks in [&size_chunk[..], chunks, &[last_chunk][..remainder.len().min(1)]] {
+            let [first, second] = get_segments(data, position, chunks.len());
+            for (words, chunks) in [(first, chunks), (second, &chunks[first.len()..])] {
+                words.iter().zip(chunks).for_each(|(word, chunk)| word.store(u64::from_le_bytes(*chunk), Relaxed));
+            }
+            position += chunks.len() as u64;
+        }
+        header[WRITTEN].store(position, Release);
+    }
+
+    /// Returns the end of what has been written to a lane so far.
+    pub fn get_written_position(&self, lane_index: usize) -> u64 {
+        self.get_ring(lane_index).0[WRITTEN].load(Acquire)
+    }
+
+    /// Moves the lane's next block before `end_position` into `block`. Only one thread may read.
+    pub fn read_block(&self, lane_index: usize, end_position: u64, block: &mut Vec<u8>) -> bool {
+        let (header, data) = self.get_ring(lane_index);
+        let position = header[READ].load(Relaxed);
+        if position >= end_position {
+            return false;
+        }
+        let size = data[position as usize % data.len()].load(Relaxed) as usize;
+        block.resize(size.next_multiple_of(8), 0);
+        let words = get_segments(data, position + 1, size.div_ceil(8)).into_iter().flatten();
+        block
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(words)
+            .for_each(|(chunk, word)| *chunk = word.load(Relaxed).to_le_bytes());
+        block.truncate(size);
+        header[READ].store(position + 1 + size.div_ceil(8) as u64, Release);
+        true
+    }
+
+    /// Returns and resets the number of blocks that did not fit.
+    pub fn take_lost_count(&self, lane_index: usize) -> u64 {
+        let lost = &self.get_ring(lane_index).0[LOST];
+        if lost.load(Relaxed) == 0 { 0 } else { lost.swap(0, Relaxed) }
+    }
+}
+
+/// Returns `word_count` words from `position`: those before the end of the ring, and those after it wraps.
+#[inline]
+fn get_segments(data: &[AtomicU64], position: u64, word_count: usize) -> [&[AtomicU64]; 2] {
+    let tail = &data[position as usize % data.len()..];
+    let first = &tail[..word_count.min(tail.len())];
+    [first, &data[..word_count - first.len()]]
+}

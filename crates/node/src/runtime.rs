@@ -1,0 +1,171 @@
+//! The threads of a node: one per worker, and the one that writes checkpoints.
+
+use crate::system::scheduler::set_fifo_policy;
+use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
+use quorumloop_engine::{Host, Poll, Worker};
+use quorumloop_wire::Time;
+use rustix::thread::{CpuSet, sched_setaffinity, set_current_timer_slack};
+use std::io;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{Builder, JoinHandle};
+use std::time::{Duration, Instant};
+
+/// In [`Polling::Hybrid`], how long before the tick a worker wakes.
+const WAKE_MARGIN: Time = 150_000;
+/// Bounds the time to notice a stop request.
+const SLEEP_DURATION_MAX: Time = 50_000_000;
+/// A write that takes longer raises the disk alarm.
+const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
+const FIFO_PRIORITY: i32 = 10;
+
+/// What a worker does when it has no work. `journal/polling.md` has the measurements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Polling {
+    /// The lowest latency and miss rate. Needs a core per worker.
+    Busy,
+    /// The least CPU time. For machines with fewer cores than workers.
+    Sleep,
+    /// Polls from just before the tick until the period's work is done, then sleeps.
+    Hybrid,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scheduling {
+    pub polling: Polling,
+    /// The core of each worker; empty to let the kernel choose.
+    pub cores: Vec<usize>,
+    /// Run sleeping workers under `SCHED_FIFO` where that is permitted. Never applies to [`Polling::Busy`], which the
+    /// kernel's real-time throttling would stop for whole periods.
+    pub is_real_time: bool,
+}
+
+/// Running threads. Dropping it stops and joins them.
+pub struct Runtime {
+    host: SystemHost,
+    is_stopping: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+    /// The scheduling in effect, for the operator.
+    pub policy: String,
+}
+
+pub fn draw_random_bytes<const SIZE: usize>() -> io::Result<[u8; SIZE]> {
+    let mut bytes = [0; SIZE];
+    // Requests of up to 256 bytes are never short.
+    const { assert!(SIZE <= 256) };
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())?;
+    Ok(bytes)
+}
+
+impl Runtime {
+    pub fn start_workers(
+        host: &SystemHost,
+        workers: Vec<Box<dyn Worker>>,
+        scheduling: &Scheduling,
+    ) -> io::Result<Self> {
+        let mut runtime =
+            Self { host: host.clone(), is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
+        let (policy_sender, policies) = std::sync::mpsc::channel();
+        for (index, worker) in workers.into_iter().enumerate() {
+            let (host, is_stopping) = (host.clone_for_worker(index), runtime.is_stopping.clone());
+            let (scheduling, policy_sender) = (scheduling.clone(), policy_sender.clone());
+            runtime.spawn_thread(format!("worker{index}"), move || {
+                _ = policy_sender.send(apply_scheduling(&scheduling, index));
+                drop(policy_sender);
+                run_worker(worker, host, scheduling.polling, &is_stopping);
+            })?;
+        }
+        drop(policy_sender);
+        for policy in policies {
+            runtime.policy = format!("{:?} polling, {}", scheduling.polling, policy?).to_lowercase();
+        }
+        Ok(runtime)
+    }
+
+    /// Passes the newest certificates to `write` at every [`SAVE_INTERVAL`], and once more on shutdown. `file` is what
+    /// the disk holds. `report` gets each change of the disk's health: the cause of the alarm, or `None` when it ends.
+    pub fn start_saving(
+        &mut self,
+        mut file: CheckpointFile,
+        mut write: impl FnMut(&[u8]) -> io::Result<()> + Send + 'static,
+        mut report: impl FnMut(Option<io::Error>) + Send + 'static,
+    ) -> io::Result<()> {
+        let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
+        self.spawn_thread("storage".into(), move || {
+            let (mut has_alarm, mut is_last) = (false, false);
+            while !is_last {
+                std::thread::park_timeout(SAVE_INTERVAL);
+                is_last = is_stopping.load(Relaxed);
+                if host.get_store().collect_certificates(&mut file) || has_alarm {
+                    let started_at = Instant::now();
+                    let error = write(&file.encode(&host.get_node().cluster.id)).err().or_else(|| {
+                        let duration = Some(started_at.elapsed()).filter(|duration| *duration > SAVE_DURATION_MAX)?;
+                        Some(io::Error::new(io::ErrorKind::TimedOut, format!("the write took {duration:.1?}")))
+                    });
+                    if std::mem::replace(&mut has_alarm, error.is_some()) != has_alarm {
+                        report(error);
+                    }
+                }
+            }
+        })
+    }
+
+    /// A panic outside a control step is a broken invariant. The process then aborts, so that it can be restarted.
+    fn spawn_thread(&mut self, name: String, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let run =
+            || std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
+        self.threads.push(Builder::new().name(name).spawn(run)?);
+        Ok(())
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Relaxed);
+        for thread in self.threads.drain(..) {
+            thread.thread().unpark();
+            _ = thread.join();
+        }
+    }
+}
+
+/// Returns the name of the policy in effect.
+fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<&'static str> {
+    // The default slack of 50 us would delay every timer.
+    set_current_timer_slack(NonZero::new(1))?;
+    if let Some(&core) = scheduling.cores.get(worker_index) {
+        let mut cores = CpuSet::new();
+        cores.set(core.min(CpuSet::MAX_CPU - 1));
+        sched_setaffinity(None, &cores)
+            .map_err(|error| io::Error::other(format!("cannot run on core {core}: {error}")))?;
+    }
+    let is_real_time =
+        scheduling.is_real_time && scheduling.polling != Polling::Busy && set_fifo_policy(FIFO_PRIORITY).is_ok();
+    Ok(if is_real_time { "real-time priority" } else { "normal priority" })
+}
+
+fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Polling, is_stopping: &AtomicBool) {
+    let timing = host.get_node().cluster.settings.timing;
+    let sleeping_host = host.clone();
+    let mut sleep = sleeping_host.create_sleep();
+    while !is_stopping.load(Relaxed) {
+        let Poll::Idle { wake_at, is_throttled } = worker.poll(&mut host) else { continue };
+        if polling == Polling::Busy {
+            continue;
+        }
+        let clock = host.read_clock();
+        let mut duration = wake_at.saturating_sub(clock.monotonic).min(SLEEP_DURATION_MAX);
+        if polling == Polling::Hybrid {
+            let phase = clock.now.rem_euclid(timing.period_ns);
+            duration = if phase < 3 * timing.delay_bound_ns {
+                0
+            } else {
+                duration.min(timing.period_ns - phase - WAKE_MARGIN)
+            };
+        }
+        if duration > 0 {
+            sleep(duration, !is_throttled);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
+
+use quorumloop_wire::{Checkpoint, ClusterId, DecodeError, LoopId, Reader};
+use spin::mutex::SpinMutex;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The time between writes, and so about what a power loss on every replica rolls back.
+pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
+const MAGIC: &[u8; 8] = b"QLCHECKP";
+const VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot read it: {0}")]
+    Read(#[from] io::Error),
+    #[error("its checksum does not match")]
+    Corrupt,
+    #[error("its format version is {0}, and this program reads version {VERSION}")]
+    UnknownVersion(u32),
+    #[error("it belongs to another cluster")]
+    OtherCluster,
+}
+
+impl From<DecodeError> for StorageError {
+    fn from(_: DecodeError) -> Self {
+        Self::Corrupt
+    }
+}
+
+/// The newest encoded certificate of each loop.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CheckpointFile(pub BTreeMap<LoopId, Vec<u8>>);
+
+impl CheckpointFile {
+    pub fn get_path(data_directory: &Path) -> PathBuf {
+        data_directory.join("checkpoints")
+    }
+
+    /// A missing or corrupt file counts as empty, because the peers hold the same data. A valid file that this node
+    /// cannot use is an error, so that it is not overwritten.
+    pub fn read_from(data_directory: &Path, cluster_id: &ClusterId) -> Result<Self, StorageError> {
+        let path = Self::get_path(data_directory);
+        match std::fs::read(&path).map_err(StorageError::from).and_then(|bytes| Self::decode(&bytes, cluster_id)) {
+            Err(StorageError::Read(error)) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            Err(error @ StorageError::Corrupt) => {
+                tracing::warn!("ignoring {}: {error}", path.display());
+                Ok(Self::default())
+            }
+            result => result,
+        }
+    }
+
+    pub fn decode(bytes: &[u8], cluster_id: &ClusterId) -> Result<Self, StorageError> {
+        let (covered, checksum) = bytes.split_last_chunk().ok_or(StorageError::Corrupt)?;
+        let reader = &mut Reader::new(covered);
+        if xxh3_64(covered) != u64::from_le_bytes(*checksum) || reader.read_array()? != *MAGIC {
+            return Err(StorageError::Corrupt);
+        }
+        match reader.read_u32()? {
+            VERSION if reader.read_array()? == *cluster_id => {}
+            VERSION => return Err(StorageError::OtherCluster),
+            version => return Err(StorageError::UnknownVersion(version)),
+        }
+        let mut file = Self::default();
+        while !reader.is_empty() {
+            let certificate = reader.read_sized_bytes()?;
+            let checkpoint = Checkpoint::parse(Reader::new(certificate).read_bytes(Checkpoint::ENCODED_SIZE)?)?;
+            file.0.insert(checkpoint.loop_id, certificate.into());
+        }
+        Ok(file)
+    }
+
+    pub fn encode(&self, cluster_id: &ClusterId) -> Vec<u8> {
+        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id].concat();
+        for certificate in self.0.values() {
+            bytes.extend((certificate.len() as u16).to_le_bytes());
+            bytes.extend_from_slice(certificate);
+        }
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    pub fn find_certificate(&self, loop_id: LoopId) -> Option<&[u8]> {
+        self.0.get(&loop_id).map(Vec::as_slice)
+    }
+}
+
+/// The hand-over between the workers and the thread that writes.
+pub struct CheckpointStore {
+    /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
+    buffers: Vec<(LoopId, SpinMutex<Vec<u8>>)>,
+    has_changes: AtomicBool,
+}
+
+impl CheckpointStore {
+    pub fn new(loop_ids: impl Iterator<Item = LoopId>, certificate_size_max: usize) -> Self {
+        let create_buffer =
+            |loop_id| (loop_id, SpinMutex::new(quorumloop_engine::allocate_vector(certificate_size_max)));
+        Self { buffers: loop_ids.map(create_buffer).collect(), has_changes: false.into() }
+    }
+
+    /// Returns false if the writing thread is reading this loop's buffer.
+    pub fn offer_certificate(&self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        let index = self.buffers.binary_search_by_key(&loop_id, |buffer| buffer.0).expect("the node holds the loop");
+        let Some(mut buffer) = self.buffers[index].1.try_lock() else { return false };
+        buffer.clear();
+        buffer.extend_from_slice(certificate);
+        self.has_changes.store(true, Relaxed);
+        true
+    }
+
+    /// Moves the new certificates into `file`. Returns false if there are none.
+    pub fn collect_certificates(&self, file: &mut CheckpointFile) -> bool {
+        let has_changes = self.has_changes.swap(false, Relaxed);
+        for (loop_id, buffer) in &self.buffers {
+            let Some(mut buffer) = buffer.try_lock() else {
+                self.has_changes.store(true, Relaxed);
+                continue;
+            };
+            if !buffer.is_empty() {
+                file.0.entry(*loop_id).or_default().clone_from(&buffer);
+                buffer.clear();
+            }
+        }
+        has_changes
+    }
+}
+
+/// After a power loss, `path` holds either its old contents or `bytes`.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    std::fs::rename(&temporary_path, path)?;
+    File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_file() -> CheckpointFile {
+        let mut certificate = Vec::new();
+        Checkpoint { loop_id: 7, ..Checkpoint::default() }.encode(&mut certificate);
+        CheckpointFile([(7, certificate)].into())
+    }
+
+    #[test]
+    fn a_written_file_reads_back() {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(CheckpointFile::read_from(directory.path(), &[1; 16]).unwrap(), CheckpointFile::default());
+        write_atomically(&CheckpointFile::get_path(directory.path()), &create_file().encode(&[1; 16])).unwrap();
+        assert_eq!(CheckpointFile::read_from(directory.path(), &[1; 16]).unwrap(), create_file());
+        assert!(matches!(CheckpointFile::read_from(directory.path(), &[2; 16]), Err(StorageError::OtherCluster)));
+    }
+
+    #[test]
+    fn every_flipped_bit_and_truncation_is_detected() {
+        let bytes = create_file().encode(&[1; 16]);
+        for index in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[index] ^= 1 << (index % 8);
+            assert!(matches!(CheckpointFile::decode(&flipped, &[1; 16]), Err(StorageError::Corrupt)));
+            assert!(matches!(CheckpointFile::decode(&bytes[..index], &[1; 16]), Err(StorageError::Corrupt)));
+        }
+    }
+
+    #[test]
+    fn a_later_version_is_refused_instead_of_overwritten() {
+        let mut bytes = [&MAGIC[..], &2_u32.to_le_bytes()].concat();
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(2))));
+    }
+}

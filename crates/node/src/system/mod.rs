@@ -1,0 +1,5 @@
+//! The system calls that have no safe wrapper. All `unsafe` code of the node is here.
+
+pub mod mapping;
+pub mod scheduler;
+pub mod udp;

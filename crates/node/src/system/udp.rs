@@ -1,0 +1,43 @@
+//! UDP segmentation and receive offload, with which one system call moves dozens of datagrams.
+
+use quorumloop_engine::Reception;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+fn set_udp_option(socket: BorrowedFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let size = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: `value` outlives the call and has `size` bytes.
+    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_UDP, name, (&raw const value).cast(), size) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Makes the kernel split each send into datagrams of `size` bytes; 0 turns that off.
+pub fn set_segment_size(socket: BorrowedFd, size: usize) -> io::Result<()> {
+    set_udp_option(socket, libc::UDP_SEGMENT, size as libc::c_int)
+}
+
+/// Lets the kernel deliver consecutive datagrams of equal size together.
+pub fn enable_coalescing(socket: BorrowedFd) -> io::Result<()> {
+    set_udp_option(socket, libc::UDP_GRO, 1)
+}
+
+/// Room for the only control message that the socket has enabled.
+#[repr(C)]
+struct SegmentControl {
+    header: libc::cmsghdr,
+    segment_size: libc::c_int,
+}
+
+#[inline]
+pub fn receive_segments(socket: BorrowedFd, buffer: &mut [u8]) -> io::Result<Reception> {
+    let mut vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    // SAFETY: both are plain data, for which zero is valid.
+    let (mut message, mut control): (libc::msghdr, SegmentControl) = unsafe { std::mem::zeroed() };
+    (message.msg_iov, message.msg_iovlen) = (&raw mut vector, 1);
+    (message.msg_control, message.msg_controllen) = ((&raw mut control).cast(), size_of_val(&control) as _);
+    // SAFETY: `message` points to `buffer` and `control`, which outlive the call and have the stated sizes.
+    let result = unsafe { libc::recvmsg(socket.as_raw_fd(), &mut message, libc::MSG_DONTWAIT) };
+    let size = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
+    let is_coalesced = (control.header.cmsg_level, control.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
+    Ok(Reception { size, segment_size: if is_coalesced { control.segment_size as usize } else { size } })
+}
