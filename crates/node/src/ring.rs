@@ -92,16 +92,11 @@ impl RecordRings {
         header[WRITTEN].store(position, Release);
     }
 
-    /// Returns the end of what has been written to a lane so far.
-    pub fn get_written_position(&self, lane_index: usize) -> u64 {
-        self.get_ring(lane_index).0[WRITTEN].load(Acquire)
-    }
-
-    /// Moves the lane's next block before `end_position` into `block`. Only one thread may read.
-    pub fn read_block(&self, lane_index: usize, end_position: u64, block: &mut Vec<u8>) -> bool {
+    /// Moves the lane's next block into `block`. Only one thread may read.
+    pub fn read_block(&self, lane_index: usize, block: &mut Vec<u8>) -> bool {
         let (header, data) = self.get_ring(lane_index);
         let position = header[READ].load(Relaxed);
-        if position >= end_position {
+        if position == header[WRITTEN].load(Acquire) {
             return false;
         }
         let size = data[position as usize % data.len()].load(Relaxed) as usize;
