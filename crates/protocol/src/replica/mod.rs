@@ -104,6 +104,8 @@ impl Replica {
     #[inline]
     pub fn set_clock(&mut self, clock: Clock, effects: &mut impl Effects) {
         if clock != self.clock {
+            // Time during which this process was stopped says nothing about the loop.
+            self.alarm_at += (clock.monotonic - self.clock.monotonic - 2 * self.settings.timing.period_ns).max(0);
             (self.clock, self.period) = (clock, self.settings.timing.get_period(clock.now));
             self.fence = self.membership.get_fence(clock);
             self.highest_time = self.highest_time.max(clock.now);

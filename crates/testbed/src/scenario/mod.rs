@@ -132,7 +132,35 @@ pub struct Link {
     pub duplicate: f64,
 }
 
+impl FaultKind {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Crash => "crash",
+            Self::Restart(_) => "restart",
+            Self::Pause => "pause",
+            Self::Link(_) => "link",
+            Self::ClockOffset(_) => "clock_offset",
+            Self::CorruptState { .. } => "corrupt_state",
+            Self::PanicStep => "panic_step",
+            Self::FullDisk => "full_disk",
+            Self::SlowDisk(_) => "slow_disk",
+            Self::Equivocate { .. } => "equivocate",
+            Self::Withhold => "withhold",
+            Self::FalseOutput => "false_output",
+            Self::FalseCheckpoint => "false_checkpoint",
+            Self::Replay => "replay",
+            Self::Flood { .. } => "flood",
+            Self::DivergentSensor => "divergent_sensor",
+        }
+    }
+}
+
 impl Scenario {
+    /// By default, enough shards that every worker of every replica node has one.
+    pub fn get_shard_count_min(&self, worker_count: usize) -> usize {
+        self.shard_count.unwrap_or(worker_count * self.replica_node_count.div_ceil(quorumloop_wire::REPLICA_COUNT))
+    }
+
     pub fn get_period_count(&self) -> i64 {
         self.duration / self.timing.period_ns
     }

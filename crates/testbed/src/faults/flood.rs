@@ -1,0 +1,87 @@
+//! Floods peers with garbage, truncated, badly signed and far-future messages, and with checkpoint requests.
+
+use super::transport::Outgoing;
+use fastrand::Rng;
+use quorumloop_wire::{
+    Body, Checkpoint, CheckpointId, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet, Time, Value,
+};
+
+/// Datagrams are sent in bursts of this many, and a worker that has fallen behind does not make up for it.
+const BURST_COUNT: usize = 4;
+const MESSAGE_COUNT_MAX: usize = 24;
+
+#[derive(Default)]
+pub struct Flooder {
+    /// Monotonic.
+    due_at: Time,
+}
+
+impl Flooder {
+    pub fn get_due_time(&self) -> Time {
+        self.due_at
+    }
+
+    pub fn take_due_count(&mut self, rate_per_s: f64, now: Time) -> usize {
+        if now < self.due_at {
+            return 0;
+        }
+        let interval = (BURST_COUNT as f64 * 1e9 / rate_per_s) as Time;
+        self.due_at = self.due_at.max(now - 4 * interval) + interval;
+        BURST_COUNT
+    }
+
+    /// Adds one datagram that will pass the MAC check.
+    pub fn push_datagram(&mut self, outgoing: &mut Outgoing) {
+        let is_for_actuator = outgoing.peer == outgoing.shard.actuator;
+        match outgoing.random.u8(..4) {
+            0 => {
+                let mut garbage = vec![0; outgoing.random.usize(..=PAYLOAD_SIZE_MAX)];
+                outgoing.random.fill(&mut garbage);
+                outgoing.buffer.push_datagram(if is_for_actuator { Kind::Outputs } else { Kind::Messages }, &garbage);
+            }
+            choice if choice == 1 || is_for_actuator => push_badly_signed_batch(is_for_actuator, outgoing),
+            choice => {
+                for _ in 0..MESSAGE_COUNT_MAX {
+                    let far = outgoing.random.i64(1 << 40..1 << 62);
+                    let (epoch, slot, body) = match choice {
+                        2 => (0, 1, Body::Fetch(CheckpointId::default())),
+                        _ => (far, far, Body::Commit(far, Value::create_empty(far))),
+                    };
+                    let loop_id = outgoing.random.u32(outgoing.shard.loops.clone());
+                    outgoing.push_message(&Message { loop_id, voters: ReplicaSet::EMPTY, epoch, slot, body });
+                }
+            }
+        }
+    }
+
+    /// Truncates or overwrites a share of the sealed datagrams.
+    pub fn damage_datagram(datagram: &mut Vec<u8>, random: &mut Rng) {
+        match random.u8(..8) {
+            0 => datagram.truncate(random.usize(1..datagram.len())),
+            1 => random.fill(datagram),
+            _ => {}
+        }
+    }
+}
+
+/// A plausible statement for the current period, under a signature that costs a full verification to reject.
+fn push_badly_signed_batch(is_output: bool, outgoing: &mut Outgoing) {
+    let (loop_id, period) = (outgoing.random.u32(outgoing.shard.loops.clone()), outgoing.period);
+    let mut payload = vec![1, 0];
+    if is_output {
+        OutputStatement::encode(
+            loop_id,
+            1,
+            period + 1,
+            &outgoing.node.cluster.program.get_default_setpoints(),
+            &mut payload,
+        );
+    } else {
+        Checkpoint { loop_id, period, ..Checkpoint::default() }.encode(&mut payload);
+    }
+    payload[1] = payload.len() as u8 - 2;
+    let mut signature = [0; 64];
+    outgoing.random.fill(&mut signature[..63]);
+    Proof { leaf_count: 1, first_index: 0, signature: &signature, path: &[] }.encode(&mut payload);
+    outgoing.buffer.push_datagram(if is_output { Kind::Outputs } else { Kind::Checkpoints }, &payload);
+}

@@ -1,0 +1,120 @@
+//! Loss, delay, jitter and duplication, applied by the sender.
+
+use super::Injector;
+use super::forgery::get_statement_loop;
+use super::transport::{decode_messages, decode_samples};
+use crate::scenario::{Fault, FaultKind};
+use fastrand::Rng;
+use quorumloop_engine::Host;
+use quorumloop_wire::{
+    DATAGRAM_SIZE_MAX, DatagramBuffer, Kind, LoopId, MerkleTree, NodeId, ShardId, SignedBatch, Time,
+};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+/// Like a router, the queue drops what exceeds its capacity.
+const DELAYED_COUNT_MAX: usize = 1 << 16;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Delayed {
+    /// Monotonic.
+    pub due_at: Time,
+    pub shard: ShardId,
+    pub peer: NodeId,
+    pub datagrams: Vec<u8>,
+}
+
+/// Shared by a node's workers, so that a worker in a long step holds nothing back.
+pub struct DelayQueue {
+    queue: Mutex<BinaryHeap<Reverse<Delayed>>>,
+    due_at: AtomicI64,
+}
+
+impl Default for DelayQueue {
+    fn default() -> Self {
+        Self { queue: Mutex::default(), due_at: Time::MAX.into() }
+    }
+}
+
+impl DelayQueue {
+    pub fn get_due_time(&self) -> Time {
+        self.due_at.load(Relaxed)
+    }
+
+    fn push_delayed(&self, delayed: Delayed) {
+        let mut queue = self.queue.lock().expect("a panic aborts the node");
+        if queue.len() < DELAYED_COUNT_MAX {
+            self.due_at.fetch_min(delayed.due_at, Relaxed);
+            queue.push(Reverse(delayed));
+        }
+    }
+
+    pub fn pop_due(&self, now: Time) -> Option<Delayed> {
+        let mut queue = (now >= self.get_due_time()).then(|| self.queue.try_lock().ok())??;
+        let delayed = queue.peek().is_some_and(|next| now >= next.0.due_at).then(|| queue.pop())??;
+        self.due_at.store(queue.peek().map_or(Time::MAX, |next| next.0.due_at), Relaxed);
+        Some(delayed.0)
+    }
+}
+
+/// Sends `datagrams` through each of the link `faults` in turn.
+pub fn impair_datagrams<'a>(
+    injector: &Injector,
+    faults: impl Iterator<Item = &'a Fault> + Clone,
+    random: &mut Rng,
+    shard: ShardId,
+    peer: NodeId,
+    datagrams: &[u8],
+    host: &mut dyn Host,
+) {
+    let links = faults.filter_map(|fault| if let FaultKind::Link(link) = &fault.kind { Some(link) } else { None });
+    let is_random = links.clone().any(|link| link.loss > 0.0 || link.jitter > 0 || link.duplicate > 0.0);
+    for datagrams in datagrams.chunks(if is_random { DATAGRAM_SIZE_MAX } else { usize::MAX }) {
+        for _ in 0..1 + links.clone().filter(|link| random.f64() < link.duplicate).count() {
+            if links.clone().any(|link| random.f64() < link.loss) {
+                continue;
+            }
+            match links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum() {
+                0 => host.send_datagrams(shard, peer, datagrams),
+                delay => {
+                    let due_at = host.read_clock().monotonic.saturating_add(delay);
+                    injector.delay_queue.push_delayed(Delayed { due_at, shard, peer, datagrams: datagrams.into() });
+                    host.wake_workers();
+                }
+            }
+        }
+    }
+}
+
+/// Copies the parts of `payload` whose loop `is_selected`. Signed statements keep their signature, with a new proof.
+pub fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
+    let mut bytes = Vec::with_capacity(payload.len());
+    match kind {
+        Kind::Messages => {
+            decode_messages(payload).filter(|x| is_selected(x.loop_id)).for_each(|x| x.encode(&mut bytes))
+        }
+        Kind::Frames | Kind::Feedback => {
+            decode_samples(payload).filter(|x| is_selected(x.loop_id)).for_each(|x| x.encode(&mut bytes))
+        }
+        Kind::Outputs | Kind::Checkpoints => {
+            let mut tree = MerkleTree::default();
+            let Ok(batch) = SignedBatch::parse(payload).and_then(|x| x.compute_root(&mut tree).map(|_| x)) else {
+                return;
+            };
+            let selection: Vec<bool> = batch.get_statements().map(|x| is_selected(get_statement_loop(x))).collect();
+            let mut start = 0;
+            for run in selection.chunk_by(|first, second| first == second) {
+                if run[0] {
+                    batch.select_range(start..start + run.len(), &tree, |part| part.encode(&mut bytes));
+                    output.push_datagram(kind, &std::mem::take(&mut bytes));
+                }
+                start += run.len();
+            }
+        }
+    }
+    if !bytes.is_empty() {
+        output.push_message(kind, &bytes);
+    }
+}

@@ -1,0 +1,248 @@
+//! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
+//! and the same wrapper serves real processes and the simulator.
+
+mod equivocation;
+mod flood;
+mod forgery;
+mod links;
+mod replay;
+mod transport;
+
+pub use links::{DelayQueue, Delayed};
+
+use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::timeline::Origin;
+use quorumloop_controller::{StepContext, StepError};
+use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
+use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time};
+use std::sync::Arc;
+use transport::Transport;
+
+/// The faults of one node, shared by its workers.
+pub struct Injector {
+    node: Node,
+    scenario: Arc<Scenario>,
+    origin: Origin,
+    faults: Vec<Fault>,
+    /// A simulator takes the delayed datagrams and charges the extra step time itself.
+    is_simulated: bool,
+    pub delay_queue: DelayQueue,
+}
+
+impl Injector {
+    pub fn new(node: &Node, scenario: &Arc<Scenario>, origin: Origin, is_simulated: bool) -> Arc<Self> {
+        let is_injected = |fault: &&Fault| match &fault.kind {
+            FaultKind::Link(link) => link.senders.contains(&node.get_id()),
+            FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
+            FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
+            // An equivocating replica knows what the sources told its peers.
+            FaultKind::DivergentSensor => true,
+            _ => fault.node == Some(node.get_id()),
+        };
+        let faults = scenario.faults.iter().filter(is_injected).cloned().collect();
+        let (node, scenario) = (node.clone(), scenario.clone());
+        Arc::new(Self { node, scenario, origin, faults, is_simulated, delay_queue: DelayQueue::default() })
+    }
+
+    /// Leaves the workers of a node without faults or synthetic load as they are.
+    pub fn wrap_workers(self: &Arc<Self>, workers: Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>> {
+        if self.faults.is_empty() && (self.is_simulated || self.scenario.loads.is_empty()) {
+            return workers;
+        }
+        let wrap_worker =
+            |(index, inner)| -> Box<dyn Worker> { Box::new(FaultyWorker { inner, state: self.create_state(index) }) };
+        workers.into_iter().enumerate().map(wrap_worker).collect()
+    }
+
+    /// Runs `action` with the host as this node sees it now.
+    pub fn with_faulty_host<T>(self: &Arc<Self>, host: &mut dyn Host, action: impl FnOnce(&mut dyn Host) -> T) -> T {
+        let mut state = self.create_state(0);
+        state.update_active_faults(host.read_clock().monotonic);
+        action(&mut FaultyHost { host, state: &mut state })
+    }
+
+    fn create_state(self: &Arc<Self>, worker_index: usize) -> WorkerState {
+        let transport = Transport::new(&self.node, self.scenario.seed, worker_index);
+        WorkerState {
+            injector: self.clone(),
+            active: ActiveFaults::default(),
+            changes_at: Time::MIN,
+            origin: 0,
+            transport,
+        }
+    }
+}
+
+/// The faults in force, with the kind of each.
+#[derive(Default)]
+struct ActiveFaults(Vec<Fault>);
+
+impl ActiveFaults {
+    fn get_kinds(&self, loop_id: LoopId) -> impl Iterator<Item = &FaultKind> {
+        self.0.iter().filter(move |fault| fault.loops.contains(loop_id)).map(|fault| &fault.kind)
+    }
+
+    fn has_kind(&self, loop_id: LoopId, kind: &FaultKind) -> bool {
+        self.get_kinds(loop_id).any(|active| active == kind)
+    }
+
+    fn has_kind_anywhere(&self, is_match: impl Fn(&FaultKind) -> bool) -> bool {
+        self.0.iter().any(|fault| is_match(&fault.kind))
+    }
+}
+
+struct WorkerState {
+    injector: Arc<Injector>,
+    active: ActiveFaults,
+    /// The monotonic time at which the next fault starts or ends.
+    changes_at: Time,
+    /// The monotonic time of time 0.
+    origin: Time,
+    transport: Transport,
+}
+
+impl WorkerState {
+    fn update_active_faults(&mut self, now: Time) {
+        let Some(origin) = (now >= self.changes_at).then(|| (self.injector.origin)()).flatten() else { return };
+        let (faults, time) = (&self.injector.faults, now - origin);
+        self.active = ActiveFaults(faults.iter().filter(|fault| fault.interval.contains(&time)).cloned().collect());
+        let edges = faults.iter().flat_map(|fault| [fault.interval.start, fault.interval.end]);
+        self.changes_at = edges.filter(|&edge| edge > time).min().map_or(Time::MAX, |edge| edge.saturating_add(origin));
+        self.origin = origin;
+    }
+
+    /// Returns true if `step` is the first at or after the fault's start, or after a multiple of `interval` from it.
+    fn is_corruption_due(&self, fault: &Fault, interval: Option<Period>, step: &Step, clock: Clock) -> bool {
+        let timing = self.injector.scenario.timing;
+        let first_period = timing.get_period(self.origin + fault.interval.start + clock.get_offset()) + 1;
+        let count_due = |period: Period| (period - first_period).div_euclid(interval.unwrap_or(Period::MAX)).max(-1);
+        count_due(step.context.period) > count_due(step.context.previous_period)
+    }
+}
+
+struct FaultyWorker {
+    inner: Box<dyn Worker>,
+    state: WorkerState,
+}
+
+impl Worker for FaultyWorker {
+    fn poll(&mut self, host: &mut dyn Host) -> Poll {
+        let state = &mut self.state;
+        let now = host.read_clock().monotonic;
+        state.update_active_faults(now);
+        if !state.injector.is_simulated {
+            while let Some(Delayed { shard, peer, datagrams, .. }) = state.injector.delay_queue.pop_due(now) {
+                host.send_datagrams(shard, peer, &datagrams);
+            }
+        }
+        let flood_at = state.transport.send_flood(&state.injector, &state.active, host);
+        match self.inner.poll(&mut FaultyHost { host, state }) {
+            Poll::Busy => Poll::Busy,
+            Poll::Idle { wake_at, is_throttled } => {
+                let release_at =
+                    if state.injector.is_simulated { Time::MAX } else { state.injector.delay_queue.get_due_time() };
+                let changes_at = if state.changes_at == Time::MIN { Time::MAX } else { state.changes_at };
+                Poll::Idle { wake_at: wake_at.min(release_at).min(flood_at).min(changes_at), is_throttled }
+            }
+        }
+    }
+}
+
+struct FaultyHost<'a> {
+    host: &'a mut dyn Host,
+    state: &'a mut WorkerState,
+}
+
+impl Host for FaultyHost<'_> {
+    fn read_clock(&mut self) -> Clock {
+        let mut clock = self.host.read_clock();
+        for fault in &self.state.active.0 {
+            if let FaultKind::ClockOffset(offset) = fault.kind {
+                clock.now += offset;
+            }
+        }
+        clock
+    }
+
+    fn poll_links(&mut self, shard: ShardId) -> LinkSet {
+        self.host.poll_links(shard)
+    }
+
+    fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        let reception = self.host.receive_datagrams(shard, peer, buffer)?;
+        let WorkerState { injector, active, transport, .. } = self.state;
+        if active.has_kind_anywhere(|kind| *kind == FaultKind::FalseCheckpoint) {
+            let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
+            transport.answer_fetches(injector, active, shard, peer, datagrams, self.host);
+        }
+        Some(reception)
+    }
+
+    fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        let WorkerState { injector, active, transport, .. } = self.state;
+        transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
+    }
+
+    fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        self.host.record_block(shard, block);
+    }
+
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        if self.state.injector.faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint) {
+            self.state.transport.forger.remember_certificate(loop_id, certificate);
+        }
+        self.host.save_certificate(loop_id, certificate)
+    }
+
+    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
+        let (state, loop_id) = (&*self.state, step.context.loop_id);
+        if state.active.has_kind(loop_id, &FaultKind::PanicStep) {
+            return Err(StepError::Panic { message: "injected fault".into() });
+        }
+        let result = self.host.execute_step(step);
+        if let Some(load) = state.injector.scenario.find_load(loop_id).filter(|_| !state.injector.is_simulated) {
+            let end = self.host.read_clock().monotonic + load.extra_step_time;
+            while self.host.read_clock().monotonic < end {}
+        }
+        for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
+            if let FaultKind::CorruptState { interval_periods } = fault.kind
+                && state.is_corruption_due(fault, interval_periods, step, self.host.read_clock())
+            {
+                flip_state_bit(step, state.injector.scenario.seed);
+            }
+        }
+        result
+    }
+
+    fn wake_workers(&mut self) {
+        self.host.wake_workers();
+    }
+
+    fn note_work(&mut self, work: Work) {
+        self.host.note_work(work);
+    }
+}
+
+/// Flips a random bit that still matters a few steps later. Most of a state is overwritten by every step.
+fn flip_state_bit(step: &mut Step, seed: u64) {
+    let advance_state = |state: &[u8]| {
+        let (mut state, mut setpoints) = (state.to_vec(), step.setpoints.to_vec());
+        for offset in 1..=4 {
+            let period = step.context.period + offset;
+            let context = StepContext { period, previous_period: period - 1, is_state_lost: false, ..step.context };
+            _ = step.program.execute_step(&context, step.frames, &mut state, &mut setpoints);
+        }
+        state
+    };
+    let mut random =
+        fastrand::Rng::with_seed(seed ^ step.context.period as u64 ^ u64::from(step.context.loop_id) << 40);
+    let flip_bit = |_| {
+        let mut state = step.state.to_vec();
+        state[random.usize(..step.state.len())] ^= 1 << random.u8(..8);
+        state
+    };
+    let expected = advance_state(step.state);
+    let flipped =
+        (0..64).map(flip_bit).enumerate().find(|(attempt, state)| *attempt == 63 || advance_state(state) != expected);
+    step.state.copy_from_slice(&flipped.expect("the last attempt is taken").1);
+}

@@ -1,0 +1,301 @@
+//! The path of a faulty node's datagrams: first its lies rewrite them, then its links delay or lose them.
+
+use super::equivocation::{Equivocator, alter_readings, get_divergence};
+use super::flood::Flooder;
+use super::forgery::Forger;
+use super::links::{impair_datagrams, split_payload};
+use super::replay::Replayer;
+use super::{ActiveFaults, Injector};
+use crate::scenario::{Fault, FaultKind};
+use fastrand::Rng;
+use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
+use quorumloop_wire::{
+    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, Message, NodeId, NonceSequence, Period, Reader, ReplicaSet,
+    Sample, ShardId, Time, parse_datagram,
+};
+
+const BUFFER_DATAGRAM_COUNT: usize = 256;
+
+/// Where rewritten datagrams go, and the keys with which to sign them.
+pub struct Outgoing<'a> {
+    pub node: &'a Node,
+    pub active: &'a ActiveFaults,
+    pub random: &'a mut Rng,
+    pub buffer: &'a mut DatagramBuffer,
+    pub shard: &'a quorumloop_engine::Shard,
+    pub peer: NodeId,
+    pub period: Period,
+    scratch: &'a mut Vec<u8>,
+}
+
+impl Outgoing<'_> {
+    pub fn push_message(&mut self, message: &Message) {
+        self.scratch.clear();
+        message.encode(self.scratch);
+        self.buffer.push_message(Kind::Messages, self.scratch);
+    }
+
+    /// The replica index of a node in this shard.
+    pub fn find_replica(&self, node_id: NodeId) -> Option<usize> {
+        self.shard.replicas.iter().position(|&id| id == node_id)
+    }
+
+    /// A withholding replica serves one peer, a different one in each period, and never the actuator.
+    pub fn is_withheld(&self, loop_id: u32) -> bool {
+        let mut peers = self.shard.replicas.iter().filter(|&&id| id != self.node.get_id());
+        self.active.has_kind(loop_id, &FaultKind::Withhold) && peers.nth(self.period as usize % 3) != Some(&self.peer)
+    }
+}
+
+pub fn decode_messages(payload: &[u8]) -> impl Iterator<Item = Message<'_>> {
+    let mut reader = Reader::new(payload);
+    std::iter::from_fn(move || Message::decode(&mut reader).ok())
+}
+
+pub fn decode_samples(payload: &[u8]) -> impl Iterator<Item = Sample<'_>> {
+    let mut reader = Reader::new(payload);
+    std::iter::from_fn(move || Sample::decode(&mut reader).ok())
+}
+
+/// One worker's state for all faults of the transport.
+pub struct Transport {
+    random: Rng,
+    nonces: NonceSequence,
+    buffer: DatagramBuffer,
+    scratch: Vec<u8>,
+    block: BlockWriter,
+    equivocator: Equivocator,
+    pub forger: Forger,
+    replayer: Replayer,
+    flooder: Flooder,
+    /// For the loops of a datagram that have the same link faults.
+    split_buffer: DatagramBuffer,
+}
+
+/// The destination and header of one send.
+#[derive(Clone, Copy)]
+struct Route<'a> {
+    injector: &'a Injector,
+    active: &'a ActiveFaults,
+    peer: NodeId,
+    header: Header,
+}
+
+impl<'a> Route<'a> {
+    fn new(injector: &'a Injector, active: &'a ActiveFaults, shard: ShardId, peer: NodeId, caused_at: Time) -> Self {
+        let node = &injector.node;
+        let header = Header { sender: node.get_id(), shard, fingerprint: node.cluster.fingerprint, caused_at };
+        Self { injector, active, peer, header }
+    }
+
+    fn get_link_faults(&self) -> impl Iterator<Item = &'a Fault> + Clone + use<'a> {
+        let peer = self.peer;
+        self.active
+            .0
+            .iter()
+            .filter(move |x| matches!(&x.kind, FaultKind::Link(link) if link.recipients.contains(&peer)))
+    }
+}
+
+impl Transport {
+    pub fn new(node: &Node, seed: u64, worker_index: usize) -> Self {
+        let stream = u64::from(node.get_id()) << 8 | worker_index as u64;
+        Self {
+            random: Rng::with_seed(seed.wrapping_mul(0x1_0000_01b3) ^ stream << 32),
+            nonces: NonceSequence::new(node.nonce_seed.wrapping_add((128 + worker_index as u128) << 64)),
+            buffer: DatagramBuffer::new(BUFFER_DATAGRAM_COUNT.min(32 + 8 * node.get_shard_size_max())),
+            scratch: Vec::new(),
+            block: BlockWriter::new(0),
+            equivocator: Equivocator::default(),
+            forger: Forger::default(),
+            replayer: Replayer::default(),
+            flooder: Flooder::default(),
+            split_buffer: DatagramBuffer::new(32 + 2 * node.get_shard_size_max()),
+        }
+    }
+
+    pub fn send_datagrams(
+        &mut self,
+        injector: &Injector,
+        active: &ActiveFaults,
+        shard: ShardId,
+        peer: NodeId,
+        datagrams: &[u8],
+        host: &mut dyn Host,
+    ) {
+        let (header, kind, _) = parse_datagram(datagrams).expect("the engine sends valid datagrams");
+        if active.0.is_empty() || kind == Kind::Feedback {
+            return host.send_datagrams(shard, peer, datagrams);
+        }
+        let route = Route::new(injector, active, shard, peer, header.caused_at);
+        let is_rewritten = active.has_kind_anywhere(|fault| match fault {
+            FaultKind::DivergentSensor => kind == Kind::Frames,
+            FaultKind::Equivocate { .. } => kind == Kind::Messages,
+            FaultKind::FalseOutput => kind == Kind::Outputs,
+            FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Replay => true,
+            _ => false,
+        });
+        if !is_rewritten {
+            return self.send_over_link(route, datagrams, host);
+        }
+        self.block.start_block(host.read_clock());
+        self.rewrite_datagrams(route, datagrams, host);
+        if let Some(block) = self.block.find_block() {
+            host.record_block(shard, block);
+        }
+        if kind == Kind::Outputs && active.has_kind_anywhere(|fault| *fault == FaultKind::FalseOutput) {
+            // Copies under every replica's name, its own included, then the batch itself.
+            for &sender in &injector.node.cluster.shards[usize::from(shard)].replicas {
+                self.send_buffer(Route { header: Header { sender, ..route.header }, ..route }, host);
+            }
+        }
+        self.send_buffer(route, host);
+    }
+
+    /// Empties the buffer and returns it, ready for what the parts of the transport add.
+    fn start_buffer<'a>(&'a mut self, route: Route<'a>, host: &mut dyn Host) -> (Outgoing<'a>, Parts<'a>) {
+        let Self { random, buffer, scratch, block, equivocator, forger, replayer, flooder, .. } = self;
+        let node = &route.injector.node;
+        buffer.clear();
+        let shard = &node.cluster.shards[usize::from(route.header.shard)];
+        let period = node.cluster.settings.timing.get_period(host.read_clock().now);
+        let outgoing =
+            Outgoing { node, active: route.active, random, buffer, shard, peer: route.peer, period, scratch };
+        (outgoing, Parts { block, equivocator, forger, replayer, flooder })
+    }
+
+    fn rewrite_datagrams(&mut self, route: Route, datagrams: &[u8], host: &mut dyn Host) {
+        let (mut outgoing, parts) = self.start_buffer(route, host);
+        let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
+        for (_, kind, payload) in datagrams.clone() {
+            match kind {
+                Kind::Frames => rewrite_frames(payload, &mut outgoing, parts.block),
+                Kind::Messages => {
+                    decode_messages(payload).for_each(|x| parts.equivocator.rewrite_message(&x, &mut outgoing))
+                }
+                _ => parts.forger.collect_statements(kind, payload, &mut outgoing),
+            }
+        }
+        parts.forger.sign_statements(&mut outgoing);
+        if route.active.has_kind_anywhere(|fault| *fault == FaultKind::Replay) {
+            datagrams.for_each(|(_, kind, payload)| parts.replayer.replay_payload(kind, payload, &mut outgoing));
+        }
+    }
+
+    /// Answers each `FETCH` with forgeries before any correct replica can answer.
+    pub fn answer_fetches<'a>(
+        &mut self,
+        injector: &Injector,
+        active: &ActiveFaults,
+        shard: ShardId,
+        peer: NodeId,
+        datagrams: impl Iterator<Item = &'a [u8]>,
+        host: &mut dyn Host,
+    ) {
+        let route = Route::new(injector, active, shard, peer, host.read_clock().now);
+        let (mut outgoing, parts) = self.start_buffer(route, host);
+        let payloads = datagrams.filter_map(|datagram| parse_datagram(datagram).ok()).filter(|x| x.1 == Kind::Messages);
+        for message in payloads.flat_map(|(_, _, payload)| decode_messages(payload)) {
+            if matches!(message.body, Body::Fetch(_)) && active.has_kind(message.loop_id, &FaultKind::FalseCheckpoint) {
+                parts.forger.answer_fetch(&message, &mut outgoing);
+            }
+        }
+        self.send_buffer(route, host);
+    }
+
+    /// Sends this worker's share of a flood, and returns the monotonic time at which more is due.
+    pub fn send_flood(&mut self, injector: &Injector, active: &ActiveFaults, host: &mut dyn Host) -> Time {
+        let find_rate =
+            |fault: &Fault| if let FaultKind::Flood { rate_per_s } = fault.kind { Some(rate_per_s) } else { None };
+        let Some(rate_per_s) = active.0.iter().find_map(find_rate) else { return Time::MAX };
+        let (node, clock) = (&injector.node, host.read_clock());
+        for _ in 0..self.flooder.take_due_count(rate_per_s / node.worker_count as f64, clock.monotonic) {
+            let Some(shard) = node.get_shards().nth(self.random.usize(..node.get_shards().count().max(1))) else {
+                break;
+            };
+            let peers =
+                shard.get_peers(node.get_id()).into_iter().filter(|&id| shard.find_role(id) != Some(Role::Sensor));
+            let peer = self.random.choice(peers.collect::<Vec<_>>()).expect("a replica has an actuator");
+            let route = Route::new(injector, active, shard.id, peer, clock.now);
+            let (mut outgoing, parts) = self.start_buffer(route, host);
+            parts.flooder.push_datagram(&mut outgoing);
+            let mut datagram = self
+                .buffer
+                .seal_datagrams(&route.header, node.keyring.get_outgoing_key(peer), &mut self.nonces)
+                .to_vec();
+            Flooder::damage_datagram(&mut datagram, &mut self.random);
+            impair_datagrams(injector, route.get_link_faults(), &mut self.random, shard.id, peer, &datagram, host);
+        }
+        self.flooder.get_due_time()
+    }
+
+    fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
+        if !self.buffer.is_empty() {
+            let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+            let mut datagrams = std::mem::take(&mut self.scratch);
+            datagrams.clear();
+            datagrams.extend_from_slice(self.buffer.seal_datagrams(&route.header, key, &mut self.nonces));
+            self.send_over_link(route, &datagrams, host);
+            self.scratch = datagrams;
+        }
+    }
+
+    fn send_over_link(&mut self, route: Route, datagrams: &[u8], host: &mut dyn Host) {
+        let (Route { injector, peer, header, .. }, faults) = (route, route.get_link_faults());
+        let loops = injector.node.cluster.shards[usize::from(header.shard)].loops.clone();
+        let get_loop_faults = |loop_id| faults.clone().filter(move |fault| fault.loops.contains(loop_id));
+        let have_same_faults = |first, second| {
+            get_loop_faults(first).map(std::ptr::from_ref).eq(get_loop_faults(second).map(std::ptr::from_ref))
+        };
+        if faults.clone().all(|fault| fault.loops.0.is_none())
+            || loops.clone().all(|id| have_same_faults(loops.start, id))
+        {
+            return impair_datagrams(
+                injector,
+                get_loop_faults(loops.start),
+                &mut self.random,
+                header.shard,
+                peer,
+                datagrams,
+                host,
+            );
+        }
+        // The loops that have the same faults travel together.
+        for first in loops.clone().filter(|&id| !(loops.start..id).any(|earlier| have_same_faults(earlier, id))) {
+            let buffer = &mut self.split_buffer;
+            buffer.clear();
+            for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
+                split_payload(kind, payload, |loop_id| have_same_faults(first, loop_id), buffer);
+            }
+            if !buffer.is_empty() {
+                let part =
+                    buffer.seal_datagrams(&header, injector.node.keyring.get_outgoing_key(peer), &mut self.nonces);
+                impair_datagrams(injector, get_loop_faults(first), &mut self.random, header.shard, peer, part, host);
+            }
+        }
+    }
+}
+
+struct Parts<'a> {
+    block: &'a mut BlockWriter,
+    equivocator: &'a mut Equivocator,
+    forger: &'a mut Forger,
+    replayer: &'a mut Replayer,
+    flooder: &'a mut Flooder,
+}
+
+/// Gives each replica its own readings, and records them as sent.
+fn rewrite_frames(payload: &[u8], outgoing: &mut Outgoing, block: &mut BlockWriter) {
+    let replica = outgoing.find_replica(outgoing.peer).expect("frames go to replicas");
+    for sample in decode_samples(payload) {
+        let is_divergent = outgoing.active.has_kind(sample.loop_id, &FaultKind::DivergentSensor);
+        let readings = alter_readings(sample.values, if is_divergent { get_divergence(replica) } else { 0 });
+        let sample = Sample { values: &readings, ..sample };
+        if is_divergent {
+            block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(replica) });
+        }
+        outgoing.scratch.clear();
+        sample.encode(outgoing.scratch);
+        outgoing.buffer.push_message(Kind::Frames, outgoing.scratch);
+    }
+}

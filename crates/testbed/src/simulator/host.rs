@@ -1,0 +1,122 @@
+//! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
+
+use super::{CLOCK_OFFSET, Transmission};
+use crate::scenario::Scenario;
+use quorumloop_controller::StepError;
+use quorumloop_engine::{Clock, Host, LinkSet, Reception, Step, Work};
+use quorumloop_node::CheckpointFile;
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
+use std::collections::VecDeque;
+
+// Costs in nanoseconds, near those of a current server core.
+const RECEIVE_COST: Time = 1_000;
+const SEND_COST: Time = 3_000;
+const DATAGRAM_COST: Time = 300;
+const MESSAGE_COST: Time = 100;
+const SIGN_COST: Time = 10_000;
+const VERIFY_COST: Time = 25_000;
+const STEP_COST: Time = 1_500;
+/// What the kernel holds for one socket.
+const SOCKET_BUFFER_SIZE: usize = 1 << 20;
+/// What one receive returns at most.
+const SEGMENT_COUNT_MAX: usize = 44;
+
+#[derive(Default)]
+pub struct Socket {
+    pub peer: NodeId,
+    queue: VecDeque<Vec<u8>>,
+    queued_size: usize,
+}
+
+impl Socket {
+    pub fn new(peer: NodeId) -> Self {
+        Self { peer, ..Self::default() }
+    }
+
+    pub fn push_datagrams(&mut self, datagrams: Vec<u8>) {
+        if self.queued_size < SOCKET_BUFFER_SIZE {
+            self.queued_size += datagrams.len().max(DATAGRAM_SIZE_MAX);
+            self.queue.push_back(datagrams);
+        }
+    }
+}
+
+/// What a poll did to the world outside its node.
+#[derive(Default)]
+pub struct Effects {
+    pub transmissions: Vec<Transmission>,
+    pub blocks: Vec<(ShardId, Vec<u8>)>,
+    pub wakes_workers: bool,
+}
+
+pub struct VirtualHost<'a> {
+    /// Monotonic.
+    pub now: Time,
+    pub scenario: &'a Scenario,
+    /// By shard id and link index.
+    pub sockets: &'a mut [Vec<Socket>],
+    pub checkpoints: &'a mut CheckpointFile,
+    pub effects: &'a mut Effects,
+}
+
+fn count_datagrams(size: usize) -> Time {
+    size.div_ceil(DATAGRAM_SIZE_MAX) as Time
+}
+
+impl Host for VirtualHost<'_> {
+    fn read_clock(&mut self) -> Clock {
+        Clock { now: self.now + CLOCK_OFFSET, monotonic: self.now }
+    }
+
+    fn poll_links(&mut self, shard: ShardId) -> LinkSet {
+        let sockets = self.sockets[usize::from(shard)].iter().enumerate();
+        sockets.map(|(index, socket)| LinkSet::from(!socket.queue.is_empty()) << index).sum()
+    }
+
+    fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        let socket = self.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == peer)?;
+        let datagrams = socket.queue.pop_front()?;
+        socket.queued_size -= datagrams.len().max(DATAGRAM_SIZE_MAX);
+        buffer[..datagrams.len()].copy_from_slice(&datagrams);
+        self.now += RECEIVE_COST + DATAGRAM_COST * count_datagrams(datagrams.len());
+        Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
+    }
+
+    fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        for datagrams in datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX) {
+            self.now += SEND_COST + DATAGRAM_COST * count_datagrams(datagrams.len());
+            self.effects.transmissions.push(Transmission {
+                sent_at: self.now,
+                shard,
+                peer,
+                datagrams: datagrams.into(),
+            });
+        }
+    }
+
+    fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        self.effects.blocks.push((shard, block.into()));
+    }
+
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        self.checkpoints.0.insert(loop_id, certificate.into());
+        true
+    }
+
+    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
+        self.now += STEP_COST + self.scenario.find_load(step.context.loop_id).map_or(0, |load| load.extra_step_time);
+        step.execute()
+    }
+
+    fn wake_workers(&mut self) {
+        self.effects.wakes_workers = true;
+    }
+
+    fn note_work(&mut self, work: Work) {
+        self.now += match work {
+            Work::Messages(count) => MESSAGE_COST * count as Time,
+            Work::Sign => SIGN_COST,
+            Work::Verify => VERIFY_COST,
+        };
+    }
+}

@@ -1,0 +1,99 @@
+//! What the simulator and the launcher both decide: when time 0 is, and what happens to which process when.
+
+use crate::entry::Entry;
+use crate::scenario::{Disk, FaultKind, Scenario};
+use quorumloop_engine::{Block, Cluster, Record};
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+/// Periods that run past the end, so that the last ones are decided, applied or signalled, and recorded.
+pub const TRAILING_PERIODS: Period = 8;
+/// If the loops have not all started by then, time 0 is set anyway and the report shows the misses.
+pub const START_TIMEOUT_PERIODS: Period = 5000;
+
+/// Returns the monotonic time of time 0, once it is set.
+pub type Origin = Arc<dyn Fn() -> Option<Time> + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProcessAction {
+    Kill,
+    Pause,
+    Resume,
+    Start(Disk),
+}
+
+/// Returns the actions in order of time. Processes that restart at the same time are all killed first.
+pub fn plan_process_actions(scenario: &Scenario) -> Vec<(Time, NodeId, ProcessAction)> {
+    let mut actions = Vec::new();
+    for (fault, node) in scenario.faults.iter().filter_map(|fault| Some((fault, fault.node?))) {
+        let (start, end) = (fault.interval.start, fault.interval.end);
+        match fault.kind {
+            FaultKind::Crash => actions.push((start, node, ProcessAction::Kill)),
+            FaultKind::Restart(disk) => {
+                actions.extend([(start, node, ProcessAction::Kill), (start, node, ProcessAction::Start(disk))])
+            }
+            FaultKind::Pause => {
+                let mut pauses = scenario.faults.iter().filter(|x| x.kind == FaultKind::Pause && x.node == fault.node);
+                let resume =
+                    (!pauses.any(|other| other.interval.contains(&end))).then_some((end, node, ProcessAction::Resume));
+                actions.extend([(start, node, ProcessAction::Pause)].into_iter().chain(resume));
+            }
+            _ => {}
+        }
+    }
+    actions.retain(|action| action.0 <= scenario.duration);
+    actions.sort_by_key(|&(at, _, action)| (at, action != ProcessAction::Kill));
+    actions
+}
+
+/// Returns the disk fault of `node` at `time` from time 0.
+pub fn find_disk_fault(scenario: &Scenario, node: NodeId, time: Time) -> Option<&FaultKind> {
+    let faults = scenario.faults.iter().filter(|fault| fault.node == Some(node) && fault.interval.contains(&time));
+    faults.map(|fault| &fault.kind).find(|kind| matches!(kind, FaultKind::FullDisk | FaultKind::SlowDisk(_)))
+}
+
+/// Returns what a restart finds in place of the checkpoint file `current`, which was `old` at time 0.
+pub fn select_disk_contents(disk: Disk, current: Option<Vec<u8>>, old: Option<Vec<u8>>) -> Option<Vec<u8>> {
+    match disk {
+        Disk::Intact => current,
+        Disk::Empty => None,
+        Disk::Old => old,
+        Disk::Corrupt => {
+            let mut bytes = current.unwrap_or_else(|| vec![0; 64]);
+            bytes.iter_mut().skip(37).step_by(101).for_each(|byte| *byte ^= 0x10);
+            Some(bytes)
+        }
+    }
+}
+
+/// Waits until every loop has applied a setpoint and all its replicas vote, so that a fault at time 0 is the only one.
+pub struct StartDetector {
+    waiting: HashSet<(NodeId, LoopId)>,
+}
+
+impl StartDetector {
+    pub fn new(cluster: &Cluster) -> Self {
+        let waiting = cluster.shards.iter().flat_map(|shard| {
+            let nodes = shard.replicas.iter().chain([&shard.actuator]);
+            nodes.flat_map(|&node| shard.loops.clone().map(move |loop_id| (node, loop_id)))
+        });
+        Self { waiting: waiting.collect() }
+    }
+
+    pub fn observe_entry(&mut self, entry: &Entry) {
+        if let Entry::Block { node, bytes, .. } = *entry
+            && !self.is_ready()
+        {
+            for record in Block::parse(bytes).into_iter().flatten().flatten() {
+                if let Record::Applied { loop_id, .. } | Record::Rejoined { loop_id, .. } = record {
+                    self.waiting.remove(&(node, loop_id));
+                }
+            }
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
