@@ -34,6 +34,11 @@ struct StoredStatus {
 }
 
 impl StoredStatus {
+    fn clear(&mut self) {
+        self.ballot = 0;
+        self.bytes.clear();
+    }
+
     fn store_status(&mut self, ballot: Ballot, status: Option<Status>) {
         if self.ballot < ballot {
             self.ballot = ballot;
@@ -101,7 +106,7 @@ impl Recovery {
         (self.ballot, self.relay_ballot, self.vector_ballot, self.chosen) = (0, 0, 0, None);
         self.prepares.fill(None);
         self.prepared.clear();
-        self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(|stored| stored.ballot = 0);
+        self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(StoredStatus::clear);
     }
 
     pub fn store_message(&mut self, sender: usize, body: &Body) {
