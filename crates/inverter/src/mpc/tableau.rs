@@ -1,6 +1,8 @@
 //! The sensitivity matrix after a sequence of symmetric pivots (the sweep operator).
 
-use std::marker::PhantomData;
+use std::array;
+
+use arrayvec::ArrayVec;
 
 use super::HORIZON;
 
@@ -13,20 +15,28 @@ pub(super) type Column = [f64; CONSTRAINT_COUNT];
 
 /// Column `j` of an inactive constraint says how fast each inactive quantity and each active multiplier falls as
 /// multiplier `j` rises, while the active constraints keep holding.
+///
+/// Each pivot is a rank-1 update. The solver reads one column per pivot, so it is cheaper to record the updates and
+/// apply them to that column than to rewrite the matrix.
 pub(super) struct Tableau<'a> {
-    columns: [Column; CONSTRAINT_COUNT],
-    pivot_count: usize,
+    initial_columns: &'a [Column; CONSTRAINT_COUNT],
+    updates: ArrayVec<Update, PIVOT_COUNT_MAX>,
     active_mask: u32,
-    lifetime: PhantomData<&'a ()>,
+}
+
+/// Subtracts `weight * vector * vector'`.
+struct Update {
+    vector: Column,
+    weight: f64,
 }
 
 impl<'a> Tableau<'a> {
-    pub fn new(sensitivities: &'a [Column; CONSTRAINT_COUNT]) -> Self {
-        Self { columns: *sensitivities, pivot_count: 0, active_mask: 0, lifetime: PhantomData }
+    pub fn new(initial_columns: &'a [Column; CONSTRAINT_COUNT]) -> Self {
+        Self { initial_columns, updates: ArrayVec::new(), active_mask: 0 }
     }
 
     pub fn get_pivot_count(&self) -> usize {
-        self.pivot_count
+        self.updates.len()
     }
 
     pub fn is_active(&self, index: usize) -> bool {
@@ -40,21 +50,23 @@ impl<'a> Tableau<'a> {
     }
 
     pub fn compute_column(&self, index: usize) -> Column {
-        self.columns[index]
+        let mut column = self.initial_columns[index];
+        for Update { vector, weight } in &self.updates {
+            let factor = weight * vector[index];
+            column = array::from_fn(|row| column[row] - factor * vector[row]);
+        }
+        // The rank-1 form of a pivot leaves its diagonal entry 2 too high; releasing the constraint undoes that.
+        if self.is_active(index) {
+            column[index] -= 2.0;
+        }
+        column
     }
 
     /// Activates or releases constraint `index`, whose current column is `column`.
     pub fn pivot(&mut self, index: usize, mut column: Column) {
-        let reciprocal = 1.0 / column[index];
-        let direction = if self.is_active(index) { 1.0 } else { -1.0 };
-        column[index] += direction;
-        for (target, factor) in self.columns.iter_mut().zip(column) {
-            for (entry, update) in target.iter_mut().zip(column) {
-                *entry -= factor * reciprocal * update;
-            }
-        }
-        self.columns[index][index] += 2.0 * direction;
+        let weight = 1.0 / column[index];
+        column[index] += if self.is_active(index) { 1.0 } else { -1.0 };
+        self.updates.push(Update { vector: column, weight });
         self.active_mask ^= 1 << index;
-        self.pivot_count += 1;
     }
 }
