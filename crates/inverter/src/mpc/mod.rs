@@ -4,6 +4,7 @@
 //! `sum (p[k] - r)^2 + 0.1 sum (u[k] - u[k-1])^2`, with each input `u[k]` and each move `u[k] - u[k-1]` within limits.
 
 mod model;
+mod ramp_start;
 mod solver;
 mod tableau;
 

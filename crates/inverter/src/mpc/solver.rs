@@ -1,6 +1,6 @@
 //! Solves the quadratic program exactly, with the dual active-set method of Goldfarb and Idnani.
 //!
-//! The solver starts at the unconstrained optimum. It takes the most violated constraint and raises its multiplier
+//! The solver starts at the optimum for a precomputed active set. It takes the most violated constraint and raises its multiplier
 //! until the constraint holds, releasing on the way any active constraint whose multiplier reaches 0. Every iterate is
 //! optimal for its active set, so the first feasible one is the solution.
 
@@ -8,8 +8,9 @@ use std::array;
 
 use quorumloop_controller::math;
 
-use super::model::{Cost, Matrix, Vector, compute_dot_product, create_unit_vector, invert, multiply};
-use super::tableau::{CONSTRAINT_COUNT, Column, PIVOT_COUNT_MAX, Tableau};
+use super::model::Cost;
+use super::ramp_start::RampStarts;
+use super::tableau::{Column, PIVOT_COUNT_MAX, Tableau};
 use super::{HORIZON, Problem};
 use crate::signal::Limits;
 
@@ -20,29 +21,12 @@ const DEPENDENCE_TOLERANCE: f64 = 1e-8;
 
 /// The matrices for one period length.
 pub struct Solver {
-    /// `A H^-1 A'` for the constraint matrix `A`: how each multiplier moves each constrained quantity.
-    sensitivities: [Column; CONSTRAINT_COUNT],
-    /// The unconstrained optimum of each constrained quantity per unit of `p - r`, and per unit of `u[-1] - r`.
-    power_gains: Column,
-    previous_input_gains: Column,
+    starts: RampStarts,
 }
 
 impl Solver {
     pub fn new(period_ns: i64) -> Self {
-        let cost = Cost::new(period_ns);
-        let inverse: Matrix = invert(cost.hessian);
-        let normals: [Vector; CONSTRAINT_COUNT] = array::from_fn(create_constraint_normal);
-        let compute_response = |force: &Vector| -> Column {
-            let inputs = multiply(&inverse, force);
-            array::from_fn(|row| compute_dot_product(&normals[row], &inputs))
-        };
-        let mut previous_input_gains = compute_response(&cost.previous_input_gradient).map(|gain| -gain);
-        previous_input_gains[0] -= 1.0;
-        Self {
-            sensitivities: array::from_fn(|column| compute_response(&normals[column])),
-            power_gains: compute_response(&cost.power_gradient).map(|gain| -gain),
-            previous_input_gains,
-        }
+        Self { starts: RampStarts::new(&Cost::new(period_ns)) }
     }
 
     /// Returns the optimal inputs. The work is bounded by a fixed number of pivots.
@@ -55,15 +39,6 @@ impl Solver {
         }
         array::from_fn(|step| problem.reference + search.get_quantity(HORIZON + step))
     }
-}
-
-/// Constraint `k` limits move `k`, and constraint `HORIZON + k` limits input `k`.
-fn create_constraint_normal(index: usize) -> Vector {
-    let mut normal = create_unit_vector(index % HORIZON);
-    if (1..HORIZON).contains(&index) {
-        normal[index - 1] = -1.0;
-    }
-    normal
 }
 
 /// The current iterate. Inputs are relative to the reference.
@@ -84,17 +59,20 @@ impl<'a> Search<'a> {
         let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
         let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
         let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
-        Self {
-            tableau: Tableau::new(&solver.sensitivities),
+        let input_limits = Limits { lower, upper };
+        let start = solver.starts.select(power - reference, previous_input - reference, step_max, input_limits);
+        let mut search = Self {
+            tableau: Tableau::new(start.columns, start.move_count),
             move_limits: Limits::new_symmetric(step_max),
-            input_limits: Limits { lower, upper },
-            values: array::from_fn(|index| {
-                solver.power_gains[index] * (power - reference)
-                    + solver.previous_input_gains[index] * (previous_input - reference)
-            }),
+            input_limits,
+            values: start.values,
             lower_bounds: array::from_fn(|index| if index < HORIZON { -step_max } else { lower }),
             upper_bounds: array::from_fn(|index| if index < HORIZON { step_max } else { upper }),
+        };
+        for index in 0..start.move_count {
+            search.set_variable(index, search.values[index], get_multiplier_bounds(start.sign));
         }
+        search
     }
 
     fn get_limits(&self, index: usize) -> Limits {

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 
 use super::HORIZON;
 
-/// One constraint per move and one per input.
+/// Constraint `k` limits move `k`, and constraint `HORIZON + k` limits input `k`.
 pub(super) const CONSTRAINT_COUNT: usize = 2 * HORIZON;
 /// Bounds the work of one solve.
 pub(super) const PIVOT_COUNT_MAX: usize = 64;
@@ -20,6 +20,7 @@ pub(super) type Column = [f64; CONSTRAINT_COUNT];
 /// apply them to that column than to rewrite the matrix.
 pub(super) struct Tableau<'a> {
     initial_columns: &'a [Column; CONSTRAINT_COUNT],
+    initial_active_mask: u32,
     updates: ArrayVec<Update, PIVOT_COUNT_MAX>,
     active_mask: u32,
 }
@@ -31,8 +32,10 @@ struct Update {
 }
 
 impl<'a> Tableau<'a> {
-    pub fn new(initial_columns: &'a [Column; CONSTRAINT_COUNT]) -> Self {
-        Self { initial_columns, updates: ArrayVec::new(), active_mask: 0 }
+    /// In `initial_columns`, the first `active_count` constraints are active.
+    pub fn new(initial_columns: &'a [Column; CONSTRAINT_COUNT], active_count: usize) -> Self {
+        let active_mask = (1 << active_count) - 1;
+        Self { initial_columns, initial_active_mask: active_mask, updates: ArrayVec::new(), active_mask }
     }
 
     pub fn get_pivot_count(&self) -> usize {
@@ -56,8 +59,8 @@ impl<'a> Tableau<'a> {
             column = array::from_fn(|row| column[row] - factor * vector[row]);
         }
         // The rank-1 form of a pivot leaves its diagonal entry 2 too high; releasing the constraint undoes that.
-        if self.is_active(index) {
-            column[index] -= 2.0;
+        if (self.active_mask ^ self.initial_active_mask) & (1 << index) != 0 {
+            column[index] += if self.is_active(index) { -2.0 } else { 2.0 };
         }
         column
     }
