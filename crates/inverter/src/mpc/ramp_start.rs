@@ -8,7 +8,7 @@ use std::array;
 
 use super::HORIZON;
 use super::model::{Cost, Vector, compute_dot_product, create_unit_vector, invert, multiply};
-use super::tableau::{CONSTRAINT_COUNT, Column, Tableau};
+use super::tableau::{CONSTRAINT_COUNT, Column, Tableau, Updates};
 use crate::signal::Limits;
 
 /// The tableau and the optimum when a number of initial moves are fixed and no other constraint is active.
@@ -82,7 +82,8 @@ impl Ramp {
     /// Extends a ramp of `index` moves by one.
     fn fix_move(&self, index: usize) -> Self {
         let column = self.columns[index];
-        let mut tableau = Tableau::new(&self.columns, index);
+        let mut updates = Updates::new();
+        let mut tableau = Tableau::new(&self.columns, index, &mut updates);
         tableau.pivot(index, column);
         let move_gains = [0.0, 0.0, 1.0];
         let gains = array::from_fn(|datum| {

@@ -10,7 +10,7 @@ use quorumloop_controller::math;
 
 use super::model::Cost;
 use super::ramp_start::RampStarts;
-use super::tableau::{Column, PIVOT_COUNT_MAX, Tableau};
+use super::tableau::{Column, PIVOT_COUNT_MAX, Tableau, Updates};
 use super::{HORIZON, Problem};
 use crate::signal::Limits;
 
@@ -31,7 +31,8 @@ impl Solver {
 
     /// Returns the optimal inputs. The work is bounded by a fixed number of pivots.
     pub fn solve(&self, problem: &Problem) -> [f64; HORIZON] {
-        let mut search = Search::new(self, problem);
+        let mut updates = Updates::new();
+        let mut search = Search::new(self, problem, &mut updates);
         while let Some(index) = search.find_most_violated() {
             if search.enforce_constraint(index).is_none() {
                 break;
@@ -55,24 +56,25 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(solver: &'a Solver, problem: &Problem) -> Self {
+    fn new(solver: &'a Solver, problem: &Problem, updates: &'a mut Updates) -> Self {
         let Problem { power, previous_input, reference, input_limits, step_max } = *problem;
         let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
         let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
         let input_limits = Limits { lower, upper };
         let start = solver.starts.select(power - reference, previous_input - reference, step_max, input_limits);
-        let mut search = Self {
-            tableau: Tableau::new(start.columns, start.move_count),
+        let mut lower_bounds = array::from_fn(|index| if index < HORIZON { -step_max } else { lower });
+        let mut upper_bounds = array::from_fn(|index| if index < HORIZON { step_max } else { upper });
+        let multiplier_bounds = get_multiplier_bounds(start.sign);
+        lower_bounds[..start.move_count].fill(multiplier_bounds.lower);
+        upper_bounds[..start.move_count].fill(multiplier_bounds.upper);
+        Self {
+            tableau: Tableau::new(start.columns, start.move_count, updates),
             move_limits: Limits::new_symmetric(step_max),
             input_limits,
             values: start.values,
-            lower_bounds: array::from_fn(|index| if index < HORIZON { -step_max } else { lower }),
-            upper_bounds: array::from_fn(|index| if index < HORIZON { step_max } else { upper }),
-        };
-        for index in 0..start.move_count {
-            search.set_variable(index, search.values[index], get_multiplier_bounds(start.sign));
+            lower_bounds,
+            upper_bounds,
         }
-        search
     }
 
     fn get_limits(&self, index: usize) -> Limits {

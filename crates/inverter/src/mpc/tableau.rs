@@ -21,21 +21,24 @@ pub(super) type Column = [f64; CONSTRAINT_COUNT];
 pub(super) struct Tableau<'a> {
     initial_columns: &'a [Column; CONSTRAINT_COUNT],
     initial_active_mask: u32,
-    updates: ArrayVec<Update, PIVOT_COUNT_MAX>,
+    updates: &'a mut Updates,
     active_mask: u32,
 }
 
+/// Storage for a tableau's pivots. The caller owns it, so that moving a tableau does not copy it.
+pub(super) type Updates = ArrayVec<Update, PIVOT_COUNT_MAX>;
+
 /// Subtracts `weight * vector * vector'`.
-struct Update {
+pub(super) struct Update {
     vector: Column,
     weight: f64,
 }
 
 impl<'a> Tableau<'a> {
-    /// In `initial_columns`, the first `active_count` constraints are active.
-    pub fn new(initial_columns: &'a [Column; CONSTRAINT_COUNT], active_count: usize) -> Self {
+    /// In `initial_columns`, the first `active_count` constraints are active. `updates` must be empty.
+    pub fn new(initial_columns: &'a [Column; CONSTRAINT_COUNT], active_count: usize, updates: &'a mut Updates) -> Self {
         let active_mask = (1 << active_count) - 1;
-        Self { initial_columns, initial_active_mask: active_mask, updates: ArrayVec::new(), active_mask }
+        Self { initial_columns, initial_active_mask: active_mask, updates, active_mask }
     }
 
     pub fn get_pivot_count(&self) -> usize {
@@ -54,7 +57,7 @@ impl<'a> Tableau<'a> {
 
     pub fn compute_column(&self, index: usize) -> Column {
         let mut column = self.initial_columns[index];
-        for Update { vector, weight } in &self.updates {
+        for Update { vector, weight } in self.updates.iter() {
             let factor = weight * vector[index];
             column = array::from_fn(|row| column[row] - factor * vector[row]);
         }
