@@ -99,15 +99,21 @@ impl<'a> Search<'a> {
         (self.values[index], self.lower_bounds[index], self.upper_bounds[index]) = (value, bounds.lower, bounds.upper);
     }
 
+    /// Folds the rows in independent lanes, which compiles to vector instructions with a short dependency chain.
     fn find_most_violated(&self) -> Option<usize> {
-        let (mut worst_index, mut worst_violation) = (None, FEASIBILITY_TOLERANCE);
-        for (index, value) in self.values.iter().enumerate() {
-            let violation = math::max(value - self.upper_bounds[index], self.lower_bounds[index] - value);
-            if violation > worst_violation {
-                (worst_index, worst_violation) = (Some(index), violation);
-            }
+        let violations: Column = array::from_fn(|row| {
+            math::max(self.values[row] - self.upper_bounds[row], self.lower_bounds[row] - self.values[row])
+        });
+        let lanes = violations
+            .as_chunks::<4>()
+            .0
+            .iter()
+            .fold([0.0; 4], |lanes, chunk| array::from_fn(|lane| math::max(lanes[lane], chunk[lane])));
+        let worst_violation = math::max(math::max(lanes[0], lanes[2]), math::max(lanes[1], lanes[3]));
+        if worst_violation <= FEASIBILITY_TOLERANCE {
+            return None;
         }
-        worst_index
+        violations.iter().position(|&violation| violation == worst_violation)
     }
 
     /// Makes the violated constraint `index` active. Returns `None` if the pivots are used up or the constraints
