@@ -7,7 +7,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use quorumloop_controller::{ClosedLoop, PlantSettings, Registration, Registry, StepContext};
+use quorumloop_controller::{
+    ClosedLoop, Controller, Description, Input, PlantSettings, Program, Registration, Registry, StepContext,
+};
 use quorumloop_inverter::mpc::{Problem, Solver};
 use quorumloop_inverter::{Limits, register_controllers};
 
@@ -21,15 +23,32 @@ struct RecordedStep {
     state: Vec<u8>,
 }
 
+/// Leaves only the work of `Program`: the channel merge and the checks of the setpoints.
+struct EmptyController(Description);
+
+impl Controller for EmptyController {
+    type State = ();
+
+    fn get_description(&self) -> Description {
+        self.0.clone()
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {}
+}
+
 fn main() {
     let mut registry = Registry::default();
     register_controllers(&mut registry);
     let [inverter, droop] = ["inverter", "droop"].map(|name| registry.get(name).unwrap());
-    let workloads: [(&str, &dyn Fn() -> f64); 7] = [
-        ("droop", &|| time_steps(droop, 1.0, None)),
-        ("steady", &|| time_steps(inverter, 1.0, None)),
-        ("noisy", &|| time_steps(inverter, 20.0, None)),
-        ("recovering", &|| time_steps(inverter, 1.0, Some(50))),
+    let merge_only = Program::new(EmptyController(inverter.program.get_description().clone())).unwrap();
+    let workloads: [(&str, &dyn Fn() -> f64); 8] = [
+        ("merge", &|| time_steps(&merge_only, inverter, 1.0, None)),
+        ("droop", &|| time_steps(&droop.program, droop, 1.0, None)),
+        ("steady", &|| time_steps(&inverter.program, inverter, 1.0, None)),
+        ("noisy", &|| time_steps(&inverter.program, inverter, 20.0, None)),
+        ("recovering", &|| time_steps(&inverter.program, inverter, 1.0, Some(50))),
         ("solver_mean", &time_solver_mean),
         ("solver_worst", &time_solver_worst),
         ("plant", &|| time_plant(inverter)),
@@ -55,8 +74,7 @@ fn time_cases<T>(cases: impl Iterator<Item = T> + Clone, mut run_case: impl FnMu
 }
 
 /// Times the copy of the state and `Program::execute_step` on a recorded closed-loop run.
-fn time_steps(registration: &Registration, noise_scale: f64, miss_interval: Option<usize>) -> f64 {
-    let program = &registration.program;
+fn time_steps(program: &Program, registration: &Registration, noise_scale: f64, miss_interval: Option<usize>) -> f64 {
     let plant = registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale });
     let mut site = ClosedLoop::new(program.clone(), plant, 0, PERIOD_NS);
     let record_step = |index: usize| {
