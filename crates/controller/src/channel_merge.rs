@@ -112,12 +112,13 @@ fn find_suppliers(description: &Description, channel_index: usize) -> Vec<(usize
         .collect()
 }
 
-/// Written with selects rather than branches, so that it compiles to vector instructions.
+/// Selects with bit masks, which compile to vector instructions; the compiler turns an `if` into a conditional store.
 fn store_valid_readings(readings: &[F32], values: &mut [F32], ages: &mut [U16]) {
     for ((reading, value), age) in readings.iter().zip(values).zip(ages) {
-        let is_valid = reading.get().is_finite();
-        value.set(if is_valid { clear_zero_sign(reading.get()) } else { value.get() });
-        age.set(if is_valid { 0 } else { age.get() });
+        let keep_mask = u32::from(reading.get().is_finite()).wrapping_sub(1);
+        let bits = (value.get().to_bits() & keep_mask) | (clear_zero_sign(reading.get()).to_bits() & !keep_mask);
+        value.set(f32::from_bits(bits));
+        age.set(age.get() & keep_mask as u16);
     }
 }
 
