@@ -1,9 +1,14 @@
 //! Runs a scenario with faults, on real processes or in virtual time, and checks the promises against the recording.
 
 mod assembly;
+mod checker;
 pub mod entry;
+pub mod export;
 mod faults;
 pub mod manifest;
+pub mod monitor;
+pub mod recording;
+pub mod report;
 pub mod scenario;
 pub mod simulator;
 mod timeline;

@@ -1,0 +1,111 @@
+//! What one loop's actuator must do by itself: count votes, keep the order, meet the deadline and hold safe values.
+
+use super::findings::Context;
+use super::votes::{Vote, VoteStore};
+use crate::report::Check;
+use quorumloop_controller::Program;
+use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
+
+/// Consecutive misses after which an actuator may follow a backward step of its clock.
+const DISTRUST_PERIODS: i64 = 128;
+
+pub struct Actuation {
+    pub votes: VoteStore<()>,
+    applied_period: Period,
+    held: Vec<f32>,
+    miss_count: i64,
+    /// The lowest and the highest offset from true time that the actuator may use for its periods.
+    offsets: (Time, Time),
+}
+
+impl Actuation {
+    pub fn new(program: &Program) -> Self {
+        let held = program.get_default_setpoints();
+        Self { votes: VoteStore::default(), applied_period: 0, held, miss_count: 0, offsets: (0, 0) }
+    }
+
+    /// A new process knows no other clock than its own.
+    pub fn note_new_process(&mut self, program: &Program, clock_offset: Time) {
+        (self.held, self.miss_count) = (program.get_default_setpoints(), 0);
+        self.offsets = (clock_offset.min(0), clock_offset.max(0));
+    }
+
+    #[inline]
+    fn note_clock_offset(&mut self, clock_offset: Time) {
+        if self.miss_count >= DISTRUST_PERIODS {
+            self.offsets.0 = self.offsets.0.min(clock_offset);
+        }
+        self.offsets.1 = self.offsets.1.max(clock_offset);
+    }
+
+    /// Returns the replicas among `voters` whose valid signature on `vote` the actuator had.
+    #[inline]
+    pub fn check_quorum(&mut self, vote: Vote, voters: ReplicaSet, context: &mut Context) -> ReplicaSet {
+        let signers: ReplicaSet = voters.iter().filter(|&x| self.votes.find_vote(x, vote).is_some()).collect();
+        let quorum = context.cluster.settings.get_vote_quorum();
+        if voters.len() < quorum {
+            let detail = format_args!("applied on the votes of replicas {voters:?}, expected {quorum} votes");
+            context.report_violation(Check::VoteQuorum, vote.period, detail);
+        } else if signers.len() < quorum {
+            let detail = format_args!("only replicas {signers:?} signed the applied value, expected {quorum}");
+            context.report_absence(Check::VoteQuorum, vote.period, detail);
+        }
+        self.votes.discard_through(vote.period);
+        signers
+    }
+
+    /// `latency` is the true time from the tick of `period`.
+    #[inline]
+    pub fn check_application(
+        &mut self,
+        period: Period,
+        setpoints: &[u8],
+        latency: Time,
+        clock_offset: Time,
+        context: &mut Context,
+    ) {
+        if period <= self.applied_period {
+            let distance = self.applied_period - period;
+            let detail = format_args!("applied again or out of order, {distance} periods behind the last application");
+            context.report_violation(Check::PeriodOrder, period, detail);
+        }
+        self.note_clock_offset(clock_offset);
+        let (period_ns, latency_us) = (context.cluster.settings.timing.period_ns, latency / 1000);
+        let detail = format_args!("applied {latency_us} us from the tick, expected 0 to {} us", period_ns / 1000);
+        if latency.saturating_add(self.offsets.1) < 0 || latency.saturating_add(self.offsets.0) >= period_ns {
+            if self.offsets.0 == 0 && clock_offset < 0 {
+                // Lost blocks may hold the misses after which the actuator followed its clock.
+                context.report_absence(Check::Deadline, period, detail);
+            } else {
+                context.report_violation(Check::Deadline, period, detail);
+            }
+        }
+        (self.applied_period, self.miss_count) = (self.applied_period.max(period), 0);
+        self.hold_setpoints(setpoints);
+    }
+
+    pub fn check_miss(
+        &mut self,
+        first_period: Period,
+        period_count: i64,
+        setpoints: &[u8],
+        clock_offset: Time,
+        context: &mut Context,
+    ) {
+        self.miss_count = self.miss_count.saturating_add(period_count);
+        self.note_clock_offset(clock_offset);
+        context.cluster.program.write_safe_setpoints(&mut self.held);
+        if !decode_floats(setpoints).map(f32::to_bits).eq(self.held.iter().map(|value| value.to_bits())) {
+            let held: Vec<_> = decode_floats(setpoints).collect();
+            let detail = format_args!("the actuator holds {held:?} after a miss, expected {:?}", self.held);
+            // The safe values depend on the last application, whose record may be lost.
+            context.report_absence(Check::SafeDefault, first_period, detail);
+            self.hold_setpoints(setpoints);
+        }
+    }
+
+    #[inline]
+    fn hold_setpoints(&mut self, setpoints: &[u8]) {
+        self.held.iter_mut().zip(decode_floats(setpoints)).for_each(|(held, value)| *held = value);
+    }
+}

@@ -1,0 +1,243 @@
+//! The decided slots of one epoch of one loop, and their sequential re-execution.
+
+use super::findings::Context;
+use super::frames::FrameStore;
+use super::votes::hash_output;
+use crate::report::Check;
+use quorumloop_controller::StepContext;
+use quorumloop_engine::{Decision, hash_state};
+use quorumloop_wire::{Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, encode_floats};
+use std::collections::VecDeque;
+
+/// Slots that re-execution waits for a missing one once blocks are known to be lost.
+const GAP_SLOT_COUNT: SlotIndex = 32;
+
+/// A binary search for keys that are mostly consecutive and mostly near the end.
+#[inline]
+pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
+    let distance = items.back().map_or(-1, |last| get_key(last) - key);
+    let Ok(distance) = usize::try_from(distance) else { return Err(items.len()) };
+    match items.len().checked_sub(distance + 1) {
+        Some(index) if get_key(&items[index]) == key => Ok(index),
+        _ => items.binary_search_by_key(&key, get_key),
+    }
+}
+
+/// What all correct replicas must have in common for a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub period: Period,
+    pub frames: [u64; SOURCE_COUNT_MAX],
+    pub output_hash: u64,
+    pub state_hash: u64,
+}
+
+impl Outcome {
+    #[inline]
+    pub fn new(decision: &Decision) -> Self {
+        let Decision { period, frames, setpoints, state_hash, .. } = *decision;
+        Self { period, frames, output_hash: hash_output(setpoints), state_hash }
+    }
+
+    /// Names the first field in which `other` differs.
+    pub fn name_difference(&self, other: &Self) -> &'static str {
+        match self {
+            _ if self.period != other.period => "period",
+            _ if self.frames != other.frames => "input",
+            _ if self.output_hash != other.output_hash => "output",
+            _ => "state",
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub index: SlotIndex,
+    pub outcome: Outcome,
+    /// By replica: nanoseconds from the tick until it had setpoints to sign.
+    pub output_delays: [Option<std::num::NonZeroU32>; REPLICA_COUNT],
+    pub needed_recovery: bool,
+}
+
+/// A state and the slot after which the loop had it.
+pub struct Snapshot {
+    pub slot: SlotIndex,
+    pub period: Period,
+    /// `None` if it cannot be computed because records are missing.
+    pub state: Option<Vec<u8>>,
+}
+
+pub struct EpochLog {
+    pub epoch: Epoch,
+    /// The hash of the state of slot 0, if a record shows it.
+    pub start_hash: Option<u64>,
+    pub is_origin_checked: bool,
+    /// In order. Nodes are read in turn, so a slot can be recorded before the previous one.
+    slots: VecDeque<Slot>,
+    /// Older slots that a lagging replica may still execute.
+    retained: Vec<Slot>,
+    evicted_slot: SlotIndex,
+    executed: Snapshot,
+    /// A certified state that re-execution has not reached.
+    checkpoint: Option<Snapshot>,
+    setpoints: Vec<f32>,
+    setpoint_bytes: Vec<u8>,
+}
+
+impl EpochLog {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            start_hash: None,
+            is_origin_checked: false,
+            slots: VecDeque::new(),
+            retained: Vec::new(),
+            evicted_slot: 0,
+            executed: Snapshot { slot: 0, period: epoch, state: None },
+            checkpoint: None,
+            setpoints: Vec::new(),
+            setpoint_bytes: Vec::new(),
+        }
+    }
+
+    pub fn get_slots(&self) -> impl DoubleEndedIterator<Item = &Slot> {
+        self.retained.iter().chain(&self.slots)
+    }
+
+    pub fn is_evicted(&self, index: SlotIndex) -> bool {
+        index <= self.evicted_slot
+    }
+
+    /// True if the slot for `period`, if there was one, may have been evicted.
+    pub fn is_period_evicted(&self, period: Period) -> bool {
+        self.evicted_slot > 0 && self.slots.front().is_none_or(|slot| period < slot.outcome.period)
+    }
+
+    #[inline]
+    pub fn find_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
+        match search_sequence(&self.slots, index, |slot| slot.index) {
+            Ok(position) => self.slots.get_mut(position),
+            Err(0) => self.retained.iter_mut().find(|slot| slot.index == index),
+            Err(_) => None,
+        }
+    }
+
+    #[inline]
+    pub fn find_period(&self, period: Period) -> Option<&Slot> {
+        search_sequence(&self.slots, period, |slot| slot.outcome.period).ok().map(|position| &self.slots[position])
+    }
+
+    #[inline]
+    pub fn insert_slot(&mut self, index: SlotIndex, outcome: Outcome) {
+        if let Err(position) = search_sequence(&self.slots, index, |slot| slot.index) {
+            self.slots.insert(position, Slot { index, outcome, output_delays: [None; _], needed_recovery: false });
+        }
+    }
+
+    /// Drops the oldest slots beyond `capacity`, except those that `is_needed`.
+    #[inline]
+    pub fn evict_slots(&mut self, capacity: usize, is_needed: impl Fn(SlotIndex) -> bool) {
+        while self.slots.len() > capacity {
+            let slot = self.slots.pop_front().expect("the log exceeds its capacity");
+            self.evicted_slot = slot.index;
+            if is_needed(slot.index) {
+                self.retained.retain(|slot| is_needed(slot.index));
+                self.retained.push(slot);
+            }
+        }
+    }
+
+    /// Compares a certified state with the decided one, or keeps it until its slot is recorded.
+    pub fn store_checkpoint(&mut self, slot: SlotIndex, period: Period, state: &[u8], context: &mut Context) {
+        let state_hash = hash_state(state);
+        let expected = match slot {
+            0 => Some((self.epoch, *self.start_hash.get_or_insert(state_hash))),
+            _ => self.find_slot(slot).map(|slot| (slot.outcome.period, slot.outcome.state_hash)),
+        };
+        if expected.is_some_and(|expected| expected != (period, state_hash)) {
+            let detail = format_args!("the certified state of slot {slot} is not the one that correct replicas have");
+            return context.report_violation(Check::Certificate, period, detail);
+        }
+        let snapshot = || Snapshot { slot, period, state: Some(state.to_vec()) };
+        if slot > self.executed.slot {
+            self.checkpoint = Some(snapshot());
+        } else if self.executed.state.is_none() && self.executed.slot - slot <= GAP_SLOT_COUNT {
+            self.executed = snapshot();
+        }
+    }
+
+    /// Executes the slots that follow the last executed one. It skips a missing slot once `wait_count` follow it.
+    #[inline]
+    pub fn execute_slots(&mut self, frames: &mut FrameStore, wait_count: SlotIndex, context: &mut Context) {
+        loop {
+            match search_sequence(&self.slots, self.executed.slot + 1, |slot| slot.index) {
+                Ok(position) => self.execute_slot(position, frames, context),
+                Err(position) => {
+                    let (Some(next), Some(last)) = (self.slots.get(position), self.slots.back()) else { return };
+                    let has_gaps = context.findings.has_gaps();
+                    if last.index - next.index < if has_gaps { wait_count.min(GAP_SLOT_COUNT) } else { wait_count } {
+                        return;
+                    }
+                    context.count_unverified();
+                    self.executed = Snapshot { slot: next.index - 1, period: self.executed.period, state: None };
+                }
+            }
+            if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.slot <= self.executed.slot) {
+                let state = checkpoint.state.expect("a checkpoint has a state");
+                self.store_checkpoint(checkpoint.slot, checkpoint.period, &state, context);
+            }
+        }
+    }
+
+    fn execute_slot(&mut self, position: usize, frames: &mut FrameStore, context: &mut Context) {
+        let Slot { index, outcome, .. } = self.slots[position];
+        let (period, previous_period) = (outcome.period, self.executed.period);
+        (self.executed.slot, self.executed.period) = (index, period);
+        if period <= previous_period {
+            let detail = format_args!("the period of slot {index} does not follow that of the previous slot");
+            context.report_violation(Check::SlotOrder, period, detail);
+        }
+        let readings = find_input(&outcome, frames, context);
+        if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
+            let (program, period_ns) = (&context.cluster.program, context.cluster.settings.timing.period_ns);
+            let step =
+                StepContext { loop_id: context.loop_id, period, previous_period, period_ns, is_state_lost: index == 1 };
+            self.setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
+            let result = program.execute_step(&step, &readings, state, &mut self.setpoints);
+            self.setpoint_bytes.clear();
+            encode_floats(&self.setpoints, &mut self.setpoint_bytes);
+            let expected =
+                Outcome { output_hash: hash_output(&self.setpoint_bytes), state_hash: hash_state(state), ..outcome };
+            if result.is_err() || expected != outcome {
+                let field = if result.is_err() { "output" } else { expected.name_difference(&outcome) };
+                let detail = format_args!("re-executing slot {index} does not reproduce the recorded {field}");
+                context.report_violation(Check::Reexecution, period, detail);
+                self.slots[position].outcome = expected;
+            }
+        } else {
+            self.executed.state = None;
+            context.count_unverified();
+        }
+        frames.note_decided_period(period);
+    }
+}
+
+/// Returns the readings of each source, if the sensors recorded all the decided frames.
+fn find_input<'a>(
+    outcome: &Outcome,
+    frames: &'a FrameStore,
+    context: &mut Context,
+) -> Option<[&'a [u8]; SOURCE_COUNT_MAX]> {
+    let mut input = [&[][..]; SOURCE_COUNT_MAX];
+    for (source, &digest) in outcome.frames.iter().enumerate().filter(|(_, digest)| **digest != 0) {
+        let Some(readings) = frames.find_readings(outcome.period, source, digest) else {
+            if !frames.may_have_dropped(outcome.period) {
+                let detail = format_args!("source {source} never sent the decided frame {digest:016x}");
+                context.report_absence(Check::FrameOrigin, outcome.period, detail);
+            }
+            return None;
+        };
+        input[source] = readings;
+    }
+    Some(input)
+}

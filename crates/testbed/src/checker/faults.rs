@@ -1,0 +1,161 @@
+//! What the scenario's faults mean for one shard and one loop.
+
+use super::{ACTUATOR_ROLE, LoopMask, ROLE_COUNT, RoleIndex, SENSOR_ROLE};
+use crate::scenario::{Fault, FaultKind, Link, SENSOR_NODE, Scenario};
+use quorumloop_engine::{Role, Shard};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ReplicaSet, Time};
+use std::ops::Range;
+
+pub fn find_role(shard: &Shard, node: NodeId) -> Option<RoleIndex> {
+    shard.find_role(node).map(|role| match role {
+        Role::Replica(index) => index,
+        Role::Sensor => SENSOR_ROLE,
+        Role::Actuator => ACTUATOR_ROLE,
+    })
+}
+
+/// The replicas among `roles`.
+pub fn select_replicas(roles: impl IntoIterator<Item = RoleIndex>) -> ReplicaSet {
+    roles.into_iter().filter(|&role| role < REPLICA_COUNT).collect()
+}
+
+pub fn get_loop_mask(shard: &Shard, fault: &Fault) -> LoopMask {
+    shard.loops.clone().rev().fold(0, |mask, loop_id| mask << 1 | LoopMask::from(fault.loops.contains(loop_id)))
+}
+
+pub fn is_lie(kind: &FaultKind) -> bool {
+    use FaultKind::*;
+    matches!(kind, Equivocate { .. } | Withhold | FalseOutput | FalseCheckpoint | Replay | Flood { .. })
+}
+
+/// True if the fault can keep a frame of the loop from a replica or change it.
+pub fn affects_sensors(fault: &Fault, loop_id: LoopId) -> bool {
+    fault.loops.contains(loop_id)
+        && match &fault.kind {
+            FaultKind::Link(link) => link.senders.contains(&SENSOR_NODE),
+            _ => fault.node == Some(SENSOR_NODE),
+        }
+}
+
+/// Sweeps over the scenario's faults in time order.
+#[derive(Default)]
+pub struct FaultCursor {
+    next_index: usize,
+    active_indexes: Vec<usize>,
+}
+
+impl FaultCursor {
+    /// Selects the faults that overlap `interval`, whose bounds must not decrease. If the selection changed, returns
+    /// the indexes of the faults that have just started.
+    #[inline]
+    pub fn advance(&mut self, scenario: &Scenario, interval: Range<Time>) -> Option<Range<usize>> {
+        let (first_index, active_count) = (self.next_index, self.active_indexes.len());
+        self.active_indexes.retain(|&index| scenario.faults[index].interval.end > interval.start);
+        let has_ended = self.active_indexes.len() < active_count;
+        while scenario.faults.get(self.next_index).is_some_and(|fault| fault.interval.start < interval.end) {
+            self.active_indexes.push(self.next_index);
+            self.next_index += 1;
+        }
+        (has_ended || first_index < self.next_index).then_some(first_index..self.next_index)
+    }
+
+    pub fn get_indexes(&self) -> &[usize] {
+        &self.active_indexes
+    }
+
+    fn get_faults<'a>(&'a self, scenario: &'a Scenario) -> impl Iterator<Item = &'a Fault> + Clone {
+        self.active_indexes.iter().map(|&index| &scenario.faults[index])
+    }
+
+    /// True if a step, or the sum of several, puts the clock of `node` at least `bound` from true time.
+    pub fn has_clock_offset(&self, scenario: &Scenario, node: NodeId, bound: Time) -> bool {
+        let offsets = self.get_faults(scenario).filter_map(|fault| match fault.kind {
+            FaultKind::ClockOffset(offset) if fault.node == Some(node) => Some(offset),
+            _ => None,
+        });
+        offsets.clone().chain([offsets.fold(0, Time::saturating_add)]).any(|offset| offset.saturating_abs() >= bound)
+    }
+}
+
+/// The state of one loop's replicas and links, as far as the scenario and the driver determine it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Condition {
+    /// The replicas that could be the only faulty one: each is involved in every fault. All of them if there is no
+    /// fault, and none past the fault limit.
+    pub suspects: ReplicaSet,
+    /// The replicas that are faulty themselves, whatever their links do.
+    pub faulty: ReplicaSet,
+    pub liars: ReplicaSet,
+    /// The replicas that must catch up afterwards.
+    pub absent: ReplicaSet,
+}
+
+pub fn intersect_sets(left: ReplicaSet, right: ReplicaSet) -> ReplicaSet {
+    ReplicaSet::from_bits(left.to_bits() & right.to_bits())
+}
+
+impl Condition {
+    pub const HEALTHY: Self = Self {
+        suspects: ReplicaSet::ALL,
+        faulty: ReplicaSet::EMPTY,
+        liars: ReplicaSet::EMPTY,
+        absent: ReplicaSet::EMPTY,
+    };
+
+    pub fn new(
+        scenario: &Scenario,
+        shard: &Shard,
+        loop_id: LoopId,
+        faults: &FaultCursor,
+        is_down: [bool; ROLE_COUNT],
+    ) -> Self {
+        let (mut condition, bound) = (Self::HEALTHY, scenario.timing.delay_bound_ns);
+        for (replica, &node) in shard.replicas.iter().enumerate() {
+            let own_faults = faults.get_faults(scenario).filter(|x| x.node == Some(node) && x.loops.contains(loop_id));
+            if own_faults.clone().any(|fault| is_lie(&fault.kind)) {
+                condition.liars = condition.liars.add_replica(replica);
+                condition.add_faulty_replica(shard, replica);
+            }
+            let is_panicking = own_faults.clone().any(|fault| fault.kind == FaultKind::PanicStep);
+            if is_down[replica] || is_panicking || faults.has_clock_offset(scenario, node, bound) {
+                condition.absent = condition.absent.add_replica(replica);
+                condition.add_faulty_replica(shard, replica);
+            }
+        }
+        let mut endpoints = ReplicaSet::EMPTY;
+        for fault in faults.get_faults(scenario) {
+            if let FaultKind::Link(link) = &fault.kind
+                && (link.loss > 0.0 || link.delay + link.jitter > bound)
+            {
+                for replicas in get_link_replicas(shard, link, fault.loops.contains(loop_id)) {
+                    condition.add_fault(shard, replicas);
+                    endpoints = endpoints.iter().chain(replicas.iter()).collect();
+                }
+            }
+        }
+        let isolated =
+            if condition.suspects.is_empty() { endpoints } else { intersect_sets(endpoints, condition.suspects) };
+        condition.absent = condition.absent.iter().chain(isolated.iter()).collect();
+        condition
+    }
+
+    /// Adds a fault that any one of `replicas` accounts for. The unreplicated baseline tolerates none.
+    fn add_fault(&mut self, shard: &Shard, replicas: ReplicaSet) {
+        let is_replicated = shard.replicas.len() == REPLICA_COUNT;
+        self.suspects = if is_replicated { intersect_sets(self.suspects, replicas) } else { ReplicaSet::EMPTY };
+    }
+
+    pub fn add_faulty_replica(&mut self, shard: &Shard, replica: usize) {
+        self.faulty = self.faulty.add_replica(replica);
+        self.add_fault(shard, ReplicaSet::from_replica(replica));
+    }
+}
+
+/// The replicas at the ends of each link that a deadline depends on. No deadline depends on a sensor link.
+fn get_link_replicas(shard: &Shard, link: &Link, is_loop_selected: bool) -> Vec<ReplicaSet> {
+    let senders = link.senders.iter().filter_map(|&node| find_role(shard, node)).filter(|&role| role < REPLICA_COUNT);
+    let recipients = link.recipients.iter().filter_map(|&node| find_role(shard, node));
+    let recipients = recipients.filter(|&role| role < REPLICA_COUNT || role == ACTUATOR_ROLE && is_loop_selected);
+    let pairs = senders.flat_map(|sender| recipients.clone().map(move |recipient| [sender, recipient]));
+    pairs.filter(|[sender, recipient]| sender != recipient).map(select_replicas).collect()
+}

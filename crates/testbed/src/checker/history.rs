@@ -1,0 +1,267 @@
+//! The one history that all correct replicas of a loop must share, and that every applied value must come from.
+
+use super::epoch_log::{EpochLog, Outcome, Slot};
+use super::findings::Context;
+use super::frames::FrameStore;
+use super::votes::Vote;
+use crate::report::{Check, Discontinuity, Stage};
+use quorumloop_engine::{Cluster, ExecutionMode, hash_state};
+use quorumloop_wire::{Certificate, CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
+use std::collections::VecDeque;
+
+/// Slots kept for all loops together. Records of one slot that are further apart than a loop's share are unverified.
+const TOTAL_SLOT_COUNT: usize = 1 << 20;
+const EPOCH_COUNT_MAX: usize = 8;
+/// Slots kept of an epoch that two later ones have replaced.
+const OLD_EPOCH_SLOT_COUNT: usize = 128;
+/// Slots after its last one that a replica can execute when a long pause ends: its log and its window.
+const CATCH_UP_SLOT_COUNT: SlotIndex = 96;
+const CERTIFIED_STATE_COUNT_MAX: usize = 32;
+
+#[derive(Clone, Copy)]
+pub struct Application {
+    pub vote: Vote,
+    pub voters: ReplicaSet,
+    /// From the tick.
+    pub latency: Time,
+    /// One of the voters never lies, so a decision must exist.
+    pub has_correct_voter: bool,
+}
+
+pub struct History {
+    pub frames: FrameStore,
+    /// In order. Only the unreplicated baseline, which starts anew in epoch 0, has several with one number.
+    epochs: VecDeque<EpochLog>,
+    /// Each replica's last executed or installed slot.
+    pub positions: [CheckpointId; REPLICA_COUNT],
+    /// Hash and period of the states in recent certificates. One from a disk can be older than any slot in `epochs`.
+    certified_states: VecDeque<(u64, Period)>,
+    /// Applications that were recorded before a correct replica's decision.
+    unmatched: VecDeque<Application>,
+    initial_state: Vec<u8>,
+    /// Periods of the first and the last decided slot of any epoch.
+    decided_periods: Option<(Period, Period)>,
+    capacity: usize,
+    has_healthy_sensors: bool,
+}
+
+impl History {
+    pub fn new(cluster: &Cluster, loop_id: LoopId, loop_count: usize, has_healthy_sensors: bool) -> Self {
+        let capacity = (TOTAL_SLOT_COUNT / loop_count).clamp(512, 4096).next_power_of_two() - 1;
+        let mut initial_state = vec![0; cluster.settings.state_size];
+        cluster.program.write_initial_state(loop_id, &mut initial_state);
+        Self {
+            frames: FrameStore::new(capacity),
+            epochs: VecDeque::new(),
+            positions: Default::default(),
+            certified_states: VecDeque::new(),
+            unmatched: VecDeque::new(),
+            initial_state,
+            decided_periods: None,
+            capacity,
+            has_healthy_sensors,
+        }
+    }
+
+    /// Returns the index of the epoch's log, or `None` if the epoch is too old to have one.
+    #[inline]
+    fn open_epoch(&mut self, epoch: Epoch, context: &mut Context) -> Option<usize> {
+        self.epochs.iter().rposition(|log| log.epoch == epoch).or_else(|| self.create_epoch(epoch, context))
+    }
+
+    #[cold]
+    fn create_epoch(&mut self, epoch: Epoch, context: &mut Context) -> Option<usize> {
+        if self.epochs.len() == EPOCH_COUNT_MAX {
+            if epoch < self.epochs[0].epoch {
+                return None;
+            }
+            self.close_epoch(0, context);
+            self.epochs.pop_front();
+        }
+        self.epochs.iter_mut().rev().skip(1).for_each(|log| log.evict_slots(OLD_EPOCH_SLOT_COUNT, |_| false));
+        let mut log = EpochLog::new(epoch);
+        if epoch == 0 {
+            log.store_checkpoint(0, 0, &self.initial_state, context);
+        }
+        let index = self.epochs.partition_point(|log| log.epoch <= epoch);
+        self.epochs.insert(index, log);
+        Some(index)
+    }
+
+    fn close_epoch(&mut self, index: usize, context: &mut Context) {
+        self.check_origin(index, context);
+        self.epochs[index].execute_slots(&mut self.frames, 0, context);
+    }
+
+    #[inline]
+    pub fn find_slot(&mut self, position: CheckpointId) -> Option<&mut Slot> {
+        self.epochs.iter_mut().rfind(|log| log.epoch == position.epoch)?.find_slot(position.slot)
+    }
+
+    #[inline]
+    fn find_voted_slot(&self, vote: Vote) -> Option<&Slot> {
+        self.epochs.iter().rev().filter(|log| log.epoch == vote.epoch).find_map(|log| log.find_period(vote.period))
+    }
+
+    fn is_vote_evicted(&self, vote: Vote) -> bool {
+        self.epochs.iter().any(|log| log.epoch == vote.epoch && log.is_period_evicted(vote.period))
+    }
+
+    /// Compares a correct replica's decision with the slot, which the first such decision defines.
+    #[inline]
+    pub fn check_decision(
+        &mut self,
+        replica: usize,
+        position: CheckpointId,
+        outcome: Outcome,
+        context: &mut Context,
+    ) -> Option<&mut Slot> {
+        if position.slot == 1 && context.cluster.settings.mode == ExecutionMode::Unreplicated {
+            self.create_epoch(position.epoch, context);
+        }
+        let index = self.open_epoch(position.epoch, context);
+        match index.map(|index| (index, self.epochs[index].find_slot(position.slot).map(|slot| slot.outcome))) {
+            Some((_, Some(expected))) if expected == outcome => {}
+            Some((_, Some(expected))) => {
+                let (field, slot) = (expected.name_difference(&outcome), position.slot);
+                let detail = format_args!("replica {replica} has another {field} for slot {slot} than its peers");
+                context.report_violation(Check::Agreement, outcome.period, detail);
+            }
+            Some((index, None)) if !self.epochs[index].is_evicted(position.slot) => {
+                self.insert_slot(index, position.slot, outcome, context)
+            }
+            _ => context.count_unverified(),
+        }
+        self.epochs[index?].find_slot(position.slot)
+    }
+
+    fn insert_slot(&mut self, index: usize, slot: SlotIndex, outcome: Outcome, context: &mut Context) {
+        let period = outcome.period;
+        let (first_period, last_period) = self.decided_periods.unwrap_or((period, 0));
+        if period <= last_period && self.epochs.iter().any(|log| log.find_period(period).is_some()) {
+            context.report_violation(Check::ResultPerPeriod, period, format_args!("two slots decide this period"));
+        }
+        self.decided_periods = Some((first_period, last_period.max(period)));
+
+        let (log, positions) = (&mut self.epochs[index], &self.positions);
+        let epoch = log.epoch;
+        log.insert_slot(slot, outcome);
+        log.execute_slots(&mut self.frames, self.capacity as SlotIndex / 2, context);
+        log.evict_slots(self.capacity, |slot| {
+            positions.iter().any(|last| last.epoch == epoch && (1..=CATCH_UP_SLOT_COUNT).contains(&(slot - last.slot)))
+        });
+        if let Some(position) = self.unmatched.iter().position(|application| application.vote.period == period) {
+            let application = self.unmatched.remove(position).expect("the position is in the queue");
+            self.check_application(application, context);
+        }
+    }
+
+    /// The signatures of `certificate` must have been verified.
+    pub fn store_certificate(&mut self, certificate: &Certificate, context: &mut Context) {
+        let (checkpoint, state) = (certificate.checkpoint, certificate.state);
+        let certified_state = (hash_state(state), checkpoint.period);
+        if !checkpoint.is_reset() {
+            self.remember_state(certified_state);
+        }
+        if let Some(index) = self.open_epoch(checkpoint.id.epoch, context) {
+            self.epochs[index].store_checkpoint(checkpoint.id.slot, checkpoint.period, state, context);
+        }
+    }
+
+    fn remember_state(&mut self, certified_state: (u64, Period)) {
+        self.certified_states.retain(|&state| state != certified_state);
+        self.certified_states.truncate(CERTIFIED_STATE_COUNT_MAX - 1);
+        self.certified_states.push_front(certified_state);
+    }
+
+    /// Checks that an epoch starts from a state that the loop had. It is called late, when all signers' records are in.
+    #[cold]
+    fn check_origin(&mut self, index: usize, context: &mut Context) {
+        let log = &mut self.epochs[index];
+        let (epoch, start_hash) = (log.epoch, log.start_hash);
+        if std::mem::replace(&mut log.is_origin_checked, true) {
+            return;
+        }
+        let Some(start_hash) = start_hash else { return context.count_unverified() };
+        let earlier_slots = self.epochs.range(..index).flat_map(EpochLog::get_slots);
+        let mut states = earlier_slots.map(|slot| (slot.outcome.state_hash, slot.outcome.period)).rev().peekable();
+        let last_period = states.peek().map(|&(_, period)| period);
+        let initial_state = (hash_state(&self.initial_state), self.decided_periods.map_or(0, |(first, _)| first - 1));
+        let certified_states = self.certified_states.iter().copied().filter(|&(_, period)| epoch > period);
+        let origin = states.chain(certified_states).chain([initial_state]).find(|&(hash, _)| hash == start_hash);
+        let Some(origin @ (_, origin_period)) = origin else {
+            let detail = format_args!("a new epoch starts from a state that the loop never had");
+            return context.report_absence(Check::EpochOrigin, epoch, detail);
+        };
+        self.remember_state(origin);
+        // A restart of the unreplicated baseline has no epoch number.
+        let period = self.epochs[index].get_slots().next().filter(|_| epoch == 0).map_or(epoch, |x| x.outcome.period);
+        if index > 0 && context.periods.contains(&period) {
+            let lost_periods = last_period.map_or(0, |last_period| (last_period - origin_period).max(0));
+            context.statistics.count_epoch_change(Discontinuity { period, loop_id: context.loop_id, lost_periods });
+        }
+    }
+
+    /// Checks that a correct replica signed only what it recorded as its output.
+    #[inline]
+    pub fn check_vote(&self, replica: usize, vote: Vote, context: &mut Context) {
+        match self.find_voted_slot(vote) {
+            Some(slot) if slot.output_delays[replica].is_some() => {}
+            None if self.is_vote_evicted(vote) => context.count_unverified(),
+            _ => {
+                let detail = format_args!("replica {replica} signed an output for which it was not voting");
+                context.report_absence(Check::VoteBeforeRejoin, vote.period, detail);
+            }
+        }
+    }
+
+    /// Checks that an applied value is the decided output, now or when its decision is recorded.
+    #[inline]
+    pub fn check_application(&mut self, application: Application, context: &mut Context) {
+        let Application { vote, voters, latency, .. } = application;
+        if let Some(index) = self.epochs.iter().rposition(|log| log.epoch == vote.epoch && !log.is_origin_checked) {
+            self.check_origin(index, context);
+        }
+        let Some(slot) = self.find_voted_slot(vote) else { return self.defer_application(application, context) };
+        if slot.outcome.output_hash != vote.output_hash {
+            let detail = format_args!("the setpoints that replicas {voters:?} signed are not the decided output");
+            context.report_violation(Check::DecidedOutput, vote.period, detail);
+        }
+        if context.periods.contains(&vote.period) {
+            let is_stale = slot.outcome.frames[..context.cluster.program.get_description().sources.len()].contains(&0);
+            let statistics = &mut *context.statistics;
+            statistics.stale_input_count += u64::from(is_stale);
+            statistics.healthy_stale_input_count += u64::from(is_stale && self.has_healthy_sensors);
+            statistics.latency.add_sample(latency);
+            if let Some(delay) = voters.iter().filter_map(|replica| slot.output_delays[replica]).max() {
+                statistics.stage_latencies[Stage::Application as usize].add_sample(latency - Time::from(delay.get()));
+            }
+        }
+    }
+
+    #[cold]
+    fn defer_application(&mut self, application: Application, context: &mut Context) {
+        self.unmatched.push_back(application);
+        if self.unmatched.len() > CATCH_UP_SLOT_COUNT as usize {
+            let oldest = self.unmatched.pop_front().expect("the queue is full");
+            self.reject_application(oldest, context);
+        }
+    }
+
+    fn reject_application(&self, application: Application, context: &mut Context) {
+        let period = application.vote.period;
+        if context.periods.contains(&period) {
+            context.statistics.latency.add_sample(application.latency);
+        }
+        if !application.has_correct_voter || self.is_vote_evicted(application.vote) {
+            return context.count_unverified();
+        }
+        context.report_absence(Check::DecidedOutput, period, format_args!("no correct replica decided this period"));
+    }
+
+    pub fn finish(&mut self, context: &mut Context) {
+        (0..self.epochs.len()).for_each(|index| self.close_epoch(index, context));
+        self.unmatched.iter().for_each(|&application| self.reject_application(application, context));
+        context.statistics.healthy_loop_count += u64::from(self.has_healthy_sensors);
+    }
+}

@@ -1,0 +1,197 @@
+//! Checks one shard's periods in order: counts each miss under its cause, and reports those that have none.
+
+use super::attribution::attribute_miss;
+use super::faults::{Condition, FaultCursor};
+use super::findings::Context;
+use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
+use super::timeline::PeriodFacts;
+use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow};
+use super::{ACTUATOR_ROLE, LoopMask, ROLE_COUNT, SENSOR_ROLE};
+use crate::manifest::{Driver, Setup};
+use crate::report::{Check, MissCause, Stage};
+use quorumloop_engine::Shard;
+use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, ReplicaSet};
+use std::ops::Range;
+
+struct LoopState {
+    condition: Condition,
+    recovery: Recovery,
+    consecutive_miss_count: u64,
+    attribution: Option<(Stage, NodeId)>,
+}
+
+pub struct Liveness {
+    first_period: Period,
+    loops: Vec<LoopState>,
+    faults: FaultCursor,
+    is_down: [bool; ROLE_COUNT],
+    evidence: EvidenceWindow,
+    /// Some step takes longer than a period, so its record may never come.
+    has_overlong_step: bool,
+    /// The last periods that each of these conditions affects.
+    actuator_clock_until: Period,
+    sensor_down_until: Period,
+    /// Periods that a quorum of clocks which were ahead has used up. They are never decided or applied again.
+    consumed_periods: Range<Period>,
+}
+
+impl Liveness {
+    pub fn new(setup: &Setup, shard: &Shard, first_period: Period) -> Self {
+        let loops = shard.loops.clone().map(|_| LoopState {
+            condition: Condition::HEALTHY,
+            recovery: Recovery::new(shard, first_period),
+            consecutive_miss_count: 0,
+            attribution: None,
+        });
+        let scenario = &setup.scenario;
+        Self {
+            first_period,
+            loops: loops.collect(),
+            faults: FaultCursor::default(),
+            is_down: [false; _],
+            evidence: EvidenceWindow::default(),
+            has_overlong_step: scenario.loads.iter().any(|load| load.extra_step_time > scenario.timing.period_ns),
+            actuator_clock_until: 0,
+            sensor_down_until: 0,
+            consumed_periods: 0..0,
+        }
+    }
+
+    /// Notes that `period` was decided or applied already in `true_period`.
+    pub fn note_early_period(&mut self, true_period: Period, period: Period) {
+        let Range { start, end } = self.consumed_periods;
+        self.consumed_periods = if start < end { start } else { true_period }..end.max(period + 1);
+    }
+
+    fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, is_down: [bool; ROLE_COUNT]) {
+        let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
+        let tick = timing.get_tick(period - self.first_period);
+        if self.faults.advance(scenario, tick..tick + timing.period_ns).is_some() || is_down != self.is_down {
+            self.is_down = is_down;
+            for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
+                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, is_down);
+            }
+        }
+        if self.faults.has_clock_offset(scenario, shard.actuator, timing.delay_bound_ns) {
+            self.actuator_clock_until = period + RECOVERY_PERIODS_MAX;
+        }
+        if is_down[SENSOR_ROLE] {
+            self.sensor_down_until = period + ASYNCHRONY_PERIODS;
+        }
+    }
+
+    /// Call once for each period, in order.
+    pub fn check_period(
+        &mut self,
+        setup: &Setup,
+        shard: &Shard,
+        period: Period,
+        mut facts: PeriodFacts,
+        context: &mut Context,
+    ) {
+        self.update_conditions(setup, shard, period, facts.is_down);
+        if self.has_overlong_step {
+            facts.timing_evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
+        }
+        let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);
+        for (index, loop_id) in shard.loops.clone().enumerate() {
+            let contains = |mask: LoopMask| mask >> index & 1 == 1;
+            let select = |masks: &[LoopMask; REPLICA_COUNT]| ReplicaSet::from_predicate(|x| contains(masks[x]));
+            let mut condition = self.loops[index].condition;
+            select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
+            if self.consumed_periods.contains(&period) && !contains(facts.applied) {
+                condition.suspects = ReplicaSet::EMPTY;
+            }
+            let loop_period = LoopPeriod {
+                period,
+                condition,
+                outputs: select(&facts.outputs),
+                restarts: select(&facts.restarts),
+                has_stall_alarm: contains(facts.stall_alarms),
+                is_missed: !contains(facts.applied),
+                timing_evidence,
+                excuses_own_delay: setup.manifest.driver == Driver::Run,
+            };
+            context.loop_id = loop_id;
+            let state = &mut self.loops[index];
+            state.recovery.advance(shard, &loop_period, context);
+            if loop_period.is_missed {
+                self.check_miss(shard, index, &facts, &loop_period, context);
+            } else {
+                (state.consecutive_miss_count, state.attribution) = (0, None);
+            }
+        }
+        let applied_count = u64::from(facts.applied.count_ones());
+        context.statistics.applied_count += applied_count;
+        if let missed_count @ 1.. = shard.loops.len() as u64 - applied_count {
+            let period_ns = setup.scenario.timing.period_ns;
+            context.statistics.count_missed_period(period - self.first_period, period_ns, missed_count);
+        }
+    }
+
+    fn check_miss(
+        &mut self,
+        shard: &Shard,
+        index: usize,
+        facts: &PeriodFacts,
+        loop_period: &LoopPeriod,
+        context: &mut Context,
+    ) {
+        let LoopPeriod { period, condition, .. } = *loop_period;
+        let cause = self.find_cause(shard, &self.loops[index].recovery, loop_period);
+        let state = &mut self.loops[index];
+        state.consecutive_miss_count += 1;
+        let is_actuator_faulty = matches!(cause, Some(MissCause::ActuatorDown | MissCause::ActuatorClock));
+        if facts.signalled >> index & 1 == 0 && !is_actuator_faulty {
+            context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
+        }
+        let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
+        match cause {
+            Some(MissCause::LiarAndRestart) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
+                context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
+            }
+            Some(_) => {}
+            None if state.recovery.suspects.is_empty() || is_long_stall => {
+                let detail =
+                    format_args!("still missed {RECOVERY_PERIODS_MAX} periods after 3 replicas were available");
+                context.report_absence(Check::RecoveryTime, period, detail)
+            }
+            None => {
+                let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);
+                context.report_absence(Check::UnexplainedMiss, period, detail)
+            }
+        }
+        let quorum = context.cluster.settings.get_vote_quorum();
+        let attribution = attribute_miss(shard, index, facts, condition, quorum, state.attribution);
+        state.attribution = Some(attribution);
+
+        let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
+        let statistics = &mut *context.statistics;
+        *statistics.miss_causes.entry(cause.unwrap_or(fallback)).or_default() += 1;
+        *statistics.miss_attribution.entry(attribution).or_default() += 1;
+        statistics.consecutive_miss_max = statistics.consecutive_miss_max.max(state.consecutive_miss_count);
+    }
+
+    fn find_cause(&self, shard: &Shard, recovery: &Recovery, loop_period: &LoopPeriod) -> Option<MissCause> {
+        let LoopPeriod { period, condition, timing_evidence, .. } = *loop_period;
+        let is_past_limit = condition.suspects.is_empty();
+        let tolerated_count = usize::from(shard.replicas.len() == REPLICA_COUNT);
+        let causes = [
+            self.is_down[ACTUATOR_ROLE].then_some(MissCause::ActuatorDown),
+            (period <= self.actuator_clock_until).then_some(MissCause::ActuatorClock),
+            (condition.faulty.len() > tolerated_count || self.consumed_periods.contains(&period))
+                .then_some(MissCause::FaultLimit),
+            is_past_limit.then_some(MissCause::LinkFault),
+            (recovery.is_recovering() && recovery.suspects.is_empty()).then_some(MissCause::Recovery),
+            timing_evidence.find_cause(if recovery.suspects.is_empty() {
+                condition.suspects
+            } else {
+                recovery.suspects
+            }),
+            recovery.is_recovering().then_some(MissCause::Recovery),
+            (period <= self.sensor_down_until).then_some(MissCause::SensorDown),
+            recovery.is_blocked_by_liar(condition).then_some(MissCause::LiarAndRestart),
+        ];
+        causes.into_iter().flatten().next()
+    }
+}

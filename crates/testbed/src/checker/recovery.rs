@@ -1,0 +1,161 @@
+//! Follows one loop through its faults: which replicas are catching up, and how long they and the loop may take.
+
+use super::faults::Condition;
+use super::findings::Context;
+use super::timing_evidence::{ASYNCHRONY_PERIODS, TimingEvidence};
+use crate::report::Check;
+use quorumloop_engine::Shard;
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
+
+const REJOIN_PERIODS_MAX: i64 = 50;
+/// Periods from when 3 correct replicas are connected until a loop that was past the fault limit works again.
+pub const RECOVERY_PERIODS_MAX: i64 = 250;
+
+/// What is known about one loop in one period.
+pub struct LoopPeriod {
+    pub period: Period,
+    pub condition: Condition,
+    pub outputs: ReplicaSet,
+    pub restarts: ReplicaSet,
+    pub has_stall_alarm: bool,
+    pub is_missed: bool,
+    pub timing_evidence: TimingEvidence,
+    /// A delay of a rejoining replica itself is no fault of the protocol. That holds only on a real machine.
+    pub excuses_own_delay: bool,
+}
+
+/// A time limit that does not run while delays explain the wait.
+#[derive(Clone, Copy)]
+struct Timer {
+    started_at: Period,
+    undisturbed_count: i64,
+}
+
+impl Timer {
+    fn start(period: Period) -> Option<Self> {
+        Some(Self { started_at: period, undisturbed_count: 0 })
+    }
+}
+
+pub struct Recovery {
+    /// By replica: runs until it signs a timely output.
+    rejoins: [Option<Timer>; REPLICA_COUNT],
+    /// Replicas that have not signed since time 0, and those whose slow rejoin has been reported.
+    starting: ReplicaSet,
+    reported: ReplicaSet,
+    /// By replica: the last period with a fault that it does not account for.
+    excluded_at: [Period; REPLICA_COUNT],
+    /// As [`Condition::suspects`], over the periods that asynchrony affects, and with rejoining replicas as faulty.
+    pub suspects: ReplicaSet,
+    /// Runs from the last change while the loop was past the fault limit.
+    outage: Option<Timer>,
+    previous_condition: Condition,
+    stall_alarm_at: Period,
+}
+
+impl Recovery {
+    /// Time 0 requires only a quorum, so the other replicas may still be starting.
+    pub fn new(shard: &Shard, first_period: Period) -> Self {
+        Self {
+            rejoins: std::array::from_fn(|index| Timer::start(first_period).filter(|_| index < shard.replicas.len())),
+            starting: ReplicaSet::ALL,
+            reported: ReplicaSet::EMPTY,
+            excluded_at: [Period::MIN; _],
+            suspects: ReplicaSet::ALL,
+            outage: None,
+            previous_condition: Condition::HEALTHY,
+            stall_alarm_at: Period::MIN,
+        }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.outage.is_some()
+    }
+
+    pub fn has_recent_alarm(&self, period: Period) -> bool {
+        self.stall_alarm_at >= period - RECOVERY_PERIODS_MAX
+    }
+
+    /// True if a liar may be stalling the loop by withholding the votes that a restarted replica cannot give.
+    pub fn is_blocked_by_liar(&self, condition: Condition) -> bool {
+        let is_rejoining = |replica: usize| self.rejoins[replica].is_some() && !condition.liars.contains(replica);
+        !condition.liars.is_empty() && (0..REPLICA_COUNT).any(is_rejoining)
+    }
+
+    /// Call once for each period, in order.
+    #[inline]
+    pub fn advance(&mut self, shard: &Shard, facts: &LoopPeriod, context: &mut Context) {
+        let (period, mut condition) = (facts.period, facts.condition);
+        if facts.has_stall_alarm {
+            self.stall_alarm_at = period;
+        }
+        let rejoining: ReplicaSet =
+            (0..shard.replicas.len()).filter(|&replica| self.advance_rejoin(replica, facts, context)).collect();
+        rejoining.iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
+        for replica in (0..REPLICA_COUNT).filter(|&replica| !condition.suspects.contains(replica)) {
+            self.excluded_at[replica] = period;
+        }
+        let was_within_limit = !self.suspects.is_empty();
+        self.suspects = ReplicaSet::from_predicate(|replica| self.excluded_at[replica] < period - ASYNCHRONY_PERIODS);
+        self.advance_outage(facts, was_within_limit);
+        rejoining.iter().for_each(|replica| self.check_rejoin_time(replica, facts, context));
+    }
+
+    /// Returns true if the replica could be voting and is not.
+    #[inline]
+    fn advance_rejoin(&mut self, replica: usize, facts: &LoopPeriod, context: &mut Context) -> bool {
+        let (period, condition) = (facts.period, facts.condition);
+        let (is_absent, has_restarted) = (condition.absent.contains(replica), facts.restarts.contains(replica));
+        if is_absent || has_restarted {
+            self.rejoins[replica] = Timer::start(period);
+            self.starting = self.starting.remove_replica(replica);
+            self.reported = self.reported.remove_replica(replica);
+            return !is_absent;
+        }
+        let Some(timer) = &mut self.rejoins[replica] else { return false };
+        if condition.suspects.is_empty() || condition.liars.contains(replica) {
+            *timer = Timer { started_at: period, undisturbed_count: 0 };
+        }
+        if !self.starting.contains(replica) {
+            let maximum = &mut context.statistics.rejoin_periods_max;
+            *maximum = (period - timer.started_at).max(*maximum);
+        }
+        let excluded = if facts.excuses_own_delay { condition.suspects } else { ReplicaSet::from_replica(replica) };
+        timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(excluded).is_none());
+        if facts.outputs.contains(replica) {
+            self.rejoins[replica] = None;
+        }
+        // At time 0 a missed period says nothing about who is voting.
+        self.rejoins[replica].is_some()
+            && !(self.starting.contains(replica) && facts.is_missed && facts.outputs.is_empty())
+    }
+
+    #[inline]
+    fn advance_outage(&mut self, facts: &LoopPeriod, was_within_limit: bool) {
+        let has_changed = std::mem::replace(&mut self.previous_condition, facts.condition) != facts.condition
+            || !facts.restarts.is_empty();
+        let is_past_limit = self.suspects.is_empty();
+        if facts.condition.suspects.is_empty() || is_past_limit && (was_within_limit || has_changed) {
+            self.outage = Timer::start(facts.period);
+        } else if let Some(timer) = &mut self.outage {
+            timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(facts.condition.suspects).is_none());
+            let is_disturbed = is_past_limit || facts.is_missed;
+            let elapsed = if is_disturbed { timer.undisturbed_count } else { facts.period - timer.started_at };
+            if elapsed > RECOVERY_PERIODS_MAX {
+                self.outage = None;
+            }
+        }
+    }
+
+    fn check_rejoin_time(&mut self, replica: usize, facts: &LoopPeriod, context: &mut Context) {
+        let Some(timer) = self.rejoins[replica] else { return };
+        let is_stalled = facts.is_missed || self.has_recent_alarm(facts.period);
+        let is_excused = self.is_recovering() || is_stalled && self.is_blocked_by_liar(facts.condition);
+        if timer.undisturbed_count > REJOIN_PERIODS_MAX && !is_excused && !self.reported.contains(replica) {
+            self.reported = self.reported.add_replica(replica);
+            let elapsed = facts.period - timer.started_at;
+            let detail = format_args!("replica {replica} has not signed a timely output after {elapsed} periods");
+            context.report_absence(Check::RejoinTime, facts.period, detail);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The records of an actuator node.
+
+use super::{ShardChecker, Visit};
+use crate::checker::history::Application;
+use crate::checker::timing_evidence::Delay;
+use crate::checker::{ACTUATOR_ROLE, Statistics, Vote};
+use crate::report::Check;
+use anyhow::{Result, bail};
+use quorumloop_engine::Record;
+use quorumloop_wire::{LoopId, OutputStatement, Period, ReplicaSet, SignedBatch, Time};
+use std::ops::Range;
+
+impl ShardChecker {
+    #[inline]
+    pub(super) fn check_actuator_record(
+        &mut self,
+        visit: &Visit,
+        record: Record,
+        statistics: &mut Statistics,
+    ) -> Result<()> {
+        match record {
+            Record::Votes { replica, payload } => {
+                self.check_votes(visit, replica, SignedBatch::parse(payload)?, statistics)
+            }
+            Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
+                let statement = OutputStatement { loop_id, epoch, period, setpoints };
+                self.check_application(visit, &statement, voters, delay, statistics)?
+            }
+            Record::Missed { loop_id, first_period, period_count, setpoints } => {
+                self.check_miss(visit, loop_id, first_period..first_period + period_count, setpoints, statistics)?
+            }
+            _ => bail!("an actuator node cannot record {record:?}"),
+        }
+        Ok(())
+    }
+
+    fn check_votes(&mut self, visit: &Visit, replica: usize, batch: SignedBatch, statistics: &mut Statistics) {
+        if !self.verifier.verify_statements(replica, &batch.proof, batch.get_statements()) {
+            let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
+            let detail = format_args!("the actuator accepted votes that replica {replica} did not sign");
+            return context.report_violation(Check::VoteSignature, visit.period, detail);
+        }
+        let current_period = self.timing.get_period(visit.clock.now.max(visit.time));
+        // A faulty replica can sign statements that the actuator cannot use.
+        for statement in batch.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok()) {
+            let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
+            let (state, vote) = (&mut self.loops[index], Vote::new(&statement));
+            state.actuation.votes.store_vote(replica, vote, (), current_period);
+            if let Some(facts) = self.timeline.find_facts(vote.period).filter(|_| vote.period >= current_period) {
+                facts.votes[replica] |= 1 << index;
+            }
+            if self.nodes[replica].is_always_correct {
+                state.history.check_vote(replica, vote, &mut self.reporter.open_context(statement.loop_id, statistics));
+            }
+        }
+    }
+
+    #[inline]
+    fn check_application(
+        &mut self,
+        visit: &Visit,
+        statement: &OutputStatement,
+        voters: ReplicaSet,
+        delay: Time,
+        statistics: &mut Statistics,
+    ) -> Result<()> {
+        let (index, period, vote) = (self.get_loop_index(statement.loop_id)?, statement.period, Vote::new(statement));
+        let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
+        // Without an injected step, the reading on which the actuator acted is the more exact one.
+        let latency = (visit.clock.now - visit.clock_offset + delay).saturating_sub(self.timing.get_tick(period));
+        let signers = state.actuation.check_quorum(vote, voters, context);
+        state.actuation.check_application(period, statement.setpoints, latency, visit.clock_offset, context);
+        let has_correct_voter = signers.is_empty() || signers.iter().any(|x| self.nodes[x].is_always_correct);
+        state.history.check_application(Application { vote, voters, latency, has_correct_voter }, context);
+        if let Some(facts) = self.timeline.find_facts(period) {
+            facts.applied |= 1 << index;
+            statistics.progress.applied_count += 1;
+        }
+        if let Some(liveness) = self.liveness.as_mut().filter(|_| period > visit.period + 1) {
+            liveness.note_early_period(visit.period, period);
+        }
+        Ok(())
+    }
+
+    fn check_miss(
+        &mut self,
+        visit: &Visit,
+        loop_id: LoopId,
+        periods: Range<Period>,
+        setpoints: &[u8],
+        statistics: &mut Statistics,
+    ) -> Result<()> {
+        let (index, Range { start, end }) = (self.get_loop_index(loop_id)?, periods);
+        let context = &mut self.reporter.open_context(loop_id, statistics);
+        self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
+        self.timeline.update_periods(start..=end - 1, |facts| {
+            statistics.progress.missed_count += !(facts.signalled | facts.applied) >> index & 1;
+            facts.signalled |= 1 << index;
+        });
+        // The node stalled for a whole period before this visit, or within the visit until after a deadline.
+        let is_stalled = end - start > 1 || visit.clock.now < self.timing.get_hop_time(end, -1);
+        if is_stalled && visit.clock_offset == 0 {
+            self.mark_delay(Delay::NodeStall, [ACTUATOR_ROLE; 2], start..=end);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! Checks the entries of one shard.
+
+mod actuator_records;
+mod nodes;
+mod replica_records;
+
+use super::actuation::Actuation;
+use super::faults::{affects_sensors, find_role};
+use super::findings::{Context, Findings};
+use super::history::History;
+use super::liveness::Liveness;
+use super::replica::ReplicaState;
+use super::signatures::SignatureVerifier;
+use super::timeline::Timeline;
+use super::{ACTUATOR_ROLE, Coverage, LoopMask, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_true_time};
+use crate::manifest::Setup;
+use anyhow::{Context as _, Result, bail};
+use nodes::NodeState;
+use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
+use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
+use std::ops::Range;
+
+/// Deadlines are checked this many periods late. Evidence of a stall is recorded only when the stall ends.
+const LAG_PERIODS: Period = 4096;
+
+struct LoopState {
+    history: History,
+    replicas: [ReplicaState; REPLICA_COUNT],
+    actuation: Actuation,
+}
+
+/// The origin of a block.
+#[derive(Clone, Copy)]
+struct Visit {
+    role: RoleIndex,
+    clock: Clock,
+    /// True time, its period, and the period of the node's previous block.
+    time: Time,
+    period: Period,
+    previous_period: Period,
+    /// The error that the scenario has put on `clock.now`.
+    clock_offset: Time,
+}
+
+/// The parts of a [`ShardChecker`] from which a [`Context`] is built.
+struct Reporter {
+    setup: Setup,
+    /// Empty until the start.
+    periods: Range<Period>,
+    findings: Findings,
+}
+
+impl Reporter {
+    #[inline]
+    fn open_context<'a>(&'a mut self, loop_id: LoopId, statistics: &'a mut Statistics) -> Context<'a> {
+        let (cluster, periods) = (&*self.setup.cluster, self.periods.clone());
+        Context { cluster, loop_id, periods, findings: &mut self.findings, statistics }
+    }
+}
+
+pub struct ShardChecker {
+    shard: Shard,
+    timing: Timing,
+    reporter: Reporter,
+    verifier: SignatureVerifier,
+    loops: Vec<LoopState>,
+    nodes: [NodeState; ROLE_COUNT],
+    timeline: Timeline,
+    /// `None` until the start.
+    liveness: Option<Liveness>,
+    generation_started_at: Period,
+    /// The last periods without any entry, if they were many: the whole machine was suspended.
+    suspended_periods: Range<Period>,
+    /// Loops with an output in the current block that needs a `Rejoined` record.
+    early_outputs: LoopMask,
+}
+
+impl ShardChecker {
+    pub fn new(setup: &Setup, shard: &Shard) -> Result<Self> {
+        let (cluster, scenario) = (&setup.cluster, &setup.scenario);
+        let loops = shard.loops.clone().map(|loop_id| {
+            let has_healthy_sensors = !scenario.faults.iter().any(|fault| affects_sensors(fault, loop_id));
+            LoopState {
+                history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
+                replicas: Default::default(),
+                actuation: Actuation::new(&cluster.program),
+            }
+        });
+        let findings = Findings::new(setup.manifest.monotonic_offset.is_none());
+        Ok(Self {
+            shard: shard.clone(),
+            timing: scenario.timing,
+            reporter: Reporter { setup: setup.clone(), periods: 0..0, findings },
+            verifier: SignatureVerifier::new(cluster, shard)?,
+            loops: loops.collect(),
+            nodes: std::array::from_fn(|role| NodeState::new(scenario, shard, role)),
+            timeline: Timeline::default(),
+            liveness: None,
+            generation_started_at: 0,
+            suspended_periods: 0..0,
+            early_outputs: 0,
+        })
+    }
+
+    pub fn start_periods(&mut self, first_period: Period) {
+        let setup = &self.reporter.setup;
+        self.liveness = Some(Liveness::new(setup, &self.shard, first_period));
+        self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
+        self.timeline.open_periods = self.reporter.periods.clone();
+    }
+
+    pub fn note_lost_blocks(&mut self) {
+        self.reporter.findings.note_lost_blocks();
+    }
+
+    pub fn get_violation_count(&self) -> u64 {
+        self.reporter.findings.get_violation_count()
+    }
+
+    #[inline]
+    fn get_loop_index(&self, loop_id: LoopId) -> Result<usize> {
+        self.shard.find_loop_index(loop_id).with_context(|| format!("loop {loop_id} is not in the shard"))
+    }
+
+    pub fn check_block(&mut self, node: NodeId, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
+        let block = Block::parse(bytes)?;
+        let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
+        let time = get_true_time(&self.reporter.setup.manifest, block.clock);
+        self.advance_time(time, statistics);
+        let visit = self.start_visit(role, block.clock, time);
+        for record in block {
+            self.check_record(&visit, record?, statistics)?;
+        }
+        if role < REPLICA_COUNT {
+            self.end_replica_block(&visit, statistics);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn check_record(&mut self, visit: &Visit, record: Record, statistics: &mut Statistics) -> Result<()> {
+        match (record, visit.role) {
+            (Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
+            (Record::Dropped { peer, reason, count }, _) => {
+                if self.reporter.periods.contains(&visit.period) {
+                    *statistics.drop_counts.entry(reason).or_default() += u64::from(count);
+                }
+                self.note_drop(visit, peer, reason);
+            }
+            (Record::Repeated, _) => {
+                statistics.repeat_count += u64::from(self.reporter.periods.contains(&visit.period))
+            }
+            (Record::Frame { sample, .. }, SENSOR_ROLE) => {
+                let index = self.get_loop_index(sample.loop_id)?;
+                self.loops[index].history.frames.store_frame(&sample);
+            }
+            (_, SENSOR_ROLE) => bail!("a sensor node cannot record {record:?}"),
+            (_, ACTUATOR_ROLE) => self.check_actuator_record(visit, record, statistics)?,
+            _ => self.check_replica_record(visit, record, statistics)?,
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn advance_time(&mut self, time: Time, statistics: &mut Statistics) {
+        let (period, previous_period) = (self.timing.get_period(time), self.timeline.current_period);
+        if period <= previous_period {
+            return;
+        }
+        self.timeline.current_period = period;
+        if period - previous_period > LAG_PERIODS / 2 && previous_period > 0 {
+            self.suspended_periods = previous_period..period;
+        }
+        self.check_periods(period - LAG_PERIODS, statistics);
+        if period - self.generation_started_at >= LAG_PERIODS {
+            self.generation_started_at = period;
+            self.reporter.findings.start_generation();
+        }
+    }
+
+    /// Checks the deadlines of all periods before `end_period`.
+    fn check_periods(&mut self, end_period: Period, statistics: &mut Statistics) {
+        while let Some((period, mut facts)) = self.timeline.take_period(end_period) {
+            self.add_open_stops(period, &mut facts);
+            let liveness = self.liveness.as_mut().expect("the timeline has periods only after the start");
+            let Reporter { setup, periods, findings } = &mut self.reporter;
+            let (cluster, periods) = (&*setup.cluster, periods.clone());
+            let context = &mut Context { cluster, loop_id: 0, periods, findings, statistics };
+            liveness.check_period(setup, &self.shard, period, facts, context);
+        }
+    }
+
+    pub fn finish(mut self, coverage: &Coverage, statistics: &mut Statistics) {
+        self.check_periods(coverage.get_checked_periods().end, statistics);
+        for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
+            state.history.finish(&mut self.reporter.open_context(loop_id, statistics));
+        }
+        self.reporter.findings.finish(statistics);
+    }
+}

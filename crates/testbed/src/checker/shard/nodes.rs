@@ -1,0 +1,202 @@
+//! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
+
+use super::{ShardChecker, Visit};
+use crate::checker::faults::{FaultCursor, find_role, get_loop_mask, is_lie, select_replicas};
+use crate::checker::timeline::PeriodFacts;
+use crate::checker::timing_evidence::Delay;
+use crate::checker::{ACTUATOR_ROLE, LoopMask, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
+use crate::entry::ProcessChange;
+use crate::manifest::Driver;
+use crate::scenario::{Fault, FaultKind, Scenario};
+use quorumloop_engine::{Clock, DropReason, Shard};
+use quorumloop_wire::{NodeId, Period, Time};
+use std::ops::RangeInclusive;
+
+/// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
+const HANG_TIME: Time = 2_000_000_000;
+
+#[derive(Default)]
+pub struct NodeState {
+    last_block_at: Time,
+    down_since: Option<Time>,
+    /// When a process was created that has not recorded a block yet.
+    created_at: Option<Time>,
+    /// The scenario's faults at the time of the last block.
+    faults: FaultCursor,
+    pub has_clock_fault: bool,
+    /// No fault in the scenario makes this replica sign anything but its decided outputs.
+    pub is_always_correct: bool,
+    pub lying_loops: LoopMask,
+    pub corrupted_loops: LoopMask,
+    /// By peer: the times of that peer's datagrams say nothing about this node.
+    has_false_times: [bool; ROLE_COUNT],
+    /// By peer: the periods that its last late hop covers.
+    late_periods: [Option<RangeInclusive<Period>>; ROLE_COUNT],
+}
+
+impl NodeState {
+    pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex) -> Self {
+        let faults = scenario.faults.iter().filter(|x| x.node.and_then(|node| find_role(shard, node)) == Some(role));
+        let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+        let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
+        let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
+        Self { has_clock_fault, is_always_correct, ..Self::default() }
+    }
+}
+
+impl ShardChecker {
+    fn is_simulated(&self) -> bool {
+        self.reporter.setup.manifest.driver == Driver::Simulate
+    }
+
+    pub fn note_process_change(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
+        let Some(role) = find_role(&self.shard, node) else { return };
+        self.advance_time(at, statistics);
+        let is_simulated = self.is_simulated();
+        let state = &mut self.nodes[role];
+        match change {
+            ProcessChange::Killed | ProcessChange::Paused => {
+                // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
+                let at = if is_simulated { at } else { at.min(state.created_at.unwrap_or(state.last_block_at)) };
+                state.down_since.get_or_insert(if role == ACTUATOR_ROLE { at - self.timing.period_ns } else { at });
+            }
+            ProcessChange::Created | ProcessChange::Resumed => {
+                if change == ProcessChange::Created {
+                    state.created_at = Some(at);
+                }
+                if let Some(down_since) = state.down_since.take() {
+                    self.mark_stop(role, self.timing.get_period(down_since)..=self.timing.get_period(at));
+                }
+            }
+            ProcessChange::DiskAlarm => {}
+        }
+    }
+
+    pub(super) fn mark_stop(&mut self, role: RoleIndex, periods: RangeInclusive<Period>) {
+        self.timeline.update_periods(periods, |facts| facts.is_down[role] = true);
+    }
+
+    pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
+        let involved = select_replicas(roles);
+        self.timeline.update_periods(periods, |facts| facts.timing_evidence.add_delay(delay, involved));
+    }
+
+    /// Adds the stops and stalls that cover `period` and have not ended.
+    pub(super) fn add_open_stops(&self, period: Period, facts: &mut PeriodFacts) {
+        let (deadline, now) = (self.timing.get_tick(period + 1), self.timing.get_tick(self.timeline.current_period));
+        let roles = (0..self.shard.replicas.len()).chain([SENSOR_ROLE, ACTUATOR_ROLE]);
+        for (role, state) in roles.map(|role| (role, &self.nodes[role])) {
+            facts.is_down[role] |= state.down_since.is_some_and(|down_since| down_since < deadline)
+                || role == ACTUATOR_ROLE && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
+                || self.suspended_periods.contains(&period);
+            if !self.is_simulated() && state.last_block_at < deadline {
+                let has_hung = now - state.last_block_at.max(state.created_at.unwrap_or(0)) > HANG_TIME;
+                if role == ACTUATOR_ROLE || role == SENSOR_ROLE {
+                    facts.is_down[role] |= !has_hung;
+                } else if state.down_since.is_none() && !(has_hung && state.created_at.is_some()) {
+                    facts.timing_evidence.add_delay(Delay::NodeStall, select_replicas([role]));
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn start_visit(&mut self, role: RoleIndex, clock: Clock, time: Time) -> Visit {
+        let state = &mut self.nodes[role];
+        let previous_time = std::mem::replace(&mut state.last_block_at, time);
+        let (period, previous_period) = (self.timing.get_period(time), self.timing.get_period(previous_time));
+        let clock_offset = if state.has_clock_fault { clock.now - time } else { 0 };
+        let visit = Visit { role, clock, time, period, previous_period, clock_offset };
+        let created_at = state.created_at.take_if(|created_at| *created_at <= time);
+        if let Some(created_at) = created_at {
+            self.start_process(&visit, self.timing.get_period(created_at));
+        }
+        if !self.reporter.periods.is_empty() {
+            let start_time = self.timing.get_tick(self.reporter.periods.start);
+            // Datagrams that a fault affected arrive after it has ended.
+            let interval = previous_time - start_time - 2 * self.timing.period_ns..time - start_time + 1;
+            let started = self.nodes[role].faults.advance(&self.reporter.setup.scenario, interval);
+            if started.is_some() || created_at.is_some() {
+                self.update_faults(role, if created_at.is_some() { 0 } else { started.unwrap_or_default().start });
+            }
+        }
+        visit
+    }
+
+    #[cold]
+    fn start_process(&mut self, visit: &Visit, created_period: Period) {
+        let program = &self.reporter.setup.cluster.program;
+        for state in &mut self.loops {
+            match visit.role {
+                SENSOR_ROLE => {}
+                ACTUATOR_ROLE => state.actuation.note_new_process(program, visit.clock_offset),
+                replica => {
+                    state.replicas[replica].note_restart(created_period);
+                    state.history.positions[replica] = Default::default();
+                }
+            }
+        }
+        if visit.role >= REPLICA_COUNT {
+            self.mark_stop(visit.role, created_period..=visit.period);
+        } else if !self.is_simulated() {
+            self.mark_delay(Delay::NodeStall, [visit.role; 2], created_period..=visit.period);
+        }
+    }
+
+    /// Faults from `first_new_index` on have just started for this process.
+    #[cold]
+    fn update_faults(&mut self, role: RoleIndex, first_new_index: usize) {
+        let (scenario, shard, state) = (&*self.reporter.setup.scenario, &self.shard, &mut self.nodes[role]);
+        (state.lying_loops, state.corrupted_loops, state.has_false_times) = Default::default();
+        let mut flipped_loops = 0;
+        for (index, fault) in state.faults.get_indexes().iter().map(|&index| (index, &scenario.faults[index])) {
+            let fault_role = fault.node.and_then(|node| find_role(shard, node));
+            let own_loops = if fault_role == Some(role) { get_loop_mask(shard, fault) } else { 0 };
+            match (&fault.kind, fault_role) {
+                (FaultKind::CorruptState { interval_periods: Some(_) }, _) => state.corrupted_loops |= own_loops,
+                (FaultKind::CorruptState { .. }, _) if index >= first_new_index => flipped_loops |= own_loops,
+                (FaultKind::Replay | FaultKind::Flood { .. }, Some(peer)) => state.has_false_times[peer] = true,
+                (FaultKind::ClockOffset(offset), Some(peer)) if offset.abs() >= self.timing.period_ns => {
+                    state.has_false_times[peer] = true
+                }
+                (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
+                    state.has_false_times[SENSOR_ROLE] |= link.senders.contains(&shard.sources[0])
+                        && link.senders.iter().all(|sender| shard.sources.contains(sender))
+                }
+                _ => {}
+            }
+            state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { 0 };
+        }
+        if role < REPLICA_COUNT {
+            self.note_corruption(role, flipped_loops);
+        }
+    }
+
+    pub(super) fn note_late_hop(&mut self, visit: &Visit, peer: NodeId, caused_at: Time) {
+        let state = &mut self.nodes[visit.role];
+        let Some(peer) = find_role(&self.shard, peer) else { return };
+        if state.has_false_times[peer] || state.has_false_times[visit.role] {
+            return;
+        }
+        let (first_period, last_period) = (self.timing.get_period(caused_at - visit.clock_offset), visit.period);
+        // A link that is always late repeats most of its last interval.
+        let first_new_period = match state.late_periods[peer].replace(first_period..=last_period) {
+            Some(covered) if covered.contains(&first_period) => covered.end() + 1,
+            _ => first_period,
+        };
+        self.mark_delay(Delay::LateHop, [visit.role, peer], first_new_period..=last_period);
+    }
+
+    /// A drop is recorded with the node's next block.
+    pub(super) fn note_drop(&mut self, visit: &Visit, peer: NodeId, reason: DropReason) {
+        let (periods, peer) = (visit.previous_period..=visit.period, find_role(&self.shard, peer));
+        match (reason, peer) {
+            (DropReason::Backlog, _) if visit.previous_period + 1 < visit.period => self.mark_stop(visit.role, periods),
+            (DropReason::Backlog | DropReason::ShardLocked, _) => {
+                self.mark_delay(Delay::Dropped, [visit.role; 2], periods)
+            }
+            (DropReason::Overflow, Some(peer)) => self.mark_delay(Delay::Dropped, [visit.role, peer], periods),
+            _ => {}
+        }
+    }
+}

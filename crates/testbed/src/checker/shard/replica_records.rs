@@ -1,0 +1,169 @@
+//! The records of a replica node.
+
+use super::{ShardChecker, Visit};
+use crate::checker::attribution::{get_stage_durations, is_slow_step};
+use crate::checker::epoch_log::Outcome;
+use crate::checker::timing_evidence::Delay;
+use crate::checker::{LoopMask, Statistics};
+use crate::report::Check;
+use anyhow::{Result, bail};
+use quorumloop_engine::{Decision, Record, RestartCause};
+use quorumloop_wire::{Certificate, LoopId, REPLICA_COUNT};
+use std::num::NonZeroU32;
+
+fn get_loop_indexes(mask: LoopMask) -> impl Iterator<Item = usize> {
+    (0..(LoopMask::BITS - mask.leading_zeros()) as usize).filter(move |index| mask >> index & 1 == 1)
+}
+
+impl ShardChecker {
+    #[inline]
+    pub(super) fn check_replica_record(
+        &mut self,
+        visit: &Visit,
+        record: Record,
+        statistics: &mut Statistics,
+    ) -> Result<()> {
+        match record {
+            Record::Decision(decision) => self.check_decision(visit, &decision, statistics)?,
+            Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
+            Record::Rejoined { loop_id, checkpoint_period, signers } => {
+                let (index, context) =
+                    (self.get_loop_index(loop_id)?, &mut self.reporter.open_context(loop_id, statistics));
+                self.loops[index].replicas[visit.role].check_rejoin(
+                    (checkpoint_period, signers),
+                    visit.period,
+                    context,
+                );
+            }
+            Record::Restarted { loop_id, cause } => self.note_restart(visit, loop_id, cause, statistics)?,
+            Record::Stalled { loop_id, .. } => {
+                let index = self.get_loop_index(loop_id)?;
+                if let Some(facts) = self.timeline.find_facts(visit.period) {
+                    facts.stall_alarms |= 1 << index;
+                    statistics.stalled_loops.insert(loop_id);
+                }
+            }
+            _ => bail!("a replica node cannot record {record:?}"),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn check_decision(&mut self, visit: &Visit, decision: &Decision, statistics: &mut Statistics) -> Result<()> {
+        let (index, replica, position) = (self.get_loop_index(decision.loop_id)?, visit.role, decision.position);
+        let (state, node, outcome) = (&mut self.loops[index], &self.nodes[replica], Outcome::new(decision));
+        let context = &mut self.reporter.open_context(decision.loop_id, statistics);
+        let previous = std::mem::replace(&mut state.history.positions[replica], position);
+        if state.replicas[replica].check_sequence(replica, previous, decision, !node.has_clock_fault, context) {
+            self.early_outputs |= 1 << index;
+        }
+        let may_be_corrupt = state.replicas[replica].may_be_corrupt() || node.corrupted_loops >> index & 1 == 1;
+        if let Some(facts) = self.timeline.find_facts(visit.period) {
+            facts.outputs[replica] |= LoopMask::from(decision.is_output) << index;
+            facts.corruptions[replica] |= LoopMask::from(may_be_corrupt) << index;
+        }
+        // The unreplicated baseline has no other replica to define the history.
+        if self.shard.replicas.len() == REPLICA_COUNT {
+            if node.corrupted_loops >> index & 1 == 1 {
+                state.replicas[replica].note_corruption();
+            } else if may_be_corrupt {
+                state.replicas[replica].compare_untrusted_decision(position, outcome, &mut state.history);
+            }
+            if may_be_corrupt || node.lying_loops >> index & 1 == 1 {
+                return Ok(());
+            }
+        }
+        let is_counted = context.periods.contains(&decision.period);
+        if let Some(slot) = state.history.check_decision(replica, position, outcome, context) {
+            let delay = (visit.time - self.timing.get_tick(decision.period)).clamp(1, u32::MAX.into());
+            slot.output_delays[replica] =
+                slot.output_delays[replica].or(NonZeroU32::new(delay as u32).filter(|_| decision.is_output));
+            if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) {
+                statistics.recovery_ballot_count += u64::from(is_counted);
+            }
+        }
+        if is_counted && visit.clock_offset.abs() < self.timing.delay_bound_ns {
+            self.measure_decision(visit, index, decision, statistics);
+        }
+        if let Some(liveness) =
+            self.liveness.as_mut().filter(|_| decision.is_output && decision.period > visit.period + 1)
+        {
+            liveness.note_early_period(visit.period, decision.period);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn measure_decision(&mut self, visit: &Visit, index: usize, decision: &Decision, statistics: &mut Statistics) {
+        statistics.candidate_count_max = statistics.candidate_count_max.max(decision.execution_count.into());
+        if !decision.is_output && decision.milestones.observed_at == 0 {
+            // The replica is only catching up.
+            return;
+        }
+        statistics.decision_count += 1;
+        statistics.eager_hit_count += u64::from(decision.was_candidate);
+        let (period, executed_at) = (decision.period, visit.clock.now);
+        let get_durations = || get_stage_durations(decision, self.timing.get_tick(period), executed_at);
+        get_durations().for_each(|(stage, duration)| statistics.stage_latencies[stage as usize].add_sample(duration));
+        if executed_at <= self.timing.get_hop_time(period + 1, -1) {
+            return;
+        }
+        let late_stage = get_durations().max_by_key(|&(_, duration)| duration).map(|x| (x.0, visit.role as u8));
+        if let Some(facts) = self.timeline.find_facts(period) {
+            facts.late_stages[index] = facts.late_stages[index].into_iter().chain(late_stage).min();
+        }
+        if is_slow_step(self.timing, decision, executed_at) {
+            self.mark_delay(Delay::SlowStep, [visit.role; 2], period..=visit.period);
+        }
+    }
+
+    fn check_installation(&mut self, visit: &Visit, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
+        let state_size = self.reporter.setup.cluster.settings.state_size;
+        let certificate = Certificate::parse(bytes).ok().filter(|certificate| certificate.state.len() == state_size);
+        let loop_id = certificate.map_or(self.shard.loops.start, |certificate| certificate.checkpoint.loop_id);
+        let (index, replica) = (self.get_loop_index(loop_id)?, visit.role);
+        let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(loop_id, statistics));
+        if let Some(certificate) = &certificate {
+            state.replicas[replica].note_installation(certificate);
+            state.history.positions[replica] = certificate.checkpoint.id;
+        }
+        match certificate.filter(|certificate| self.verifier.verify_certificate(certificate)) {
+            Some(certificate) => state.history.store_certificate(&certificate, context),
+            None => {
+                let detail = format_args!("replica {replica} installed a checkpoint without a valid certificate");
+                context.report_violation(Check::Certificate, visit.period, detail);
+            }
+        }
+        Ok(())
+    }
+
+    fn note_restart(
+        &mut self,
+        visit: &Visit,
+        loop_id: LoopId,
+        cause: RestartCause,
+        statistics: &mut Statistics,
+    ) -> Result<()> {
+        let index = self.get_loop_index(loop_id)?;
+        self.loops[index].replicas[visit.role].note_restart(visit.period);
+        self.loops[index].history.positions[visit.role] = Default::default();
+        if let Some(facts) = self.timeline.find_facts(visit.period) {
+            facts.restarts[visit.role] |= 1 << index;
+            statistics.self_repair_count += u64::from(cause != RestartCause::ClockSteppedBack);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopMask) {
+        get_loop_indexes(loops).for_each(|index| self.loops[index].replicas[replica].note_corruption());
+    }
+
+    /// A replica records that it has rejoined after the first output that it may sign, in the same block.
+    #[inline]
+    pub(super) fn end_replica_block(&mut self, visit: &Visit, statistics: &mut Statistics) {
+        for index in get_loop_indexes(std::mem::take(&mut self.early_outputs)) {
+            let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
+            self.loops[index].replicas[visit.role].end_block(visit.role, context);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The figures of a report. Merging is commutative, so they do not depend on how shards are spread over threads.
+
+use super::Coverage;
+use crate::manifest::Setup;
+use crate::monitor::Progress;
+use crate::report::{
+    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
+};
+use crate::scenario::get_node_name;
+use hdrhistogram::Histogram;
+use quorumloop_engine::DropReason;
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MISSED_PERIOD_COUNT_MAX: usize = 2000;
+const MISS_INTERVAL_MS: i64 = 100;
+
+/// In microseconds.
+pub struct Durations(Histogram<u64>);
+
+impl Default for Durations {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("3 significant digits are supported"))
+    }
+}
+
+impl Durations {
+    #[inline]
+    pub fn add_sample(&mut self, duration: Time) {
+        self.0.record(duration.clamp(0, 1 << 50) as u64 / 1000).expect("the histogram resizes itself");
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
+    }
+
+    fn get_latency(&self) -> Latency {
+        let [p50, p99, p999, p9999] = [0.5, 0.99, 0.999, 0.9999].map(|quantile| self.0.value_at_quantile(quantile));
+        Latency { p50, p99, p999, p9999, max: self.0.max() }
+    }
+
+    fn get_buckets(&self, width_us: u64) -> BTreeMap<u64, u64> {
+        let mut buckets = BTreeMap::new();
+        let values = self.0.iter_recorded();
+        add_counts(&mut buckets, values.map(|x| (x.value_iterated_to() / width_us * width_us, x.count_at_value())));
+        buckets
+    }
+}
+
+/// The periods of violations and discontinuities are absolute; the others count from time 0.
+#[derive(Default)]
+pub struct Statistics {
+    pub progress: Progress,
+    pub latency: Durations,
+    pub stage_latencies: [Durations; Stage::ALL.len()],
+    pub applied_count: u64,
+    pub consecutive_miss_max: u64,
+    pub miss_causes: BTreeMap<MissCause, u64>,
+    pub miss_attribution: BTreeMap<(Stage, NodeId), u64>,
+    missed_periods: BTreeMap<Period, u64>,
+    miss_histogram_ms: BTreeMap<i64, u64>,
+    pub stale_input_count: u64,
+    pub healthy_stale_input_count: u64,
+    pub healthy_loop_count: u64,
+    pub rejoin_periods_max: i64,
+    pub candidate_count_max: u64,
+    pub decision_count: u64,
+    pub eager_hit_count: u64,
+    pub recovery_ballot_count: u64,
+    epoch_change_count: u64,
+    discontinuities: Vec<Discontinuity>,
+    pub self_repair_count: u64,
+    pub repeat_count: u64,
+    pub drop_counts: BTreeMap<DropReason, u64>,
+    pub stalled_loops: BTreeSet<LoopId>,
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    pub unverified_count: u64,
+}
+
+fn add_counts<Key: Ord>(counts: &mut BTreeMap<Key, u64>, others: impl IntoIterator<Item = (Key, u64)>) {
+    others.into_iter().for_each(|(key, count)| *counts.entry(key).or_default() += count);
+}
+
+/// Adds `others` to `examples`, and keeps the earliest.
+pub fn add_examples<T: Ord>(examples: &mut Vec<T>, others: impl IntoIterator<Item = T>) {
+    examples.extend(others);
+    examples.sort_unstable();
+    examples.truncate(EXAMPLE_COUNT_MAX);
+}
+
+fn divide_counts(count: u64, total: u64) -> f64 {
+    if total == 0 { 0.0 } else { count as f64 / total as f64 }
+}
+
+impl Statistics {
+    pub fn count_missed_period(&mut self, period: Period, period_ns: Time, loop_count: u64) {
+        add_counts(&mut self.missed_periods, [(period, loop_count)]);
+        if self.missed_periods.len() > MISSED_PERIOD_COUNT_MAX {
+            self.missed_periods.pop_last();
+        }
+        let interval_index = period * period_ns / (MISS_INTERVAL_MS * 1_000_000);
+        add_counts(&mut self.miss_histogram_ms, [(interval_index * MISS_INTERVAL_MS, loop_count)]);
+    }
+
+    pub fn count_epoch_change(&mut self, discontinuity: Discontinuity) {
+        self.epoch_change_count += 1;
+        add_examples(&mut self.discontinuities, [discontinuity]);
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        self.latency.merge(&other.latency);
+        self.stage_latencies.iter_mut().zip(&other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
+        self.applied_count += other.applied_count;
+        self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
+        add_counts(&mut self.miss_causes, other.miss_causes);
+        add_counts(&mut self.miss_attribution, other.miss_attribution);
+        add_counts(&mut self.missed_periods, other.missed_periods);
+        add_counts(&mut self.miss_histogram_ms, other.miss_histogram_ms);
+        self.stale_input_count += other.stale_input_count;
+        self.healthy_stale_input_count += other.healthy_stale_input_count;
+        self.healthy_loop_count += other.healthy_loop_count;
+        self.rejoin_periods_max = self.rejoin_periods_max.max(other.rejoin_periods_max);
+        self.candidate_count_max = self.candidate_count_max.max(other.candidate_count_max);
+        self.decision_count += other.decision_count;
+        self.eager_hit_count += other.eager_hit_count;
+        self.recovery_ballot_count += other.recovery_ballot_count;
+        self.epoch_change_count += other.epoch_change_count;
+        add_examples(&mut self.discontinuities, other.discontinuities);
+        self.self_repair_count += other.self_repair_count;
+        self.repeat_count += other.repeat_count;
+        add_counts(&mut self.drop_counts, other.drop_counts);
+        self.stalled_loops.extend(other.stalled_loops);
+        self.violation_count += other.violation_count;
+        add_examples(&mut self.violations, other.violations);
+        self.unverified_count += other.unverified_count;
+        self
+    }
+
+    pub fn create_report(mut self, setup: &Setup, coverage: &Coverage) -> Report {
+        let (periods, usage) = (coverage.get_checked_periods(), coverage.usage.unwrap_or_default());
+        let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
+        let loop_period_count = loop_count as u64 * period_count as u64;
+        let missed_count = self.miss_causes.values().sum();
+        self.violations.iter_mut().for_each(|violation| violation.period -= periods.start);
+        self.discontinuities.iter_mut().for_each(|discontinuity| discontinuity.period -= periods.start);
+        let attribution = self.miss_attribution.into_iter();
+        let missed_periods = self.missed_periods.into_iter().take(MISSED_PERIOD_COUNT_MAX);
+        let healthy_loop_period_count = self.healthy_loop_count * period_count as u64;
+        Report {
+            loop_count,
+            period_count,
+            loop_period_count,
+            applied_count: self.applied_count,
+            missed_count,
+            missed_ppm: divide_counts(missed_count * 1_000_000, loop_period_count),
+            consecutive_miss_max: self.consecutive_miss_max,
+            miss_causes: self.miss_causes,
+            stale_input_count: self.stale_input_count,
+            stale_ppm: divide_counts(self.stale_input_count * 1_000_000, loop_period_count),
+            healthy_stale_input_count: self.healthy_stale_input_count,
+            healthy_stale_ppm: divide_counts(self.healthy_stale_input_count * 1_000_000, healthy_loop_period_count),
+            latency_us: self.latency.get_latency(),
+            stage_latency_us: Stage::ALL.map(|x| (x, self.stage_latencies[x as usize].get_latency())).into(),
+            rejoin_periods_max: self.rejoin_periods_max,
+            candidate_count_max: self.candidate_count_max,
+            eager_hit_ratio: divide_counts(self.eager_hit_count, self.decision_count),
+            recovery_ballot_count: self.recovery_ballot_count,
+            epoch_change_count: self.epoch_change_count,
+            discontinuities: self.discontinuities,
+            self_repair_count: self.self_repair_count,
+            repeat_count: self.repeat_count,
+            dropped: self.drop_counts.into_iter().map(|(reason, count)| (reason.get_name().into(), count)).collect(),
+            alarms: Alarms {
+                stalled_loops: self.stalled_loops.into_iter().collect(),
+                disk: coverage.disk_alarm_nodes.iter().map(|&node| get_node_name(node)).collect(),
+            },
+            cpu_core_count: usage.cpu_core_count,
+            memory_mib_max: usage.memory_mib_max,
+            memory_growth_mib_max: usage.memory_growth_mib_max,
+            violation_count: self.violation_count,
+            violations: self.violations,
+            unverified_count: self.unverified_count,
+            lost_block_count: coverage.lost_block_count,
+            is_complete: coverage.is_complete(),
+            is_recording_over_budget: false,
+            miss_attribution: attribution
+                .map(|((stage, node), missed_count)| Attribution { stage, node: get_node_name(node), missed_count })
+                .collect(),
+            missed_periods: missed_periods.map(|(period, loop_count)| MissedPeriod { period, loop_count }).collect(),
+            miss_histogram_ms: self.miss_histogram_ms,
+            latency_histogram_us: self.latency.get_buckets(setup.scenario.timing.period_ns as u64 / 100_000),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
+
+use super::timing_evidence::TimingEvidence;
+use super::{LoopMask, ROLE_COUNT};
+use crate::report::Stage;
+use quorumloop_engine::SHARD_SIZE_MAX;
+use quorumloop_wire::{Period, REPLICA_COUNT};
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+
+/// Records for periods further ahead of true time come from a wrong clock, and count for no period.
+const LOOKAHEAD_PERIODS: Period = 256;
+
+/// The arrays of masks are indexed by replica.
+#[derive(Clone)]
+pub struct PeriodFacts {
+    pub applied: LoopMask,
+    pub signalled: LoopMask,
+    pub stall_alarms: LoopMask,
+    /// The replica had setpoints to sign in time.
+    pub outputs: [LoopMask; REPLICA_COUNT],
+    /// The actuator stored the replica's vote.
+    pub votes: [LoopMask; REPLICA_COUNT],
+    pub restarts: [LoopMask; REPLICA_COUNT],
+    pub corruptions: [LoopMask; REPLICA_COUNT],
+    /// By role: the node was stopped during some of the period.
+    pub is_down: [bool; ROLE_COUNT],
+    pub timing_evidence: TimingEvidence,
+    /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
+    pub late_stages: [Option<(Stage, u8)>; SHARD_SIZE_MAX],
+}
+
+impl Default for PeriodFacts {
+    fn default() -> Self {
+        Self {
+            applied: 0,
+            signalled: 0,
+            stall_alarms: 0,
+            outputs: [0; _],
+            votes: [0; _],
+            restarts: [0; _],
+            corruptions: [0; _],
+            is_down: [false; _],
+            timing_evidence: TimingEvidence::default(),
+            late_stages: [None; _],
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Timeline {
+    /// The scenario's periods that have not been taken. Empty until the start.
+    pub open_periods: Range<Period>,
+    /// The period of the newest entry.
+    pub current_period: Period,
+    facts: VecDeque<PeriodFacts>,
+}
+
+impl Timeline {
+    #[inline]
+    pub fn find_facts(&mut self, period: Period) -> Option<&mut PeriodFacts> {
+        if !self.open_periods.contains(&period) || period > self.current_period + LOOKAHEAD_PERIODS {
+            return None;
+        }
+        let index = (period - self.open_periods.start) as usize;
+        if index >= self.facts.len() {
+            self.facts.resize_with(index + 1, PeriodFacts::default);
+        }
+        self.facts.get_mut(index)
+    }
+
+    pub fn update_periods(&mut self, periods: RangeInclusive<Period>, mut update: impl FnMut(&mut PeriodFacts)) {
+        let last_period = (self.current_period + LOOKAHEAD_PERIODS).min(*periods.end());
+        for period in self.open_periods.start.max(*periods.start())..self.open_periods.end.min(last_period + 1) {
+            self.find_facts(period).map(&mut update);
+        }
+    }
+
+    /// Removes the oldest period, if it is before `end_period`.
+    #[inline]
+    pub fn take_period(&mut self, end_period: Period) -> Option<(Period, PeriodFacts)> {
+        let period = (self.open_periods.start < end_period).then(|| self.open_periods.next())??;
+        Some((period, self.facts.pop_front().unwrap_or_default()))
+    }
+}

@@ -1,0 +1,330 @@
+//! Prints a recording as JSON Lines. `docs/recordings.md` lists the fields.
+
+use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
+use crate::entry::Entry;
+use crate::manifest::{Manifest, Setup};
+use crate::recording::RecordingReader;
+use crate::scenario::find_replica_number;
+use anyhow::{Context, Result, bail};
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
+use quorumloop_wire::{
+    Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
+    SignedBatch, Time, decode_floats,
+};
+use serde::{Serialize, Serializer};
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::path::Path;
+use std::rc::Rc;
+
+/// Writes the events of `loops`, or of all loops, from time 0 to the scenario's end. A closed pipe is not an error.
+pub fn export_directory(
+    directory: &Path,
+    registry: &Registry,
+    loops: Option<&[LoopId]>,
+    output: impl Write,
+) -> Result<()> {
+    let setup = Setup::new(Manifest::read_from(directory)?, registry)?;
+    let loop_count = setup.scenario.loop_count;
+    let mut states: Vec<_> = (0..loop_count).map(|_| loops.is_none().then(LoopState::default)).collect();
+    for &loop_id in loops.unwrap_or_default() {
+        let Some(state) = states.get_mut(loop_id as usize) else {
+            bail!("loop {loop_id} is not in the recording: expected 0 to {}", loop_count - 1)
+        };
+        *state = Some(LoopState::default());
+    }
+    let printer = Printer { setup: &setup, periods: 0..0, output: BufWriter::with_capacity(1 << 16, output) };
+    match (Exporter { printer, loops: states }).export_entries(directory) {
+        Err(error) if error.downcast_ref::<io::Error>().is_some_and(|x| x.kind() == io::ErrorKind::BrokenPipe) => {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+struct Hex<T>(T);
+
+impl<T: AsRef<[u8]>> Serialize for Hex<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = self.0.as_ref();
+        let digits = &mut [0; 2 * u8::MAX as usize][..2 * bytes.len()];
+        hex::encode_to_slice(bytes, digits).expect("there are two digits per byte");
+        serializer.serialize_str(str::from_utf8(digits).expect("hexadecimal digits are ASCII"))
+    }
+}
+
+/// Little-endian `f32`. A value that is not finite becomes `null`.
+struct Floats<'a>(&'a [u8]);
+
+impl Serialize for Floats<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(decode_floats(self.0))
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Line<'a> {
+    Frame {
+        r#loop: LoopId,
+        period: Period,
+        source: usize,
+        replica: usize,
+        digest: Hex<[u8; 8]>,
+        readings: Floats<'a>,
+    },
+    Decision {
+        r#loop: LoopId,
+        replica: usize,
+        epoch: i64,
+        slot: i64,
+        period: Period,
+        frames: &'a [Option<Hex<[u8; 8]>>],
+        setpoints: Floats<'a>,
+        state_digest: Hex<[u8; 8]>,
+        time_us: i64,
+    },
+    Applied {
+        r#loop: LoopId,
+        period: Period,
+        setpoints: Floats<'a>,
+        time_us: i64,
+        epoch: i64,
+        absolute_period: Period,
+        votes: Vec<SignedVote<'a>>,
+    },
+    Missed {
+        r#loop: LoopId,
+        period: Period,
+        setpoints: Floats<'a>,
+        time_us: i64,
+    },
+    Rejoined {
+        r#loop: LoopId,
+        replica: usize,
+        checkpoint_period: Period,
+        signers: Vec<usize>,
+        time_us: i64,
+    },
+}
+
+#[derive(Serialize)]
+struct SignedVote<'a> {
+    replica: usize,
+    node_id: NodeId,
+    public_key: Hex<&'a [u8]>,
+    cluster_id: Hex<&'a [u8]>,
+    statement: Hex<&'a [u8]>,
+    leaf_index: usize,
+    leaf_count: u8,
+    path: Vec<Hex<[u8; Digest::SIZE]>>,
+    signature: Hex<&'a [u8]>,
+}
+
+/// A payload of votes with its Merkle nodes.
+struct Batch {
+    payload: Box<[u8]>,
+    tree: MerkleTree,
+}
+
+#[derive(Default)]
+struct LoopState {
+    /// Each with its batch and its index there.
+    votes: VoteStore<(Rc<Batch>, usize)>,
+    /// Readings of `frame_period` by source and replica, held back because a later record may override them.
+    frames: [[Vec<u8>; REPLICA_COUNT]; SOURCE_COUNT_MAX],
+    frame_period: Period,
+}
+
+/// The number in a replica node's name.
+fn get_replica_number(node: NodeId) -> usize {
+    find_replica_number(node).unwrap_or_default()
+}
+
+struct Printer<'a, W: Write> {
+    setup: &'a Setup,
+    periods: Range<Period>,
+    output: BufWriter<W>,
+}
+
+impl<W: Write> Printer<'_, W> {
+    fn print_line(&mut self, line: &Line) -> io::Result<()> {
+        serde_json::to_writer(&mut self.output, line)?;
+        self.output.write_all(b"\n")
+    }
+
+    fn find_period(&self, absolute_period: Period) -> Option<Period> {
+        self.periods.contains(&absolute_period).then(|| absolute_period - self.periods.start)
+    }
+
+    fn convert_time(&self, time: Time) -> i64 {
+        time.saturating_sub(self.setup.scenario.timing.get_tick(self.periods.start)).div_euclid(1000)
+    }
+
+    fn flush_frames(&mut self, shard: &Shard, r#loop: LoopId, state: &mut LoopState) -> io::Result<()> {
+        for (source, variants) in state.frames.iter_mut().enumerate() {
+            for (bytes, &node) in variants.iter_mut().zip(&shard.replicas).filter(|(bytes, _)| !bytes.is_empty()) {
+                if let Some(period) = self.find_period(state.frame_period) {
+                    let digest = truncate_digest(&Digest::compute_for_frame(state.frame_period, source, bytes));
+                    let (replica, digest, readings) =
+                        (get_replica_number(node), Hex(digest.to_be_bytes()), Floats(bytes));
+                    self.print_line(&Line::Frame { r#loop, period, source, replica, digest, readings })?;
+                }
+                bytes.clear();
+            }
+        }
+        Ok(())
+    }
+
+    fn print_decision(&mut self, shard: &Shard, node: NodeId, decision: &Decision, time: Time) -> io::Result<()> {
+        let Some(period) = self.find_period(decision.period) else { return Ok(()) };
+        let frames = decision.frames.map(|digest| (digest != 0).then_some(Hex(digest.to_be_bytes())));
+        self.print_line(&Line::Decision {
+            r#loop: decision.loop_id,
+            replica: get_replica_number(node),
+            epoch: decision.position.epoch,
+            slot: decision.position.slot,
+            period,
+            frames: &frames[..shard.sources.len()],
+            setpoints: Floats(decision.setpoints),
+            state_digest: Hex(decision.state_hash.to_be_bytes()),
+            time_us: self.convert_time(time),
+        })
+    }
+}
+
+fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, index: usize) -> SignedVote<'a> {
+    let signed = SignedBatch::parse(&batch.payload).expect("the payload was parsed before it was stored");
+    let leaf_index = usize::from(signed.proof.first_index) + index;
+    SignedVote {
+        replica: get_replica_number(node_id),
+        node_id,
+        public_key: Hex(&setup.cluster.public_keys[usize::from(node_id)].signing),
+        cluster_id: Hex(&setup.cluster.id),
+        statement: Hex(signed.get_statements().nth(index).expect("the index is that of a statement")),
+        leaf_index,
+        leaf_count: signed.proof.leaf_count,
+        path: batch.tree.get_path(leaf_index..leaf_index + 1).into_iter().map(Hex).collect(),
+        signature: Hex(signed.proof.signature),
+    }
+}
+
+struct Exporter<'a, W: Write> {
+    printer: Printer<'a, W>,
+    /// `None` for a loop that is not selected.
+    loops: Vec<Option<LoopState>>,
+}
+
+impl<W: Write> Exporter<'_, W> {
+    fn export_entries(&mut self, directory: &Path) -> Result<()> {
+        let setup = self.printer.setup;
+        let (mut reader, mut coverage) = (RecordingReader::open(directory)?, Coverage::new(setup)?);
+        let shards = &setup.cluster.shards;
+        let is_selected = |shard: &Shard| shard.loops.clone().any(|loop_id| self.loops[loop_id as usize].is_some());
+        let selection: Vec<_> = shards.iter().map(|shard| is_selected(shard).then_some(shard)).collect();
+        while reader.read_chunk(|entry| {
+            coverage.note_entry(&entry)?;
+            self.printer.periods = coverage.scheduled_periods.clone();
+            match entry {
+                Entry::Block { node, shard, bytes } => {
+                    selection[usize::from(shard)].map_or(Ok(()), |shard| self.export_block(shard, node, bytes))
+                }
+                _ => Ok(()),
+            }
+        })? {}
+        for (shard, loop_id) in shards.iter().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
+            if let Some(state) = &mut self.loops[loop_id as usize] {
+                self.printer.flush_frames(shard, loop_id, state)?;
+            }
+        }
+        Ok(self.printer.output.flush()?)
+    }
+
+    fn export_block(&mut self, shard: &Shard, node: NodeId, bytes: &[u8]) -> Result<()> {
+        let block = Block::parse(bytes)?;
+        let time = get_true_time(&self.printer.setup.manifest, block.clock);
+        for record in block {
+            match record.context("malformed record")? {
+                Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,
+                Record::Votes { replica, payload } => self.store_votes(replica, payload, block.clock.now)?,
+                record => self.export_record(shard, node, record, time)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn store_frame(&mut self, shard: &Shard, sample: Sample, recipients: ReplicaSet) -> io::Result<()> {
+        let Some(Some(state)) = self.loops.get_mut(sample.loop_id as usize) else { return Ok(()) };
+        if sample.period != state.frame_period {
+            self.printer.flush_frames(shard, sample.loop_id, state)?;
+            state.frame_period = sample.period;
+        }
+        recipients.iter().for_each(|replica| sample.values.clone_into(&mut state.frames[sample.source][replica]));
+        Ok(())
+    }
+
+    fn store_votes(&mut self, replica: usize, payload: &[u8], now: Time) -> Result<()> {
+        let (signed, mut tree) = (SignedBatch::parse(payload)?, MerkleTree::default());
+        signed.compute_root(&mut tree)?;
+        let batch = Rc::new(Batch { payload: payload.into(), tree });
+        let period = self.printer.setup.scenario.timing.get_period(now);
+        for (index, statement) in signed.get_statements().enumerate() {
+            if let Ok(statement) = OutputStatement::parse(statement)
+                && let Some(Some(state)) = self.loops.get_mut(statement.loop_id as usize)
+            {
+                state.votes.store_vote(replica, Vote::new(&statement), (batch.clone(), index), period);
+            }
+        }
+        Ok(())
+    }
+
+    fn export_record(&mut self, shard: &Shard, node: NodeId, record: Record, time: Time) -> io::Result<()> {
+        let (Record::Decision(Decision { loop_id, .. })
+        | Record::Applied { loop_id, .. }
+        | Record::Missed { loop_id, .. }
+        | Record::Rejoined { loop_id, .. }) = record
+        else {
+            return Ok(());
+        };
+        let Some(Some(state)) = self.loops.get_mut(loop_id as usize) else { return Ok(()) };
+        let (printer, r#loop) = (&mut self.printer, loop_id);
+        let (setup, periods, time_us) = (printer.setup, printer.periods.clone(), printer.convert_time(time));
+        match record {
+            Record::Decision(decision) => {
+                if decision.period == state.frame_period && decision.frames != [0; _] {
+                    printer.flush_frames(shard, loop_id, state)?;
+                }
+                printer.print_decision(shard, node, &decision, time)?;
+            }
+            Record::Applied { epoch, period: absolute_period, voters, delay, setpoints, .. } => {
+                let vote = Vote::new(&OutputStatement { loop_id, epoch, period: absolute_period, setpoints });
+                if let Some(period) = printer.find_period(absolute_period) {
+                    let votes = voters.iter().filter_map(|replica| {
+                        let (batch, index) = state.votes.find_vote(replica, vote)?;
+                        Some(create_signed_vote(setup, *shard.replicas.get(replica)?, batch, *index))
+                    });
+                    let (votes, setpoints) = (votes.collect(), Floats(setpoints));
+                    let time_us = printer.convert_time(time.saturating_add(delay));
+                    let line = Line::Applied { r#loop, period, setpoints, time_us, epoch, absolute_period, votes };
+                    printer.print_line(&line)?;
+                }
+                state.votes.discard_through(absolute_period);
+            }
+            Record::Missed { first_period, period_count, setpoints, .. } => {
+                for period in first_period.max(periods.start)..(first_period + period_count).min(periods.end) {
+                    let (period, setpoints) = (period - periods.start, Floats(setpoints));
+                    printer.print_line(&Line::Missed { r#loop, period, setpoints, time_us })?;
+                }
+            }
+            Record::Rejoined { checkpoint_period, signers, .. } if time_us >= 0 && !periods.is_empty() => {
+                let nodes = signers.iter().filter_map(|replica| shard.replicas.get(replica));
+                let signers = nodes.map(|&node| get_replica_number(node)).collect();
+                let (replica, checkpoint_period) = (get_replica_number(node), checkpoint_period - periods.start);
+                printer.print_line(&Line::Rejoined { r#loop, replica, checkpoint_period, signers, time_us })?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

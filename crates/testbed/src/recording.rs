@@ -1,0 +1,172 @@
+//! The recording file: a header, then checksummed chunks of encoded entries. `docs/recordings.md` has the layout.
+
+use crate::entry::{Entry, ProcessChange, Usage};
+use anyhow::{Context, Result, ensure};
+use quorumloop_wire::{DecodeError, Reader};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const FILE_NAME: &str = "recording.bin";
+const MAGIC: &[u8; 8] = b"QLRECORD";
+const VERSION: u32 = 1;
+const FILE_HEADER_SIZE: usize = MAGIC.len() + size_of::<u32>();
+const CHUNK_HEADER_SIZE: usize = size_of::<u32>() + size_of::<u64>();
+/// A chunk is written once it has this size.
+const CHUNK_SIZE: usize = 256 << 10;
+const CHUNK_SIZE_MAX: usize = 64 << 20;
+
+const PROCESS_CHANGES: [ProcessChange; 5] = [
+    ProcessChange::Created,
+    ProcessChange::Killed,
+    ProcessChange::Paused,
+    ProcessChange::Resumed,
+    ProcessChange::DiskAlarm,
+];
+
+pub fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
+    let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| output.extend_from_slice(part));
+    match *entry {
+        Entry::Block { node, shard, bytes } => {
+            put(&[&[1], &node.to_le_bytes(), &shard.to_le_bytes(), &(bytes.len() as u32).to_le_bytes(), bytes])
+        }
+        Entry::Start { first_period } => put(&[&[2], &first_period.to_le_bytes()]),
+        Entry::Process { node, change, at } => put(&[&[3], &node.to_le_bytes(), &[change as u8], &at.to_le_bytes()]),
+        Entry::Lost { node, shard, block_count } => {
+            put(&[&[4], &node.to_le_bytes(), &shard.to_le_bytes(), &block_count.to_le_bytes()])
+        }
+        Entry::End(Usage { cpu_core_count, memory_mib_max, memory_growth_mib_max }) => {
+            put(&[&[5], [cpu_core_count, memory_mib_max, memory_growth_mib_max].map(f64::to_le_bytes).as_flattened()])
+        }
+    }
+}
+
+fn decode_entry<'a>(reader: &mut Reader<'a>) -> Result<Entry<'a>, DecodeError> {
+    Ok(match reader.read_u8()? {
+        1 => {
+            let (node, shard, size) = (reader.read_u16()?, reader.read_u16()?, reader.read_u32()?);
+            Entry::Block { node, shard, bytes: reader.read_bytes(size as usize)? }
+        }
+        2 => Entry::Start { first_period: reader.read_number("first_period")? },
+        3 => Entry::Process {
+            node: reader.read_u16()?,
+            change: PROCESS_CHANGES[reader.read_index("process_change", PROCESS_CHANGES.len())?],
+            at: reader.read_number("at")?,
+        },
+        4 => Entry::Lost {
+            node: reader.read_u16()?,
+            shard: reader.read_u16()?,
+            block_count: reader.read_number("block_count")? as u64,
+        },
+        5 => Entry::End(Usage {
+            cpu_core_count: f64::from_le_bytes(reader.read_array()?),
+            memory_mib_max: f64::from_le_bytes(reader.read_array()?),
+            memory_growth_mib_max: f64::from_le_bytes(reader.read_array()?),
+        }),
+        value => return Err(DecodeError::InvalidField { name: "entry_type", value: value.into() }),
+    })
+}
+
+/// Passes each entry of `bytes`, a sequence of [`encode_entry`] outputs, to `visit`.
+pub fn decode_entries<'a>(bytes: &'a [u8], mut visit: impl FnMut(Entry<'a>) -> Result<()>) -> Result<()> {
+    let mut reader = Reader::new(bytes);
+    while !reader.is_empty() {
+        visit(decode_entry(&mut reader).context("malformed entry")?)?;
+    }
+    Ok(())
+}
+
+pub struct RecordingWriter {
+    path: PathBuf,
+    file: File,
+    chunk: Vec<u8>,
+    chunk_index: u64,
+    /// `None` once a chunk did not fit.
+    remaining_size: Option<u64>,
+}
+
+impl RecordingWriter {
+    pub fn create(directory: &Path, budget_mib: u64) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let header = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        let file = File::create(&path).and_then(|mut file| file.write_all(&header).map(|()| file));
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        let remaining_size = (budget_mib << 20).saturating_sub((FILE_HEADER_SIZE + CHUNK_HEADER_SIZE) as u64);
+        Ok(Self { path, file, chunk: Vec::new(), chunk_index: 0, remaining_size: Some(remaining_size) })
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.remaining_size.is_none()
+    }
+
+    pub fn push_entry(&mut self, entry: &Entry) -> Result<()> {
+        if !self.is_over_budget() {
+            encode_entry(entry, &mut self.chunk);
+        }
+        if self.chunk.len() >= CHUNK_SIZE { self.flush_chunk() } else { Ok(()) }
+    }
+
+    /// Writes the buffered entries or, if they exceed the budget, the empty chunk that marks the cut.
+    pub fn flush_chunk(&mut self) -> Result<()> {
+        let Some(remaining_size) = self.remaining_size.filter(|_| !self.chunk.is_empty()) else { return Ok(()) };
+        self.remaining_size = remaining_size.checked_sub((CHUNK_HEADER_SIZE + self.chunk.len()) as u64);
+        let chunk = if self.is_over_budget() { &[] } else { &self.chunk[..] };
+        let checksum = xxh3_64_with_seed(chunk, self.chunk_index);
+        let header = [&(chunk.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes()].concat();
+        let result = self.file.write_all(&header).and_then(|()| self.file.write_all(chunk));
+        self.chunk.clear();
+        self.chunk_index += 1;
+        result.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+pub struct RecordingReader {
+    path: PathBuf,
+    file: File,
+    buffer: Vec<u8>,
+    chunk_index: u64,
+    /// The writer stopped here because of its budget.
+    pub is_over_budget: bool,
+}
+
+impl RecordingReader {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut reader = Self { path, file, buffer: Vec::new(), chunk_index: 0, is_over_budget: false };
+        let has_magic = reader.fill_buffer(FILE_HEADER_SIZE)? && reader.buffer.starts_with(MAGIC);
+        ensure!(has_magic, "{} is not a recording: it does not start with the header", reader.path.display());
+        let version = Reader::new(&reader.buffer[MAGIC.len()..]).read_u32()?;
+        ensure!(version == VERSION, "{}: version is {version}, expected {VERSION}", reader.path.display());
+        Ok(reader)
+    }
+
+    /// Returns false if the file ends before `size` bytes.
+    fn fill_buffer(&mut self, size: usize) -> Result<bool> {
+        self.buffer.clear();
+        self.buffer.reserve(size);
+        let result = (&self.file).take(size as u64).read_to_end(&mut self.buffer);
+        Ok(result.with_context(|| format!("cannot read {}", self.path.display()))? == size)
+    }
+
+    /// Passes the entries of the next chunk to `visit`. Returns false at the end, which may be in a truncated chunk.
+    pub fn read_chunk(&mut self, visit: impl FnMut(Entry) -> Result<()>) -> Result<bool> {
+        if !self.fill_buffer(CHUNK_HEADER_SIZE)? {
+            return Ok(false);
+        }
+        let header = &mut Reader::new(&self.buffer);
+        let (size, checksum) = (header.read_u32()? as usize, u64::from_le_bytes(header.read_array()?));
+        let location = format!("{}, chunk {}", self.path.display(), self.chunk_index);
+        ensure!(size <= CHUNK_SIZE_MAX, "{location} is corrupt: its size is {size}, expected at most {CHUNK_SIZE_MAX}");
+        if !self.fill_buffer(size)? {
+            return Ok(false);
+        }
+        let is_intact = xxh3_64_with_seed(&self.buffer, self.chunk_index) == checksum;
+        ensure!(is_intact, "{location} is corrupt: its checksum does not match");
+        self.chunk_index += 1;
+        self.is_over_budget = size == 0;
+        decode_entries(&self.buffer, visit).context(location)?;
+        Ok(!self.is_over_budget)
+    }
+}

@@ -1,0 +1,273 @@
+//! The result of a run, as `report.json` and as a summary. `docs/recordings.md` defines each key.
+
+use anyhow::{Context, Result};
+use quorumloop_wire::{LoopId, Period};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+pub const FILE_NAME: &str = "report.json";
+/// Entries in each list of examples.
+pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
+const SUMMARY_VIOLATION_COUNT: usize = 3;
+
+/// Periods count from 0 at time 0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub loop_count: usize,
+    /// The periods that were checked: those of the scenario, unless the run or its recording ended early.
+    pub period_count: i64,
+    pub loop_period_count: u64,
+    pub applied_count: u64,
+    pub missed_count: u64,
+    pub missed_ppm: f64,
+    pub consecutive_miss_max: u64,
+    pub miss_causes: BTreeMap<MissCause, u64>,
+    pub stale_input_count: u64,
+    pub stale_ppm: f64,
+    /// On the loops whose sensors and sensor links have no fault in the scenario.
+    pub healthy_stale_input_count: u64,
+    pub healthy_stale_ppm: f64,
+    pub latency_us: Latency,
+    pub stage_latency_us: BTreeMap<Stage, Latency>,
+    pub rejoin_periods_max: i64,
+    pub candidate_count_max: u64,
+    pub eager_hit_ratio: f64,
+    pub recovery_ballot_count: u64,
+    pub epoch_change_count: u64,
+    pub discontinuities: Vec<Discontinuity>,
+    pub self_repair_count: u64,
+    pub repeat_count: u64,
+    pub dropped: BTreeMap<String, u64>,
+    pub alarms: Alarms,
+    pub cpu_core_count: f64,
+    pub memory_mib_max: f64,
+    pub memory_growth_mib_max: f64,
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    pub unverified_count: u64,
+    pub lost_block_count: u64,
+    /// The entries cover the whole scenario.
+    pub is_complete: bool,
+    /// The recording file stops early because of `recording_budget_mib`.
+    pub is_recording_over_budget: bool,
+    pub miss_attribution: Vec<Attribution>,
+    pub missed_periods: Vec<MissedPeriod>,
+    /// Misses by the start of their 100 ms interval, in milliseconds. Intervals without a miss are omitted.
+    pub miss_histogram_ms: BTreeMap<i64, u64>,
+    /// Applications by the start of their latency bucket, in microseconds. A bucket is 1% of the period.
+    pub latency_histogram_us: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latency {
+    pub p50: u64,
+    pub p99: u64,
+    pub p999: u64,
+    pub p9999: u64,
+    pub max: u64,
+}
+
+/// The steps from the tick to the application. Each lasts from the end of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Observation,
+    Commit,
+    Decision,
+    Execution,
+    /// Signing, the last hop and verification.
+    Application,
+}
+
+impl Stage {
+    pub const ALL: [Self; 5] = [Self::Observation, Self::Commit, Self::Decision, Self::Execution, Self::Application];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissCause {
+    ActuatorDown,
+    ActuatorClock,
+    /// More replicas were faulty than the mode tolerates.
+    FaultLimit,
+    /// Links between correct nodes lost datagrams or exceeded the delay bound.
+    LinkFault,
+    /// The periods that a loop may take after the last two causes.
+    Recovery,
+    NodeStall,
+    Dropped,
+    SlowStep,
+    LateHop,
+    SensorDown,
+    /// A lying replica stalls the loop while another rejoins.
+    LiarAndRestart,
+    /// The records that could explain the miss may be missing.
+    Unverified,
+    /// A violation.
+    Unexplained,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribution {
+    pub stage: Stage,
+    pub node: String,
+    pub missed_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedPeriod {
+    pub period: Period,
+    pub loop_count: u64,
+}
+
+/// A new epoch, which starts at `period` from a state that is `lost_periods` older than the last decided one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Discontinuity {
+    pub period: Period,
+    #[serde(rename = "loop")]
+    pub loop_id: LoopId,
+    pub lost_periods: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarms {
+    pub stalled_loops: Vec<LoopId>,
+    /// Names of the nodes that could not write their checkpoints.
+    pub disk: Vec<String>,
+}
+
+/// One test that the checker applies. Each belongs to one promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    VoteSignature,
+    VoteQuorum,
+    DecidedOutput,
+    Agreement,
+    SlotOrder,
+    ResultPerPeriod,
+    FrameOrigin,
+    Reexecution,
+    EpochOrigin,
+    PeriodOrder,
+    Deadline,
+    MissSignal,
+    SafeDefault,
+    UnexplainedMiss,
+    Certificate,
+    VoteBeforeRejoin,
+    RejoinTime,
+    RecoveryTime,
+    StallAlarm,
+}
+
+impl Check {
+    pub fn get_promise(self) -> u8 {
+        use Check::*;
+        match self {
+            VoteSignature | VoteQuorum | DecidedOutput => 1,
+            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | Reexecution | EpochOrigin => 2,
+            PeriodOrder => 3,
+            Deadline | MissSignal | SafeDefault | UnexplainedMiss => 4,
+            Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Violation {
+    pub period: Period,
+    #[serde(rename = "loop")]
+    pub loop_id: LoopId,
+    pub promise: u8,
+    pub check: Check,
+    pub detail: String,
+}
+
+impl Report {
+    pub fn write_to(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        std::fs::write(&path, serde_json::to_string_pretty(self)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn get_warnings(&self) -> Vec<String> {
+        let Alarms { stalled_loops, disk } = &self.alarms;
+        let first_stalled = &stalled_loops[..stalled_loops.len().min(8)];
+        let warnings = [
+            (
+                !stalled_loops.is_empty(),
+                format!("{} loops stalled, starting with {first_stalled:?}", stalled_loops.len()),
+            ),
+            (!disk.is_empty(), format!("checkpoints were not written on {}", disk.join(", "))),
+            (self.lost_block_count > 0, format!("nodes could not record {} blocks", self.lost_block_count)),
+            (self.is_recording_over_budget, "the recording file stops early, at recording_budget_mib".into()),
+            (!self.is_complete, format!("incomplete: only the first {} periods were checked", self.period_count)),
+        ];
+        warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
+    }
+}
+
+/// Lists counts under their JSON keys.
+fn format_counts(counts: &impl Serialize) -> String {
+    let object = serde_json::to_value(counts).unwrap_or_default();
+    let pairs = object.as_object().into_iter().flatten();
+    pairs.map(|(name, count)| format!("{name} {count}")).collect::<Vec<_>>().join(", ")
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { promise, loop_id, period, detail, .. } = self;
+        write!(formatter, "promise {promise}, loop {loop_id}, period {period}: {detail}")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { missed_count, loop_period_count, missed_ppm, consecutive_miss_max, .. } = self;
+        let Self { stale_input_count, stale_ppm, candidate_count_max, eager_hit_ratio, recovery_ballot_count, .. } =
+            self;
+        let Self { rejoin_periods_max, epoch_change_count, self_repair_count, cpu_core_count, memory_mib_max, .. } =
+            self;
+        let Latency { p50, p99, p999, max, .. } = self.latency_us;
+        let lines = [
+            (
+                "missed",
+                format!(
+                    "{missed_count} of {loop_period_count} deadlines ({missed_ppm:.1} ppm), \
+                     at most {consecutive_miss_max} in a row"
+                ),
+            ),
+            ("causes", format_counts(&self.miss_causes)),
+            ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
+            ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
+            (
+                "agreement",
+                format!(
+                    "eager hit ratio {eager_hit_ratio:.4}, candidates per slot at most {candidate_count_max}, \
+                     recovery ballots {recovery_ballot_count}"
+                ),
+            ),
+            (
+                "rejoin",
+                format!(
+                    "at most {rejoin_periods_max} periods; new epochs {epoch_change_count}, \
+                     self-repairs {self_repair_count}"
+                ),
+            ),
+            ("dropped", format_counts(&self.dropped)),
+            ("resources", format!("{cpu_core_count:.1} cores, at most {memory_mib_max:.0} MiB per node")),
+        ];
+        let warnings = self.get_warnings().into_iter().map(|text| ("warning", text));
+        for (label, text) in lines.into_iter().chain(warnings).filter(|(_, text)| !text.is_empty()) {
+            writeln!(formatter, "{label:<11}{text}")?;
+        }
+        write!(formatter, "{:<11}{}", "violations", self.violation_count)?;
+        if self.unverified_count > 0 {
+            write!(formatter, " ({} checks lacked their records)", self.unverified_count)?;
+        }
+        self.violations.iter().take(SUMMARY_VIOLATION_COUNT).try_for_each(|x| write!(formatter, "\n  {x}"))
+    }
+}
