@@ -1,1 +1,8 @@
 //! Byzantine state machine replication with eager parallel execution, for hard real-time control.
+//!
+//! Implement [`Controller`] and [`Plant`], add them to a [`Registry`], and pass that to [`run_cli`] from `main`.
+
+mod cli;
+
+pub use cli::run_cli;
+pub use quorumloop_controller::*;

@@ -21,7 +21,8 @@ const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
 const FIFO_PRIORITY: i32 = 10;
 
 /// What a worker does when it has no work. `journal/polling.md` has the measurements.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Polling {
     /// The lowest latency and miss rate. Needs a core per worker.
     Busy,

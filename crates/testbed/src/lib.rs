@@ -5,6 +5,7 @@ mod checker;
 pub mod entry;
 pub mod export;
 mod faults;
+pub mod launcher;
 pub mod manifest;
 pub mod monitor;
 pub mod recording;

@@ -7,6 +7,7 @@ pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_engine::{ExecutionMode, Timing};
+use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
 use std::ops::Range;
@@ -33,15 +34,6 @@ pub struct Scenario {
     pub events: Vec<Event>,
     /// In order of their start.
     pub faults: Vec<Fault>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Polling {
-    Busy,
-    Sleep,
-    /// Sleep until just before the tick.
-    Hybrid,
 }
 
 /// Sorted loop ids, or `None` for all loops.

@@ -1,0 +1,234 @@
+//! Runs a scenario on this machine: one process per node, on real UDP sockets, with the recording checked as it goes.
+
+mod child;
+mod collector;
+mod plan;
+mod process;
+
+pub use child::{CHILD_COMMAND, run_child};
+pub use plan::{Plan, count_cores, get_default_loop_count};
+
+use crate::entry::{Entry, Usage};
+use crate::manifest::{Driver, Manifest, Setup};
+use crate::monitor::{Monitor, Progress};
+use crate::report::Report;
+use crate::scenario::{Disk, Scenario};
+use crate::timeline::{self, ProcessAction, StartDetector};
+use anyhow::{Context, Result};
+use child::{Launch, ORIGIN_WORD};
+use collector::Collector;
+use process::NodeProcess;
+use quorumloop_controller::Registry;
+use quorumloop_node::{RecordRings, SAVE_INTERVAL, draw_random_bytes, read_system_clock};
+use quorumloop_wire::{NodeId, SecretKey, Time};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::time::Duration;
+
+const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
+const SAMPLE_INTERVAL: Time = 200_000_000;
+/// From choosing time 0 until then, so that every node and the checker learn it in time.
+const START_NOTICE: Time = 30_000_000;
+
+/// How a run is going.
+#[derive(Clone, Copy)]
+pub struct Status {
+    /// From time 0; `None` while the loops start.
+    pub elapsed: Option<Time>,
+    pub progress: Progress,
+}
+
+/// Runs `scenario` until its end, or until `is_interrupted` is set, and leaves no process behind.
+pub fn run_scenario(
+    scenario: &Scenario,
+    registry: &Registry,
+    plan: Plan,
+    output_directory: &Path,
+    is_interrupted: &AtomicBool,
+    show_status: impl FnMut(Status) + Send,
+) -> Result<Report> {
+    let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
+    let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
+    let (shard_count, clock_offset) =
+        (scenario.get_shard_count_min(plan.replica_worker_count), read_system_clock().get_offset());
+    let manifest =
+        Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
+    let setup = Setup::new(manifest, registry)?;
+    let monitor = Monitor::new(&setup, Some(output_directory), scenario.loop_count.div_ceil(400).min(plan.core_count))?;
+    let rings = (0..secret_keys.len() as NodeId).map(|node| RecordRings::create(&setup.cluster, node));
+    let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
+
+    let addresses = choose_addresses(secret_keys.len())?;
+    let create_process = |(node_id, secret_key): (NodeId, &SecretKey)| {
+        let data_directory = output_directory.join("data").join(crate::scenario::get_node_name(node_id));
+        let launch = Launch {
+            launcher_pid: std::process::id(),
+            output_directory: output_directory.into(),
+            data_directory,
+            node_id,
+            secret_key: secret_key.0,
+            addresses: addresses.clone(),
+            plan,
+        };
+        NodeProcess::new(launch, rings[usize::from(node_id)].get_file().try_clone()?)
+    };
+    let processes = (0..).zip(&secret_keys).map(create_process).collect::<Result<_>>()?;
+
+    let (is_ready, (entries, received_entries)) = (AtomicBool::new(false), channel());
+    std::thread::scope(|scope| {
+        let checking = scope.spawn(|| {
+            let result = check_records(&setup, &rings, monitor, received_entries, &is_ready, show_status);
+            is_interrupted.fetch_or(result.is_err(), Relaxed);
+            result
+        });
+        // The nodes die with the thread that started them, so that must be this one.
+        let supervisor = Supervisor { scenario, clock_offset, processes, entries, is_interrupted, sample_at: 0 };
+        let result = supervisor.run_timeline(&rings, &is_ready);
+        let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        result.and(report)
+    })
+}
+
+/// Gives each node a random loopback address of its own, so that runs on one machine never compete for ports.
+fn choose_addresses(node_count: usize) -> Result<Vec<SocketAddr>> {
+    let [high, low, port] = draw_random_bytes()?;
+    let port = 20_000 + 32 * u16::from(port);
+    let get_address =
+        |node: usize| SocketAddr::from(([127, 1 + high % 250 + (node / 250) as u8, low, 1 + (node % 250) as u8], port));
+    Ok((0..node_count).map(get_address).collect())
+}
+
+/// Feeds the monitor until the supervisor drops its end of `entries`.
+fn check_records(
+    setup: &Setup,
+    rings: &[RecordRings],
+    mut monitor: Monitor,
+    entries: Receiver<Entry<'static>>,
+    is_ready: &AtomicBool,
+    mut show_status: impl FnMut(Status),
+) -> Result<Report> {
+    let (mut collector, mut start_detector) =
+        (Collector::new(&setup.cluster, rings), StartDetector::new(&setup.cluster));
+    let (mut first_tick, mut end, mut is_finished) = (None, None, false);
+    while !is_finished {
+        std::thread::sleep(DRAIN_INTERVAL);
+        let clock = read_system_clock();
+        loop {
+            match entries.try_recv() {
+                Ok(entry @ Entry::End(_)) => end = Some(entry),
+                Ok(entry) => {
+                    if let Entry::Start { first_period } = entry {
+                        first_tick = Some(setup.scenario.timing.get_tick(first_period));
+                    }
+                    monitor.push_entry(entry)?;
+                }
+                Err(error) => break is_finished = error == TryRecvError::Disconnected,
+            }
+        }
+        collector.drain_rings(if is_finished { Time::MAX } else { clock.monotonic }, |entry| {
+            start_detector.observe_entry(&entry);
+            monitor.push_entry(entry)
+        })?;
+        is_ready.store(start_detector.is_ready(), Relaxed);
+        show_status(Status { elapsed: first_tick.map(|tick| clock.now - tick), progress: monitor.get_progress() });
+    }
+    end.map(|entry| monitor.push_entry(entry)).transpose()?;
+    monitor.finish()
+}
+
+/// Applies the scenario's process faults on time.
+struct Supervisor<'a> {
+    scenario: &'a Scenario,
+    /// The shared clock minus the monotonic clock.
+    clock_offset: Time,
+    processes: Vec<NodeProcess>,
+    entries: Sender<Entry<'static>>,
+    is_interrupted: &'a AtomicBool,
+    sample_at: Time,
+}
+
+fn read_monotonic_time() -> Time {
+    read_system_clock().monotonic
+}
+
+impl Supervisor<'_> {
+    fn run_timeline(mut self, rings: &[RecordRings], is_ready: &AtomicBool) -> Result<()> {
+        let timing = self.scenario.timing;
+        for node in 0..self.processes.len() as NodeId {
+            self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
+        }
+        let timeout_at = read_monotonic_time() + timing.get_tick(timeline::START_TIMEOUT_PERIODS);
+        while !is_ready.load(Relaxed)
+            && read_monotonic_time() < timeout_at
+            && self.wait_until(read_monotonic_time() + 2_000_000)?
+        {}
+        // An `old` disk must hold a checkpoint, and the first is written within this time.
+        let has_old_disk =
+            self.scenario.faults.iter().any(|fault| fault.kind == crate::scenario::FaultKind::Restart(Disk::Old));
+        let notice = START_NOTICE + if has_old_disk { 2 * SAVE_INTERVAL.as_nanos() as Time } else { 0 };
+
+        let first_period = timing.get_period(read_monotonic_time() + self.clock_offset + notice) + 1;
+        let origin = timing.get_tick(first_period) - self.clock_offset;
+        rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
+        self.send_entry(Entry::Start { first_period });
+        self.wait_until(origin - START_NOTICE / 4)?;
+        for process in &mut self.processes {
+            process.remember_old_disk();
+            process.sample_usage()?;
+            process.cpu_s = 0.0;
+        }
+        let measured_at = read_monotonic_time();
+
+        for (at, node, action) in timeline::plan_process_actions(self.scenario) {
+            if self.wait_until(origin + at)? {
+                self.apply_action(node, action)?;
+            }
+        }
+        if self.wait_until(origin + self.scenario.duration + timing.get_tick(timeline::TRAILING_PERIODS))? {
+            self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
+            self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
+        }
+        // All at once, or the survivors would record the others' absence.
+        self.processes.iter_mut().for_each(NodeProcess::kill_process);
+        Ok(())
+    }
+
+    fn send_entry(&self, entry: Entry<'static>) {
+        // If the checking thread has failed, it has interrupted the run and reports why.
+        _ = self.entries.send(entry);
+    }
+
+    fn apply_action(&mut self, node: NodeId, action: ProcessAction) -> Result<()> {
+        self.processes[usize::from(node)].apply_action(action, |change| {
+            _ = self.entries.send(Entry::Process { node, change, at: read_monotonic_time() + self.clock_offset });
+        })
+    }
+
+    /// Samples the processes while it waits. Returns false if the run was interrupted.
+    fn wait_until(&mut self, time: Time) -> Result<bool> {
+        while !self.is_interrupted.load(Relaxed) {
+            let now = read_monotonic_time();
+            if now >= time {
+                return Ok(true);
+            }
+            if now >= self.sample_at {
+                self.sample_at = now + SAMPLE_INTERVAL;
+                self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
+            } else {
+                std::thread::sleep(Duration::from_nanos((time.min(self.sample_at) - now) as u64));
+            }
+        }
+        Ok(false)
+    }
+
+    fn get_usage(&self, duration: Time) -> Usage {
+        let processes = || self.processes.iter();
+        Usage {
+            cpu_core_count: processes().map(|process| process.cpu_s).sum::<f64>() / (duration as f64 / 1e9),
+            memory_mib_max: processes().map(|process| process.memory_mib_max).fold(0.0, f64::max),
+            memory_growth_mib_max: processes().map(|process| process.memory_growth_mib_max).fold(0.0, f64::max),
+        }
+    }
+}

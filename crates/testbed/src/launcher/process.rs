@@ -1,0 +1,147 @@
+//! Starts, stops and measures one node's process.
+
+use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
+use crate::entry::ProcessChange;
+use crate::scenario::get_node_name;
+use crate::timeline::{ProcessAction, select_disk_contents};
+use anyhow::{Context, Result, bail};
+use quorumloop_node::CheckpointFile;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+/// A process has touched all its memory by this age.
+const WARM_UP_DURATION: Duration = Duration::from_secs(1);
+
+struct Running {
+    child: Child,
+    created_at: Instant,
+    is_paused: bool,
+    cpu_s: f64,
+    warm_memory_mib: Option<f64>,
+}
+
+/// Dropping it kills the process.
+pub struct NodeProcess {
+    launch: Launch,
+    rings_file: File,
+    running: Option<Running>,
+    /// Killed, and not yet reaped.
+    dying: Option<Child>,
+    old_disk: Option<Vec<u8>>,
+    /// Of this node's processes so far.
+    pub cpu_s: f64,
+    pub memory_mib_max: f64,
+    pub memory_growth_mib_max: f64,
+}
+
+impl NodeProcess {
+    pub(super) fn new(launch: Launch, rings_file: File) -> Result<Self> {
+        let directory = &launch.data_directory;
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let (cpu_s, memory_mib_max, memory_growth_mib_max) = Default::default();
+        Ok(Self {
+            launch,
+            rings_file,
+            running: None,
+            dying: None,
+            old_disk: None,
+            cpu_s,
+            memory_mib_max,
+            memory_growth_mib_max,
+        })
+    }
+
+    fn read_disk(&self) -> Option<Vec<u8>> {
+        std::fs::read(CheckpointFile::get_path(&self.launch.data_directory)).ok()
+    }
+
+    pub fn remember_old_disk(&mut self) {
+        self.old_disk = self.read_disk();
+    }
+
+    /// Calls `report` just before the action takes effect. An action that changes nothing is not reported.
+    pub fn apply_action(&mut self, action: ProcessAction, report: impl FnOnce(ProcessChange)) -> Result<()> {
+        match (action, &mut self.running) {
+            (ProcessAction::Start(disk), _) => {
+                self.kill_process();
+                // The old process holds the ports until it is gone.
+                self.dying.take().map(|mut child| child.wait()).transpose()?;
+                let (path, current) = (CheckpointFile::get_path(&self.launch.data_directory), self.read_disk());
+                match select_disk_contents(disk, current.clone(), self.old_disk.clone()) {
+                    contents if contents == current => {}
+                    Some(bytes) => std::fs::write(&path, bytes)?,
+                    None => std::fs::remove_file(&path)?,
+                }
+                report(ProcessChange::Created);
+                self.spawn_process()?;
+            }
+            (ProcessAction::Kill, Some(_)) => {
+                report(ProcessChange::Killed);
+                self.kill_process();
+            }
+            (ProcessAction::Pause | ProcessAction::Resume, Some(running))
+                if running.is_paused != (action == ProcessAction::Pause) =>
+            {
+                running.is_paused = !running.is_paused;
+                report(if running.is_paused { ProcessChange::Paused } else { ProcessChange::Resumed });
+                kill_process(
+                    Pid::from_child(&running.child),
+                    if running.is_paused { Signal::STOP } else { Signal::CONT },
+                )?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn spawn_process(&mut self) -> Result<()> {
+        let mut command = Command::new(std::env::current_exe()?);
+        // In its own process group the node does not get the terminal's Ctrl-C, so the launcher can end the run in order.
+        command.args([CHILD_COMMAND, &get_node_name(self.launch.node_id)]).process_group(0);
+        command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(self.rings_file.try_clone()?);
+        let child = command.spawn().context("cannot start a node process")?;
+        self.running =
+            Some(Running { child, created_at: Instant::now(), is_paused: false, cpu_s: 0.0, warm_memory_mib: None });
+        Ok(())
+    }
+
+    pub fn kill_process(&mut self) {
+        if let Some(mut running) = self.running.take() {
+            // This fails only if the process has already exited.
+            _ = running.child.kill();
+            self.dying = Some(running.child);
+        }
+    }
+
+    /// Updates the resource figures. Fails if the process has exited by itself.
+    pub fn sample_usage(&mut self) -> Result<()> {
+        let Some(running) = &mut self.running else { return Ok(()) };
+        if let Some(status) = running.child.try_wait()? {
+            bail!("the process of {} ended unexpectedly ({status})", get_node_name(self.launch.node_id));
+        }
+        let statistics = std::fs::read_to_string(format!("/proc/{}/stat", running.child.id()))?;
+        let fields: Vec<&str> = statistics.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
+        // proc_pid_stat(5) numbers the fields from 1, and the first after the name is 3.
+        let get_field =
+            |number: usize| fields.get(number - 3).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0);
+        let cpu_s = (get_field(14) + get_field(15)) / rustix::param::clock_ticks_per_second() as f64;
+        let memory_mib = get_field(24) * rustix::param::page_size() as f64 / f64::from(1 << 20);
+        self.cpu_s += cpu_s - std::mem::replace(&mut running.cpu_s, cpu_s);
+        self.memory_mib_max = self.memory_mib_max.max(memory_mib);
+        if running.created_at.elapsed() >= WARM_UP_DURATION {
+            let growth = memory_mib - *running.warm_memory_mib.get_or_insert(memory_mib);
+            self.memory_growth_mib_max = self.memory_growth_mib_max.max(growth);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.kill_process();
+        _ = self.dying.take().map(|mut child| child.wait());
+    }
+}

@@ -1,0 +1,49 @@
+//! The command line.
+
+mod progress;
+mod testbed;
+
+use clap::{Parser, Subcommand};
+use quorumloop_controller::Registry;
+use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
+use std::process::ExitCode;
+
+/// Byzantine state machine replication for hard real-time control.
+///
+/// Exit status: 0 if every promise was kept, 1 if one was violated, 2 for bad usage or input.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a scenario as processes on this machine, and check the promises
+    Run(testbed::RunArguments),
+    /// Run a scenario in virtual time, and check the promises
+    Simulate(testbed::SimulateArguments),
+    /// Check a recording against the promises, signatures included
+    Check(testbed::CheckArguments),
+    /// Print a recording as JSON Lines
+    Export(testbed::ExportArguments),
+    /// The node's name is an argument only so that process listings show it
+    #[command(name = CHILD_COMMAND, hide = true)]
+    Child { name: String },
+}
+
+/// Runs the command that the process's arguments name, with the controllers in `registry`.
+pub fn run_cli(registry: &Registry) -> ExitCode {
+    let result = match Arguments::parse().command {
+        Command::Run(arguments) => testbed::run_processes(arguments, registry),
+        Command::Simulate(arguments) => testbed::run_simulation(arguments, registry),
+        Command::Check(arguments) => testbed::check_recording(arguments, registry),
+        Command::Export(arguments) => testbed::export_recording(arguments, registry),
+        Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

@@ -1,0 +1,138 @@
+//! The commands `run`, `simulate`, `check` and `export`.
+
+use super::progress::ProgressDisplay;
+use anyhow::{Context, Result};
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_testbed::launcher::{Plan, count_cores, get_default_loop_count, run_scenario};
+use quorumloop_testbed::monitor::{Monitor, check_directory};
+use quorumloop_testbed::report::Report;
+use quorumloop_testbed::scenario::Scenario;
+use quorumloop_testbed::simulator::Simulator;
+use quorumloop_wire::LoopId;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::SystemTime;
+
+const DEFAULT_SCENARIO: &str = include_str!("../../scenarios/default.toml");
+const FULL_LOOP_COUNT: usize = 200;
+
+#[derive(Args)]
+pub struct OutputArguments {
+    /// Where to write report.json and the recording [default: a new directory in ./quorumloop-output]
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// A TOML file [default: a lying replica, a pause and a restart]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Args)]
+pub struct SimulateArguments {
+    /// A TOML file
+    scenario: PathBuf,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Args)]
+pub struct CheckArguments {
+    /// The output directory of a run or a simulation
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// The output directory of a run or a simulation
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Only these loops, such as 0,5,88
+    #[arg(long, value_delimiter = ',')]
+    loops: Option<Vec<LoopId>>,
+}
+
+impl OutputArguments {
+    fn create_directory(self) -> Result<PathBuf> {
+        let time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let default = || Path::new("quorumloop-output").join(format!("{time_s}-{}", std::process::id()));
+        let directory = self.output_directory.unwrap_or_else(default);
+        std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(directory)
+    }
+}
+
+fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Scenario> {
+    let loop_count = get_default_loop_count(core_count);
+    if loop_count < FULL_LOOP_COUNT {
+        eprintln!(
+            "This machine has {core_count} cores, so the built-in scenario runs {loop_count} loops instead of {FULL_LOOP_COUNT}."
+        );
+    }
+    let controller =
+        registry.get_names().min_by_key(|&name| name != "inverter").context("no controller is registered")?;
+    let mut text = format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{DEFAULT_SCENARIO}");
+    if let Some(kind) = registry.get(controller)?.event_kinds.first() {
+        text += &format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n");
+    }
+    Ok(Scenario::parse(&text, "the built-in scenario", registry)?)
+}
+
+fn print_report(report: &Report, directory: &Path) -> ExitCode {
+    println!("{}\nReport and recording: {}", report.to_string().trim_end(), directory.display());
+    ExitCode::from(u8::from(report.violation_count > 0))
+}
+
+pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<ExitCode> {
+    let core_count = count_cores();
+    let scenario = match &arguments.scenario {
+        Some(path) => Scenario::read_file(path, registry)?,
+        None => create_default_scenario(core_count, registry)?,
+    };
+    let (plan, directory) = (Plan::new(&scenario, core_count), arguments.output.create_directory()?);
+    eprintln!(
+        "Running {} {} loops at {:.0} Hz for {} s: {} replica processes with {} workers each, {} polling, {core_count} cores.",
+        scenario.loop_count,
+        scenario.controller,
+        1e9 / scenario.timing.period_ns as f64,
+        scenario.duration as f64 / 1e9,
+        scenario.replica_node_count,
+        plan.replica_worker_count,
+        format!("{:?}", plan.polling).to_lowercase(),
+    );
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let mut display = ProgressDisplay::new(&scenario);
+    let report = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
+        display.show_status(status)
+    })?;
+    Ok(print_report(&report, &directory))
+}
+
+pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Result<ExitCode> {
+    let simulator = Simulator::new(&Scenario::read_file(&arguments.scenario, registry)?, registry)?;
+    let directory = arguments.output.create_directory()?;
+    let mut monitor = Monitor::new(&simulator.setup, Some(&directory), usize::from(count_cores() > 1))?;
+    simulator.run_to_end(&mut |entry| monitor.push_entry(entry))?;
+    Ok(print_report(&monitor.finish()?, &directory))
+}
+
+pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
+    Ok(print_report(&check_directory(&arguments.directory, registry)?, &arguments.directory))
+}
+
+pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
+    let (directory, loops) = (&arguments.directory, arguments.loops.as_deref());
+    quorumloop_testbed::export::export_directory(directory, registry, loops, std::io::stdout().lock())?;
+    Ok(ExitCode::SUCCESS)
+}
