@@ -44,7 +44,7 @@ pub enum Event<'a> {
     Rejoined { checkpoint_period: Period, signers: ReplicaSet },
     /// The replica forgot everything but its certified checkpoint.
     Restarted(RestartCause),
-    /// No slot was decided for [`ALARM_PERIODS`](crate::ALARM_PERIODS). Repeats at that interval.
+    /// None of the last [`ALARM_PERIODS`](crate::ALARM_PERIODS) periods was decided. Repeats at that interval.
     Stalled { last_period: Period, voters: ReplicaSet },
 }
 

@@ -246,7 +246,7 @@ impl Replica {
         let milestones = Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) };
         self.log.push_entry(value, &input, self.is_voting(), milestones);
         self.retransmission.note_decision(value.period, self.clock);
-        self.postpone_alarm();
+        self.postpone_alarm(self.period - value.period);
     }
 
     /// Returns the time on the shared clock at which [`Self::apply_rules`] is due if no input arrives.

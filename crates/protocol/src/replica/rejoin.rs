@@ -165,12 +165,15 @@ impl Replica {
         self.log.clear(0);
         self.executor.install_state(self.window.head, 0, self.checkpoints.get_certified_state());
         (self.milestones, self.has_rejoined, self.has_output) = Default::default();
-        self.postpone_alarm();
+        self.postpone_alarm(0);
     }
 
+    /// Counts from `age` periods ago. Otherwise a faulty replica could stall the loop and suppress the alarm, by
+    /// letting a slot for an old period be decided now and then.
     #[inline]
-    pub(super) fn postpone_alarm(&mut self) {
-        self.alarm_at = self.clock.monotonic + ALARM_PERIODS * self.settings.timing.period_ns;
+    pub(super) fn postpone_alarm(&mut self, age: Period) {
+        let period_count = ALARM_PERIODS - age.clamp(0, ALARM_PERIODS);
+        self.alarm_at = self.alarm_at.max(self.clock.monotonic + period_count * self.settings.timing.period_ns);
     }
 
     #[inline]
@@ -182,7 +185,7 @@ impl Replica {
         }
         self.has_rejoined = is_voting;
         if self.clock.monotonic >= self.alarm_at {
-            self.postpone_alarm();
+            self.postpone_alarm(0);
             let (last_period, voters) = (self.window.head_period, self.get_voters());
             effects.report_event(self.loop_id, Event::Stalled { last_period, voters });
         }
