@@ -1,0 +1,94 @@
+//! The long runs of the checks whose short runs are tests. Exits with 1 on a violation and 2 on bad usage.
+
+use clap::Parser;
+use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
+use std::process::ExitCode;
+
+#[derive(Parser)]
+#[command(about = "Verifies the quorumloop state machines")]
+enum Command {
+    /// Runs seeded fault schedules and prints each scenario's maxima and violations.
+    Swarm(SwarmOptions),
+    /// Prints every fault, message and decision of one schedule.
+    Trace { scenario: String, seed: u64 },
+}
+
+#[derive(clap::Args)]
+struct SwarmOptions {
+    /// Scenario names, or prefixes followed by `*`.
+    #[arg(default_value = "*")]
+    patterns: Vec<String>,
+    /// Schedules per scenario. Scenarios of 2,000 periods run a tenth.
+    #[arg(long, default_value_t = 2000)]
+    schedule_count: u64,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Default: the number of cores.
+    #[arg(long)]
+    thread_count: Option<std::num::NonZeroUsize>,
+    /// Stops at the first violation.
+    #[arg(long)]
+    fail_fast: bool,
+}
+
+fn select_scenarios(pattern: &str) -> Result<Vec<Scenario>, String> {
+    let is_match = |name: &str| pattern.strip_suffix('*').map_or(name == pattern, |prefix| name.starts_with(prefix));
+    let (selected, others): (Vec<_>, Vec<_>) = get_scenarios().into_iter().partition(|x| is_match(&x.name));
+    if selected.is_empty() {
+        let names: Vec<_> = others.into_iter().map(|scenario| scenario.name).collect();
+        return Err(format!("no scenario matches {pattern:?}; the scenarios are {}", names.join(", ")));
+    }
+    Ok(selected)
+}
+
+fn run_swarm(options: &SwarmOptions) -> Result<bool, String> {
+    let scenarios = options.patterns.iter().map(|pattern| select_scenarios(pattern)).collect::<Result<Vec<_>, _>>()?;
+    let thread_count = options.thread_count.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let (mut schedule_count, mut period_count, mut failure_count) = (0, 0, 0);
+    for scenario in scenarios.iter().flatten() {
+        let (name, is_unsafe) = (&scenario.name, scenario.expectation == Expectation::Unsafe);
+        let seeds = options.first_seed
+            ..options.first_seed.saturating_add(scenario.scale_schedule_count(options.schedule_count));
+        let violation_limit = if options.fail_fast || is_unsafe { 1 } else { usize::MAX };
+        let summary = run_schedules(scenario, seeds, thread_count, violation_limit);
+        if is_unsafe {
+            let first = summary.violations.first_key_value().map(|(seed, violation)| (seed, violation.property));
+            println!("{name}: expected a violation, found {first:?}");
+            failure_count += usize::from(first.is_none());
+            continue;
+        }
+        println!("{name}: {:?} violations={} {:?}", summary.endings, summary.violations.len(), summary.maxima.0);
+        for (seed, violation) in summary.violations.iter().take(3) {
+            println!("  violation scenario={name} seed={seed} {violation}");
+        }
+        schedule_count += summary.endings.values().sum::<u64>() + summary.violations.len() as u64;
+        period_count += summary.period_count;
+        failure_count += summary.violations.len();
+        if options.fail_fast && failure_count > 0 {
+            break;
+        }
+    }
+    println!("schedule_count={schedule_count} period_count={period_count} failure_count={failure_count}");
+    Ok(failure_count == 0)
+}
+
+fn run_command(command: Command) -> Result<bool, String> {
+    match command {
+        Command::Swarm(options) => run_swarm(&options),
+        Command::Trace { scenario, seed } => {
+            let result = run_schedule(&select_scenarios(&scenario)?[0], seed, true);
+            println!("{result:?}");
+            Ok(result.is_ok())
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()) {
+        Ok(has_passed) => ExitCode::from(u8::from(!has_passed)),
+        Err(message) => {
+            eprintln!("error: {message}");
+            ExitCode::from(2)
+        }
+    }
+}

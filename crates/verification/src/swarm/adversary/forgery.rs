@@ -1,0 +1,181 @@
+//! Builds false messages from the pieces of true ones, because only a plausible lie can complete a quorum.
+
+use super::World;
+use super::knowledge::Knowledge;
+use crate::proposal::{FORGED, Proposal};
+use crate::random::Random;
+use crate::swarm::packet::{Class, LOOP_ID, Packet};
+use crate::swarm::process::get_first_checkpoint;
+use crate::swarm::schedule::{HOP, Schedule};
+use quorumloop_protocol::RESET_PERIODS;
+use quorumloop_wire::{
+    Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, Period,
+    ReplicaSet, Status,
+};
+
+/// The largest period, slot or ballot that decodes.
+const NUMBER_MAX: i64 = (1 << 62) - 1;
+
+/// Forges packets about one slot for one recipient.
+pub struct Forger<'a> {
+    pub schedule: &'a Schedule<'a>,
+    pub world: &'a World<'a>,
+    pub knowledge: &'a Knowledge,
+    pub random: &'a mut Random,
+    pub index: usize,
+    pub recipient: usize,
+    pub voters: ReplicaSet,
+    pub slot: CheckpointId,
+}
+
+impl Forger<'_> {
+    pub fn create_packet(&self, body: Body) -> Packet {
+        let CheckpointId { epoch, slot } = self.slot;
+        Packet::from_message(self.index, &Message { loop_id: LOOP_ID, voters: self.voters, epoch, slot, body })
+    }
+
+    pub fn forge_packets(&mut self, class: Class) -> Vec<Packet> {
+        let proposal = self.draw_proposal();
+        let body = match class {
+            Class::Observation => Body::Observation(proposal.to_input()),
+            Class::Prepare => Body::Prepare(self.draw_ballot(), proposal.to_value()),
+            Class::Commit => {
+                let ballots = [0, self.draw_ballot()];
+                let own_commit = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.commit);
+                let invented = (self.random.draw_item(&ballots), proposal);
+                let (ballot, proposal) = own_commit.filter(|_| self.random.draw_chance(80)).unwrap_or(invented);
+                Body::Commit(ballot, proposal.to_value())
+            }
+            Class::Decided if self.random.draw_chance(50) => Body::Decided(proposal.to_value()),
+            Class::Decided => Body::Logged(proposal.to_input()),
+            Class::Contested => Body::Contested,
+            Class::Readings => Body::Readings(proposal.to_input()),
+            Class::Fetch => Body::Fetch(CheckpointId::default()),
+            Class::Status => {
+                let (ballot, status) = (self.draw_ballot(), self.draw_status());
+                return vec![self.create_packet(Body::Status(ballot, Status::from_trusted_bytes(&status)))];
+            }
+            Class::Relay => {
+                let ballot = self.draw_ballot();
+                return self.forge_relays(ballot, 35);
+            }
+            Class::Certificate => return self.forge_certificate(),
+            Class::Signature => return vec![Packet::from_signature(self.index, &self.draw_checkpoint())],
+        };
+        vec![self.create_packet(body)]
+    }
+
+    fn get_period(&self) -> Period {
+        self.schedule.settings.timing.get_period(self.world.now + self.schedule.clock_offsets[self.recipient] + 1)
+    }
+
+    fn draw_peer(&mut self) -> usize {
+        (self.index + 1 + self.random.draw_index(3)) % 4
+    }
+
+    /// The running ballot, or the long ballot that the recipient is still in.
+    fn get_ballot(&self) -> Ballot {
+        let local_time = self.world.now + self.schedule.clock_offsets[self.recipient] + 1;
+        let period = self.schedule.settings.timing.get_period(local_time - 3 * HOP);
+        let status = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.status.as_ref());
+        status.map(|status| status.0).filter(|ballot| ballot % 32 == 0 && period < ballot + 16).unwrap_or(period)
+    }
+
+    fn draw_ballot(&mut self) -> Ballot {
+        self.get_ballot() + self.random.draw_item(&[0, 0, 0, 0, 0, 0, 0, 0, 1, -1])
+    }
+
+    /// Usually some correct replica's input or vote; otherwise one with a false frame or period.
+    fn draw_proposal(&mut self) -> Proposal {
+        let (owner, period) = (self.draw_peer(), self.get_period() - self.random.draw_item(&[0, 0, 0, 1, 1, 2]));
+        let frames = self.world.history.frames.get(&period).copied().unwrap_or_default();
+        let received = Proposal { period, variants: frames.map(|frames| frames[owner].variant) };
+        let votes = self.knowledge.find_votes(self.slot, owner);
+        let observed = votes.and_then(|votes| votes.observation).unwrap_or(received);
+        let prepared = votes.and_then(|votes| votes.prepare).unwrap_or(observed);
+        let committed = votes.and_then(|votes| votes.commit).map_or(prepared, |commit| commit.1);
+        let mut proposal = self.random.draw_item(&[received, observed, observed, prepared, prepared, committed]);
+        let source = self.random.draw_index(self.schedule.source_count);
+        match self.random.draw_index(40) {
+            0..5 => proposal.variants[source] = self.random.draw_number(0..=3) as u8,
+            5..9 => proposal.variants[source] = FORGED,
+            9..12 => proposal.period += self.random.draw_number(-2..=3),
+            12 => proposal.period = self.random.draw_item(&[0, NUMBER_MAX]),
+            _ => {}
+        }
+        proposal
+    }
+
+    /// May report an invented or stale commit, and supports it in its own prepared table.
+    pub fn draw_status(&mut self) -> Vec<u8> {
+        if self.random.draw_chance(12) {
+            return Status::UNKNOWN.as_bytes().to_vec();
+        }
+        let ballot = self.get_ballot();
+        let ballots = [0, 0, ballot - 2, ballot - 1, ballot - 1, ballot];
+        let mut history = History { observation: self.draw_proposal().to_value(), ..History::default() };
+        if self.random.draw_chance(55) {
+            let value = self.draw_proposal().to_value();
+            history.commit = Some((self.random.draw_item(&ballots), value));
+            _ = history.prepared.record_prepare(ballot, &value);
+        }
+        for _ in 0..self.random.draw_index(4) {
+            let value = self.draw_proposal().to_value();
+            _ = history.prepared.record_prepare(self.random.draw_item(&ballots), &value);
+        }
+        let mut bytes = Vec::new();
+        history.encode(&mut bytes);
+        bytes
+    }
+
+    /// Returns both halves of a `RELAY`. Each is withheld or invented with probability `lie_percent`.
+    pub fn forge_relays(&mut self, ballot: Ballot, lie_percent: u32) -> Vec<Packet> {
+        let origins = ReplicaSet::ALL.remove_replica(self.index).remove_replica(self.recipient).iter();
+        let relays = origins.map(|origin| {
+            let status = if self.random.draw_chance(lie_percent) {
+                self.random.draw_chance(50).then(|| self.draw_status())
+            } else {
+                self.knowledge.find_votes(self.slot, origin).and_then(|votes| Some(votes.status.clone()?.1))
+            };
+            self.create_packet(Body::Relay {
+                ballot,
+                origin,
+                status: status.as_deref().map(Status::from_trusted_bytes),
+            })
+        });
+        relays.collect()
+    }
+
+    /// A `RESET` that a correct replica could join, or a false state for a slot.
+    fn draw_checkpoint(&mut self) -> Checkpoint {
+        let signed = self.knowledge.endorsements.last().map(|endorsement| endorsement.checkpoint);
+        let signed = signed.unwrap_or_else(|| get_first_checkpoint(self.schedule));
+        let period = (self.get_period() + self.random.draw_item(&[0, 0, 1])) / RESET_PERIODS * RESET_PERIODS;
+        let base = self.knowledge.last_reset.unwrap_or(signed);
+        let reset = Checkpoint { id: CheckpointId { epoch: period, slot: 0 }, period, ..base };
+        let false_state = Checkpoint { state_digest: Digest::ABSENT, ..signed };
+        self.random.draw_item(&[reset, reset, false_state, Checkpoint { id: self.slot, ..false_state }])
+    }
+
+    /// Returns the parts of a certificate that is fresh, stale or altered in one field.
+    fn forge_certificate(&mut self) -> Vec<Packet> {
+        let endorsements = &self.knowledge.endorsements;
+        let Some(last_index) = endorsements.len().checked_sub(1) else { return Vec::new() };
+        let endorsement = &endorsements[self.random.draw_index(2 * endorsements.len()).min(last_index)];
+        let mut checkpoint = endorsement.checkpoint;
+        match self.random.draw_index(8) {
+            0 => checkpoint.period += self.random.draw_item(&[-1, 1, 1000]),
+            1 => checkpoint.id.epoch += 1,
+            2 => checkpoint.id.slot = NUMBER_MAX,
+            _ => {}
+        }
+        let bytes = endorsement.encode_certificate(&checkpoint);
+        // The label in the message is not signed.
+        self.slot = self.random.draw_item(&[checkpoint.id, CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }]);
+        let total_size = bytes.len() as u16;
+        let parts = (0..).zip(bytes.chunks(CHECKPOINT_PART_SIZE));
+        parts
+            .map(|(index, bytes)| self.create_packet(Body::Checkpoint(CheckpointPart { index, total_size, bytes })))
+            .collect()
+    }
+}

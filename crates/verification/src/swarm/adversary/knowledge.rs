@@ -1,0 +1,67 @@
+//! What the adversary has learned from the packets of the correct replicas, whoever they were addressed to.
+
+use super::World;
+use crate::proposal::Proposal;
+use crate::swarm::packet::encode_certificate;
+use crate::swarm::process::create_state;
+use quorumloop_wire::{Ballot, Body, Checkpoint, CheckpointId, Message, REPLICA_COUNT, ReplicaSet};
+use std::collections::BTreeMap;
+
+/// One replica's latest votes in one slot.
+#[derive(Default)]
+pub struct Votes {
+    pub observation: Option<Proposal>,
+    pub prepare: Option<Proposal>,
+    pub commit: Option<(Ballot, Proposal)>,
+    pub status: Option<(Ballot, Vec<u8>)>,
+}
+
+/// A checkpoint that a correct replica signed, which the adversary's own signature turns into a certificate.
+pub struct Endorsement {
+    pub checkpoint: Checkpoint,
+    pub signers: ReplicaSet,
+    pub state: Vec<u8>,
+}
+
+impl Endorsement {
+    pub fn encode_certificate(&self, checkpoint: &Checkpoint) -> Vec<u8> {
+        encode_certificate(checkpoint, self.signers, &self.state)
+    }
+}
+
+#[derive(Default)]
+pub struct Knowledge {
+    slots: BTreeMap<CheckpointId, [Votes; REPLICA_COUNT]>,
+    pub endorsements: Vec<Endorsement>,
+    pub last_reset: Option<Checkpoint>,
+}
+
+impl Knowledge {
+    pub fn find_votes(&self, slot: CheckpointId, replica: usize) -> Option<&Votes> {
+        self.slots.get(&slot).map(|votes| &votes[replica])
+    }
+
+    pub fn record_message(&mut self, sender: usize, message: &Message) {
+        let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
+        let votes = &mut self.slots.entry(slot).or_default()[sender];
+        match &message.body {
+            Body::Observation(input) => votes.observation = Some(Proposal::from_input(input)),
+            Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
+            Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
+            Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),
+            _ => {}
+        }
+    }
+
+    pub fn record_signature(&mut self, world: &World, signers: ReplicaSet, checkpoint: Checkpoint, state_size: usize) {
+        if checkpoint.is_reset() {
+            self.last_reset = Some(checkpoint);
+        } else if let Some(result) = world.history.results.get(&checkpoint.period) {
+            self.endorsements.push(Endorsement {
+                checkpoint,
+                signers,
+                state: create_state(result.state_hash, state_size),
+            });
+        }
+    }
+}

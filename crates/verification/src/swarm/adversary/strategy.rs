@@ -1,0 +1,121 @@
+//! The adversary's habits, fixed for a run: a consistent bias finds attacks that uniform noise does not.
+
+use crate::random::Random;
+use crate::swarm::packet::Class;
+use crate::swarm::schedule::{HOP, Schedule};
+use quorumloop_protocol::STALL_PERIODS;
+use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, Time};
+use std::ops::Range;
+
+/// How the adversary answers a correct replica's packet of one class, towards one recipient.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reaction {
+    pub percent: u32,
+    /// The answer arrives at this time into a period, on the recipient's clock.
+    pub phase: Option<Time>,
+}
+
+/// A forgery that is sent in every period. `seed` repeats its choices, so an attack that works once is sustained.
+#[derive(Clone, Copy, Debug)]
+pub struct Routine {
+    pub class: Class,
+    pub recipient: usize,
+    pub phase: Time,
+    pub seed: u64,
+    pub due_at: Time,
+}
+
+pub struct Strategy {
+    /// By class, then by recipient.
+    pub reactions: [[Reaction; REPLICA_COUNT]; Class::COUNT],
+    /// How often a reaction repeats the correct replica's vote instead of forging one.
+    pub echo_percent: u32,
+    pub delay_max: Time,
+    pub routines: Vec<Routine>,
+    /// How often a poll of a correct replica triggers an unrelated forgery.
+    pub noise_percent: u32,
+    /// By recipient: how often a message lists the adversary as a voter.
+    pub voting_percents: [u32; REPLICA_COUNT],
+    /// These replicas receive nothing during `silence`.
+    pub shunned: ReplicaSet,
+    pub silence: Range<Time>,
+    /// The silence ends as soon as a restarted replica enters degraded mode.
+    pub ambushes_degraded_mode: bool,
+    /// How often the actuator gets a true vote.
+    pub true_vote_percent: u32,
+}
+
+/// Mostly at or just beside a multiple of Δ, where every timer expires.
+fn draw_phase(period_ns: Time, random: &mut Random) -> Time {
+    if random.draw_chance(25) {
+        return random.draw_number(0..=period_ns - 1);
+    }
+    let boundaries = [0, 0, HOP, HOP, 2 * HOP, 3 * HOP, 4 * HOP, 5 * HOP, 6 * HOP, 7 * HOP, -HOP, -HOP, -2 * HOP];
+    let margin = random.draw_item(&[-HOP / 2, -HOP / 8, -2, -1, 0, 1, HOP / 8]);
+    (random.draw_item(&boundaries) + margin).rem_euclid(period_ns)
+}
+
+impl Strategy {
+    pub fn draw(schedule: &Schedule, peers: [usize; 3], random: &mut Random) -> Self {
+        let period_ns = schedule.get_period_ns();
+        let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [0, 30, 100], [20, 50, 80], [100; 3]]);
+        let mut strategy = Self {
+            reactions: Class::ALL
+                .map(|_| [(); _].map(|()| Reaction { percent: random.draw_item(&percents), phase: None })),
+            echo_percent: random.draw_item(&[30, 70, 100, 100]),
+            delay_max: random.draw_item(&[1, 1, HOP, 3 * HOP, period_ns]),
+            routines: Vec::new(),
+            noise_percent: random.draw_item(&[0, 0, 0, 5, 25, 80]),
+            voting_percents: [100; _],
+            shunned: ReplicaSet::EMPTY,
+            silence: 0..0,
+            ambushes_degraded_mode: false,
+            true_vote_percent: random.draw_item(&[0, 0, 50, 100]),
+        };
+        for _ in 0..random.draw_item(&[0, 1, 2, 3, 4, 6, 12]) {
+            let class = random.draw_item(&Class::ALL[..=Class::Relay as usize]);
+            let class = random.draw_item(&[class, class, Class::Observation, Class::Commit]);
+            let (phase, seed) = (draw_phase(period_ns, random), random.draw_seed());
+            let recipients = peers.into_iter().filter(|_| random.draw_chance(55));
+            strategy.routines.extend(recipients.map(|recipient| Routine { class, recipient, phase, seed, due_at: 0 }));
+        }
+        if random.draw_chance(35) {
+            strategy.focus_on_timing(period_ns, random);
+        }
+        if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
+        {
+            strategy.attack_voter_lists(schedule, random);
+        }
+        strategy
+    }
+
+    /// Completes quorums with true votes, but for chosen replicas and at chosen instants, and sends little else.
+    fn focus_on_timing(&mut self, period_ns: Time, random: &mut Random) {
+        self.routines.truncate(random.draw_item(&[0, 0, 1, 3]));
+        (self.reactions, self.noise_percent, self.echo_percent, self.delay_max) = (Default::default(), 0, 100, 1);
+        let victim = random.draw_index(REPLICA_COUNT);
+        for class in [Class::Observation, Class::Prepare, Class::Commit, Class::Status, Class::Relay, Class::Signature]
+        {
+            let is_used = matches!(class, Class::Observation | Class::Commit) || random.draw_chance(50);
+            let phases = [None, Some(draw_phase(period_ns, random)), Some(draw_phase(period_ns, random))];
+            let usual_phase = random.draw_item(&phases);
+            for (recipient, reaction) in self.reactions[class as usize].iter_mut().enumerate() {
+                let is_served = is_used && random.draw_chance(if recipient == victim { 10 } else { 95 });
+                let phase = if random.draw_chance(70) { usual_phase } else { random.draw_item(&phases) };
+                *reaction = Reaction { percent: if is_served { 100 } else { 0 }, phase };
+            }
+        }
+    }
+
+    /// Appears down or restarted to some replicas for long enough to leave their voters.
+    fn attack_voter_lists(&mut self, schedule: &Schedule, random: &mut Random) {
+        let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [100; 3], [0, 1, 50]]);
+        self.voting_percents = self.voting_percents.map(|_| random.draw_item(&percents));
+        let subset = ReplicaSet::from_bits(random.draw_seed() as u8);
+        self.shunned = random.draw_item(&[ReplicaSet::EMPTY, ReplicaSet::EMPTY, ReplicaSet::ALL, subset]);
+        let period_ns = schedule.get_period_ns();
+        let start = schedule.started_at + random.draw_number(0..=16 * period_ns);
+        self.silence = start..start + STALL_PERIODS * period_ns + random.draw_number(0..=60 * period_ns);
+        self.ambushes_degraded_mode = random.draw_chance(60);
+    }
+}

@@ -1,0 +1,99 @@
+//! Seeded fault schedules on one loop of production replicas and the production actuator, in virtual time.
+//!
+//! A [`Scenario`] is a family of faults with the promises that hold under them. A seed selects one schedule from it.
+
+mod adversary;
+mod liveness;
+mod network;
+mod packet;
+mod process;
+mod safety;
+mod scenario;
+mod schedule;
+mod sensors;
+mod simulation;
+
+pub use scenario::{Expectation, Scenario, get_scenarios};
+
+use crate::Violation;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// The largest value of each named quantity.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Maxima(pub BTreeMap<&'static str, i64>);
+
+impl Maxima {
+    fn record_value(&mut self, name: &'static str, value: i64) {
+        let maximum = self.0.entry(name).or_insert(value);
+        *maximum = value.max(*maximum);
+    }
+}
+
+/// How a schedule without a violation ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    Completed,
+    /// A Byzantine replica stalled the loop after another's restart, and a correct replica raised the alarm.
+    Alarmed,
+    /// The faults reached unsafe combination 2, for which nothing is promised.
+    Excluded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub ending: Ending,
+    pub period_count: i64,
+    pub maxima: Maxima,
+}
+
+/// Runs one schedule. With `is_tracing`, prints every fault, message and decision.
+pub fn run_schedule(scenario: &Scenario, seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
+    let schedule = schedule::Schedule::draw(scenario, seed);
+    let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(&schedule, is_tracing).run_to_end()));
+    result.unwrap_or_else(|_| Err(Violation { property: "no panic", detail: "see the standard error stream".into() }))
+}
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub endings: BTreeMap<Ending, u64>,
+    pub period_count: i64,
+    pub maxima: Maxima,
+    /// By seed.
+    pub violations: BTreeMap<u64, Violation>,
+}
+
+impl Summary {
+    fn add_result(&mut self, seed: u64, result: Result<Outcome, Violation>) {
+        match result {
+            Ok(outcome) => {
+                *self.endings.entry(outcome.ending).or_default() += 1;
+                self.period_count += outcome.period_count;
+                outcome.maxima.0.into_iter().for_each(|(name, value)| self.maxima.record_value(name, value));
+            }
+            Err(violation) => _ = self.violations.insert(seed, violation),
+        }
+    }
+}
+
+/// Runs `seeds` in parallel. Starts no further seed once `violation_limit` have failed.
+pub fn run_schedules(scenario: &Scenario, seeds: Range<u64>, thread_count: usize, violation_limit: usize) -> Summary {
+    let shared = std::sync::Mutex::new((seeds, Summary::default()));
+    let lock_shared = || shared.lock().expect("no thread panics with the lock");
+    let take_seed = || {
+        let (seeds, summary) = &mut *lock_shared();
+        seeds.next().filter(|_| summary.violations.len() < violation_limit)
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let result = run_schedule(scenario, seed, false);
+                    lock_shared().1.add_result(seed, result);
+                }
+            });
+        }
+    });
+    std::mem::take(&mut lock_shared().1)
+}

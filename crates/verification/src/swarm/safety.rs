@@ -1,0 +1,159 @@
+//! The properties that hold in every schedule, checked on what replicas send, execute and sign.
+
+use super::packet::Packet;
+use super::process::{Executed, compute_setpoints, get_first_checkpoint};
+use super::scenario::{NodeFault, Scenario};
+use super::schedule::Schedule;
+use super::sensors::PeriodFrames;
+use crate::Violation;
+use crate::proposal::{ABSENT, Proposal};
+use crate::violation::check_property;
+use quorumloop_wire::{
+    Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, Time, decode_floats,
+};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+pub struct SafetyChecker<'a> {
+    schedule: &'a Schedule<'a>,
+    pub frames: BTreeMap<Period, PeriodFrames>,
+    decisions: BTreeMap<CheckpointId, Proposal>,
+    pub results: BTreeMap<Period, Executed>,
+    /// By epoch: the highest period that it has executed.
+    epoch_ends: BTreeMap<Epoch, Period>,
+    /// The slots in which each replica has sent an observation since it last forgot its votes, and before that.
+    observed_slots: [BTreeSet<CheckpointId>; REPLICA_COUNT],
+    forgotten_slots: [BTreeSet<CheckpointId>; REPLICA_COUNT],
+    signatures: HashSet<(usize, Checkpoint)>,
+    votes: BTreeMap<Period, Vec<Packet>>,
+    applied_period: Period,
+}
+
+impl<'a> SafetyChecker<'a> {
+    pub fn new(schedule: &'a Schedule) -> Self {
+        let checkpoint = get_first_checkpoint(schedule);
+        Self {
+            schedule,
+            frames: BTreeMap::new(),
+            decisions: BTreeMap::new(),
+            results: BTreeMap::new(),
+            epoch_ends: [(checkpoint.id.epoch, checkpoint.period)].into(),
+            observed_slots: Default::default(),
+            forgotten_slots: Default::default(),
+            signatures: (0..REPLICA_COUNT).map(|signer| (signer, checkpoint)).collect(),
+            votes: BTreeMap::new(),
+            applied_period: 0,
+        }
+    }
+
+    fn get_scenario(&self) -> &Scenario {
+        self.schedule.scenario
+    }
+
+    pub fn record_signature(&mut self, signer: usize, checkpoint: Checkpoint) {
+        self.signatures.insert((signer, checkpoint));
+    }
+
+    /// The Byzantine replica can sign anything, but only in its own name.
+    pub fn verify_certificate(&self, bytes: &[u8]) -> bool {
+        Certificate::parse(bytes).is_ok_and(|certificate| {
+            certificate.get_signers().iter().all(|signer| {
+                Some(signer) == self.schedule.find_byzantine_replica()
+                    || self.signatures.contains(&(signer, certificate.checkpoint))
+            })
+        })
+    }
+
+    pub fn record_vote(&mut self, vote: &Packet) {
+        self.votes.entry(vote.decode_vote().period).or_default().push(vote.clone());
+    }
+
+    pub fn record_restart(&mut self, replica: usize) {
+        self.forgotten_slots[replica].append(&mut self.observed_slots[replica]);
+    }
+
+    /// A replica whose clock is wrong while it rejoins may vote twice: that is unsafe combination 1.
+    pub fn check_observation(
+        &mut self,
+        replica: usize,
+        slot: CheckpointId,
+        is_clock_correct: bool,
+    ) -> Result<(), Violation> {
+        let is_retransmission = !self.observed_slots[replica].insert(slot);
+        let is_exempt =
+            is_retransmission || !is_clock_correct || self.get_scenario().node_fault == NodeFault::ClockSkew;
+        let is_forgotten = self.forgotten_slots[replica].contains(&slot);
+        check_property!(is_exempt || !is_forgotten, "no vote before catch-up", "replica={replica}, slot={slot:?}");
+        Ok(())
+    }
+
+    /// Applies to candidates too: a forged frame must not even cost a step.
+    pub fn check_frames(&self, proposal: Proposal) -> Result<(), Violation> {
+        let is_sent = |(source, &variant): (usize, &u8)| {
+            let frames = self.frames.get(&proposal.period).into_iter().flat_map(|frames| frames[source]);
+            let is_correct = |replica| Some(replica) != self.schedule.find_byzantine_replica();
+            variant == ABSENT || frames.enumerate().any(|(i, frame)| frame.variant == variant && is_correct(i))
+        };
+        check_property!(proposal.variants.iter().enumerate().all(is_sent), "no forged frame", "value={proposal:?}");
+        Ok(())
+    }
+
+    pub fn check_execution(&mut self, now: Time, replica: usize, executed: Executed) -> Result<(), Violation> {
+        let Executed { position, proposal, .. } = executed;
+        let decision = *self.decisions.entry(position).or_insert(proposal);
+        check_property!(decision == proposal, "agreement", "replica={replica}, {executed:?}, expected={decision:?}");
+        self.check_frames(proposal)?;
+
+        let previous = self.decisions.get(&CheckpointId { slot: position.slot - 1, ..position });
+        let period_min = previous.map_or(position.epoch, |previous| previous.period) + 1;
+        let offset_max = self.schedule.clock_offsets.iter().max().expect("there are nodes");
+        let periods = period_min..=self.schedule.settings.timing.get_period(now + offset_max);
+        check_property!(periods.contains(&proposal.period), "period order", "{executed:?}, expected={periods:?}");
+
+        let step_count_max = self.schedule.settings.candidate_limit + 1;
+        check_property!(executed.step_count <= step_count_max, "candidate limit", "replica={replica}, {executed:?}");
+        if !executed.is_corrupt {
+            let result = *self.results.entry(proposal.period).or_insert(executed);
+            let is_same = (result.position, result.state_hash) == (position, executed.state_hash);
+            check_property!(is_same, "one result per period", "replica={replica}, {executed:?}, expected={result:?}");
+        }
+        Ok(())
+    }
+
+    /// Checks that a new epoch has a cause, and that no epoch decides a period after the start of the next.
+    pub fn check_head(&mut self, replica: usize, head: CheckpointId, period: Period) -> Result<(), Violation> {
+        if head.epoch == 0 || self.epoch_ends.get(&head.epoch) >= Some(&period) {
+            return Ok(());
+        }
+        self.epoch_ends.insert(head.epoch, period);
+        let ends = &self.epoch_ends;
+        let is_allowed = ends.len() == 1 || self.get_scenario().allows_new_epoch();
+        check_property!(is_allowed, "no needless epoch", "replica={replica}, head={head:?}");
+        let is_ordered = ends.values().zip(ends.keys().skip(1)).all(|(end, next_epoch)| end <= next_epoch);
+        check_property!(is_ordered, "disjoint epochs", "last period by epoch={ends:?}");
+        Ok(())
+    }
+
+    /// `now` is the actuator's time without the error of a clock step.
+    pub fn check_application(
+        &mut self,
+        now: Time,
+        period: Period,
+        setpoints: &[u8],
+        voters: ReplicaSet,
+    ) -> Result<(), Violation> {
+        let previous_period = std::mem::replace(&mut self.applied_period, period);
+        check_property!(period > previous_period, "increasing periods", "period={period} follows {previous_period}");
+        let lateness = now - self.schedule.settings.timing.get_tick(period + 1);
+        check_property!(lateness < 0, "no late setpoint", "period={period}, lateness_ns={lateness}");
+
+        let votes = self.votes.get(&period).into_iter().flatten();
+        let signers: ReplicaSet =
+            votes.filter(|vote| vote.bytes.ends_with(setpoints)).map(|vote| vote.sender).collect();
+        let is_signed = voters.len() >= 2 && voters.iter().all(|voter| signers.contains(voter));
+        check_property!(is_signed, "2 signatures", "period={period}, voters={voters:?}, signers={signers:?}");
+        let expected = self.results.get(&period).map(|result| compute_setpoints(result.state_hash));
+        let is_agreed = expected.is_some_and(|expected| decode_floats(setpoints).eq(expected));
+        check_property!(is_agreed, "agreed setpoints", "period={period}, expected={expected:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,360 @@
+//! The event loop of one schedule.
+
+use super::adversary::{Adversary, World};
+use super::liveness::LivenessChecker;
+use super::network::Network;
+use super::packet::{Class, LOOP_ID, Packet};
+use super::process::{Effect, Job, Process};
+use super::safety::SafetyChecker;
+use super::scenario::{Expectation, NodeFault};
+use super::schedule::{ACTUATOR, Fault, HOP, NODE_COUNT, SENSOR, Schedule};
+use super::sensors::Sensors;
+use super::{Ending, Outcome};
+use crate::Violation;
+use crate::proposal::{ABSENT, get_readings};
+use crate::random::Random;
+use crate::violation::check_property;
+use quorumloop_protocol::{Action, Actuator, Clock, RestartCause};
+use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
+use std::collections::BTreeMap;
+
+/// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
+const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
+
+enum Event {
+    Tick(Period),
+    Arrival(usize, Packet),
+    Completion(usize, Job),
+    Fault(Fault),
+}
+
+macro_rules! trace {
+    ($simulation:expr, $($text:tt)+) => {
+        if $simulation.is_tracing {
+            let timing = $simulation.schedule.settings.timing;
+            let (period, phase) = (timing.get_period($simulation.now), $simulation.now % timing.period_ns);
+            println!("{period}+{:.6} {}", phase as f64 / HOP as f64, format_args!($($text)+));
+        }
+    };
+}
+
+pub struct Simulation<'a> {
+    schedule: &'a Schedule<'a>,
+    is_tracing: bool,
+    random: Random,
+    now: Time,
+    /// By time, then in order of creation.
+    events: BTreeMap<(Time, u64), Event>,
+    event_count: u64,
+    clock_errors: [Time; NODE_COUNT],
+    /// None for a crashed or Byzantine replica.
+    processes: [Option<Process<'a>>; REPLICA_COUNT],
+    /// The replicas that have had a reason to stop voting.
+    disrupted: ReplicaSet,
+    actuator: Actuator,
+    actuator_due_at: Time,
+    sensors: Sensors<'a>,
+    network: Network<'a>,
+    adversary: Option<Adversary<'a>>,
+    safety: SafetyChecker<'a>,
+    liveness: LivenessChecker<'a>,
+    ending: Option<Ending>,
+}
+
+fn create_clock(now: Time, offset: Time) -> Clock {
+    Clock { now: now + offset, monotonic: now - MONOTONIC_ORIGIN }
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(schedule: &'a Schedule, is_tracing: bool) -> Self {
+        let (mut random, now) = (Random::new(schedule.seed), schedule.started_at);
+        let byzantine = schedule.find_byzantine_replica();
+        let processes = std::array::from_fn(|index| {
+            let clock = create_clock(now, schedule.clock_offsets[index]);
+            (Some(index) != byzantine).then(|| Process::start_voting(schedule, index, clock, random.fork()))
+        });
+        let mut simulation = Self {
+            schedule,
+            is_tracing,
+            now,
+            events: BTreeMap::new(),
+            event_count: 0,
+            clock_errors: [0; _],
+            processes,
+            disrupted: ReplicaSet::EMPTY,
+            actuator: Actuator::new(&schedule.settings, create_clock(now, schedule.clock_offsets[ACTUATOR])),
+            actuator_due_at: now,
+            sensors: Sensors::new(schedule, random.fork()),
+            network: Network::new(schedule, random.fork()),
+            adversary: byzantine.map(|index| Adversary::new(schedule, index, random.fork())),
+            safety: SafetyChecker::new(schedule),
+            liveness: LivenessChecker::new(schedule),
+            ending: None,
+            random,
+        };
+        schedule.faults.iter().for_each(|&(time, fault)| simulation.push_event(time, Event::Fault(fault)));
+        simulation.push_tick(schedule.first_period);
+        simulation
+    }
+
+    /// Every node reads all input of an instant before it applies a rule.
+    pub fn run_to_end(mut self) -> Result<Outcome, Violation> {
+        let Schedule { settings, roles, clock_offsets, step_duration_max, .. } = self.schedule;
+        trace!(self, "roles={roles:?} offsets={clock_offsets:?} step_ns={step_duration_max} {settings:?}");
+        trace!(self, "faults end in period {}", settings.timing.get_period(self.schedule.faults_end_at));
+        loop {
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let event = entry.remove();
+                self.handle_event(event)?;
+            }
+            for replica in 0..REPLICA_COUNT {
+                self.poll_process(replica)?;
+            }
+            self.poll_actuator()?;
+            if let Some(ending) = self.ending {
+                let period_count = settings.timing.get_period(self.now) - self.schedule.first_period;
+                return Ok(Outcome { ending, period_count, maxima: self.liveness.maxima });
+            }
+            let due_times = self.processes.iter().flatten().map(Process::get_due_time);
+            let next_event_at = self.events.first_key_value().map(|(key, _)| key.0);
+            self.now = due_times.chain(next_event_at).fold(self.actuator_due_at, Time::min).max(self.now);
+        }
+    }
+
+    fn get_clock(&self, node: usize) -> Clock {
+        create_clock(self.now, self.schedule.clock_offsets[node] + self.clock_errors[node])
+    }
+
+    fn push_event(&mut self, time: Time, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), event);
+    }
+
+    fn push_tick(&mut self, period: Period) {
+        let time = self.schedule.settings.timing.get_tick(period) - self.schedule.clock_offsets[SENSOR];
+        self.push_event(time, Event::Tick(period));
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Tick(period) => return self.start_period(period),
+            Event::Fault(fault) => self.inject_fault(fault),
+            Event::Arrival(ACTUATOR, vote) => {
+                self.safety.record_vote(&vote);
+                _ = self.actuator.store_vote(vote.sender, &vote.decode_vote(), self.get_clock(ACTUATOR));
+                self.actuator_due_at = self.now;
+            }
+            Event::Arrival(replica, packet) => {
+                trace!(self, "receive to={replica} {packet:?}");
+                self.processes[replica].iter_mut().for_each(|process| process.receive_packet(self.now, packet.clone()));
+            }
+            Event::Completion(_, Job::Verify(bytes)) if !self.safety.verify_certificate(&bytes) => {}
+            Event::Completion(replica, job) => {
+                if let Some(process) = &mut self.processes[replica] {
+                    process.finished_jobs.push(job);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn start_period(&mut self, period: Period) -> Result<(), Violation> {
+        self.push_tick(period + 1);
+        let frames = self.sensors.draw_frames();
+        self.safety.frames.insert(period, frames);
+        for (source, frames) in frames.iter().enumerate() {
+            for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
+                let sample = Sample { loop_id: LOOP_ID, period, source, values: get_readings(frame.variant) };
+                let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
+                self.send_packet(replica, &packet, frame.lateness);
+            }
+        }
+        if period < self.schedule.first_period + 2 {
+            return Ok(());
+        }
+        let running = ReplicaSet::from_predicate(|replica| self.processes[replica].is_some());
+        let is_healthy = |process: &Process| process.replica.is_voting() && !process.outbox.corrupts_steps;
+        let are_all_voting = self.processes.iter().flatten().all(is_healthy);
+        self.ending = self.liveness.check_period(self.now, period - 2, running, are_all_voting, &self.safety)?;
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, fault: Fault) {
+        trace!(self, "fault {fault:?}");
+        match fault {
+            Fault::Crash(replica) => self.processes[replica] = None,
+            Fault::Restart(replica) => self.restart_process(replica),
+            Fault::Pause { replica, until } => {
+                self.processes[replica].iter_mut().for_each(|process| process.paused_until = until);
+            }
+            Fault::StepClock { node, error } => {
+                self.clock_errors[node] = error;
+                self.disrupted = self.disrupted.iter().chain((node < REPLICA_COUNT).then_some(node)).collect();
+            }
+            Fault::CorruptSteps(replica) | Fault::FailSteps(replica) => {
+                let outbox = &mut self.processes[replica].as_mut().expect("the affected replica runs").outbox;
+                let is_failure = matches!(fault, Fault::FailSteps(_));
+                (outbox.fails_steps, outbox.corrupts_steps) = (is_failure, !is_failure);
+                self.disrupted = self.disrupted.add_replica(replica);
+            }
+            Fault::RestartActuator => self.actuator = Actuator::new(&self.schedule.settings, self.get_clock(ACTUATOR)),
+            Fault::ExpectRejoin(replica) => self.liveness.expect_rejoin(self.now, replica),
+        }
+    }
+
+    /// The old process loses its jobs, and stops between any two sends of its last broadcasts.
+    fn restart_process(&mut self, replica: usize) {
+        let clock = self.get_clock(replica);
+        self.processes[replica].iter_mut().for_each(|process| process.restart(clock));
+        self.disrupted = self.disrupted.add_replica(replica);
+        self.safety.record_restart(replica);
+        self.events.retain(|_, event| match event {
+            Event::Completion(owner, _) => *owner != replica,
+            Event::Arrival(_, packet) => packet.sender != replica || self.random.draw_chance(50),
+            _ => true,
+        });
+    }
+
+    fn send_packet(&mut self, recipient: usize, packet: &Packet, extra_delay: Time) {
+        if recipient == ACTUATOR || self.processes[recipient].is_some() {
+            for delay in self.network.draw_delays(self.now, recipient, packet).into_iter().flatten() {
+                self.push_event(self.now + delay + extra_delay, Event::Arrival(recipient, packet.clone()));
+            }
+        }
+    }
+
+    fn poll_process(&mut self, replica: usize) -> Result<(), Violation> {
+        let (now, clock) = (self.now, self.get_clock(replica));
+        let Some(process) = self.processes[replica].as_mut().filter(|process| process.get_due_time() <= now) else {
+            return Ok(());
+        };
+        process.poll(now, clock);
+        check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
+        let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
+        let (voters, survivors) = (process.replica.get_voters(), self.schedule.get_survivors());
+        if self.schedule.scenario.expectation == Expectation::RecoversOrAlarms
+            && survivors.contains(&replica)
+            && survivors.iter().any(|&survivor| survivor != replica && !voters.contains(survivor))
+        {
+            self.ending = Some(Ending::Excluded);
+            return Ok(());
+        }
+        let may_stop_voting = self.disrupted.contains(replica) || self.schedule.scenario.allows_new_epoch();
+        check_property!(voters.contains(replica) || may_stop_voting, "keeps voting", "replica={replica}");
+        self.safety.check_head(replica, head, head_period)?;
+
+        let mut send_count = self.draw_stall(replica, effects.len());
+        for effect in effects {
+            self.apply_effect(replica, effect, &mut send_count)?;
+        }
+        self.run_adversary(|adversary, world| adversary.poll_timers(world));
+        Ok(())
+    }
+
+    /// May pause the replica. Returns how many packets it sends before that.
+    fn draw_stall(&mut self, replica: usize, effect_count: usize) -> usize {
+        let rested_at = self.now - 2 * self.schedule.get_period_ns();
+        let is_stalling = self.schedule.scenario.node_fault == NodeFault::Stalls
+            && self.now + 20 * HOP < self.schedule.faults_end_at
+            && self.processes.iter().flatten().all(|process| process.paused_until < rested_at)
+            && self.random.draw_chance(4);
+        if !is_stalling {
+            return usize::MAX;
+        }
+        let until = self.now + self.random.draw_number(HOP / 2..=20 * HOP);
+        self.inject_fault(Fault::Pause { replica, until });
+        self.random.draw_index(3 * effect_count + 1)
+    }
+
+    fn apply_effect(&mut self, replica: usize, effect: Effect, send_count: &mut usize) -> Result<(), Violation> {
+        match effect {
+            Effect::Send(recipients, packet) => {
+                trace!(self, "send to={recipients:?} {packet:?}");
+                self.inspect_packet(&packet)?;
+                let paused_until = self.processes[replica].as_ref().map_or(0, |process| process.paused_until);
+                for recipient in recipients.iter() {
+                    self.send_packet(recipient, &packet, if *send_count == 0 { paused_until - self.now } else { 0 });
+                    *send_count = send_count.saturating_sub(1);
+                }
+                self.run_adversary(|adversary, world| adversary.observe_packet(world, recipients, &packet));
+            }
+            Effect::Vote(vote) => {
+                self.send_packet(ACTUATOR, &vote, 0);
+                self.run_adversary(|adversary, world| adversary.observe_vote(world, &vote));
+            }
+            Effect::Start(delay, job) => self.push_event(self.now + delay, Event::Completion(replica, job)),
+            Effect::Claimed(proposal) => self.safety.check_frames(proposal)?,
+            Effect::Executed(executed) => {
+                trace!(self, "execute replica={replica} {executed:?}");
+                self.safety.check_execution(self.now, replica, executed)?;
+                self.liveness.record_execution(self.now, replica, executed);
+            }
+            Effect::Installed => {
+                trace!(self, "install replica={replica}");
+                self.liveness.record_advance(self.now, replica);
+            }
+            Effect::Restarted(cause) => {
+                trace!(self, "restart replica={replica} cause={cause:?}");
+                let is_expected = match self.schedule.scenario.node_fault {
+                    NodeFault::Corruption => cause == RestartCause::StateDiverged,
+                    NodeFault::FailedSteps => cause == RestartCause::StepFailed,
+                    _ => cause == RestartCause::ClockSteppedBack,
+                } && self.disrupted.contains(replica);
+                check_property!(is_expected, "no needless restart", "replica={replica}, cause={cause:?}");
+                self.safety.record_restart(replica);
+            }
+            Effect::Stalled => self.liveness.record_alarm(self.now),
+        }
+        Ok(())
+    }
+
+    fn inspect_packet(&mut self, packet: &Packet) -> Result<(), Violation> {
+        let sender = packet.sender;
+        match packet.class {
+            Some(Class::Signature) => self.safety.record_signature(sender, packet.decode_checkpoint()),
+            Some(Class::Observation) => {
+                let message = packet.decode_message();
+                let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
+                self.safety.check_observation(sender, slot, self.clock_errors[sender] == 0)?;
+            }
+            Some(Class::Status) => {
+                let is_stall = self.schedule.scenario.node_fault == NodeFault::Stalls;
+                check_property!(!is_stall, "no recovery ballot after a stall", "{packet:?}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The adversary's packets bypass the network: each arrives when the adversary chooses.
+    fn run_adversary(&mut self, act: impl FnOnce(&mut Adversary, &World)) {
+        let Some(adversary) = &mut self.adversary else { return };
+        let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
+        act(adversary, &World { now: self.now, replicas, history: &self.safety });
+        for (time, recipient, packet) in std::mem::take(&mut adversary.outbox) {
+            self.push_event(time, Event::Arrival(recipient, packet));
+        }
+    }
+
+    fn poll_actuator(&mut self) -> Result<(), Violation> {
+        if self.now < self.actuator_due_at {
+            return Ok(());
+        }
+        let (clock, true_time) = (self.get_clock(ACTUATOR), self.now + self.schedule.clock_offsets[ACTUATOR]);
+        while let Some(action) = self.actuator.poll_action(clock) {
+            trace!(self, "actuator {action:?}");
+            match action {
+                Action::Apply { period, setpoints, voters, .. } => {
+                    self.safety.check_application(true_time, period, setpoints, voters)?;
+                    self.liveness.record_application(period, true_time);
+                }
+                Action::SignalMiss { first_period, period_count } => {
+                    (first_period..first_period + period_count).for_each(|period| self.liveness.record_miss(period));
+                }
+            }
+        }
+        self.actuator_due_at = self.actuator.get_wake_time(clock) + MONOTONIC_ORIGIN;
+        check_property!(self.actuator_due_at > self.now, "future wake time", "actuator, clock={clock:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! The quick set of the swarm. `quorumloop-verification trace SCENARIO SEED` replays a failure.
+
+use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
+use std::collections::BTreeMap;
+
+const QUICK_SCHEDULE_COUNT: u64 = 16;
+
+fn get_scenario(name: &str) -> Scenario {
+    get_scenarios().into_iter().find(|scenario| scenario.name == name).expect("the scenario exists")
+}
+
+#[test]
+fn every_scenario_passes_its_first_seeds() {
+    for scenario in get_scenarios().iter().filter(|scenario| scenario.expectation != Expectation::Unsafe) {
+        let summary = run_schedules(scenario, 0..scenario.scale_schedule_count(QUICK_SCHEDULE_COUNT), 2, 1);
+        assert_eq!(summary.violations, BTreeMap::new(), "scenario={}", scenario.name);
+    }
+}
+
+/// Each of these schedules fails if one particular rule is broken, as `scripts/check-mutations` shows.
+#[test]
+fn pinned_schedules_pass() {
+    for line in include_str!("../pinned-seeds.txt").lines().filter(|line| !line.starts_with('#')) {
+        let [mutation, scenario, seed] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            panic!("line {line:?} of pinned-seeds.txt must have 3 columns");
+        };
+        if let Err(violation) = run_schedule(&get_scenario(scenario), seed.parse().unwrap(), false) {
+            panic!("scenario={scenario}, seed={seed}, pinned for {mutation}: {violation}");
+        }
+    }
+}
+
+#[test]
+fn the_adversary_breaks_the_unsafe_combination() {
+    let summary = run_schedules(&get_scenario("unsafe-combination"), 0..500, 1, 1);
+    let (_, violation) = summary.violations.first_key_value().expect("some schedule violates safety");
+    assert!(["agreement", "no forged frame", "period order"].contains(&violation.property), "{violation}");
+}
+
+#[test]
+fn a_seed_determines_its_schedule() {
+    let scenario = get_scenario("restart-byzantine-long");
+    assert_eq!(run_schedule(&scenario, 1, false), run_schedule(&scenario, 1, false));
+    assert_ne!(run_schedule(&scenario, 1, false), run_schedule(&scenario, 2, false));
+}
