@@ -85,6 +85,7 @@ pub struct Condition {
     pub suspects: ReplicaSet,
     /// The replicas that are faulty themselves, whatever their links do.
     pub faulty: ReplicaSet,
+    /// The replicas that can claim to be voters without voting: by lying, or because their clock is wrong.
     pub liars: ReplicaSet,
     /// The replicas that must catch up afterwards.
     pub absent: ReplicaSet,
@@ -112,12 +113,13 @@ impl Condition {
         let (mut condition, bound) = (Self::HEALTHY, scenario.timing.delay_bound_ns);
         for (replica, &node) in shard.replicas.iter().enumerate() {
             let own_faults = faults.get_faults(scenario).filter(|x| x.node == Some(node) && x.loops.contains(loop_id));
-            if own_faults.clone().any(|fault| is_lie(&fault.kind)) {
+            let has_clock_offset = faults.has_clock_offset(scenario, node, bound);
+            if has_clock_offset || own_faults.clone().any(|fault| is_lie(&fault.kind)) {
                 condition.liars = condition.liars.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }
             let is_panicking = own_faults.clone().any(|fault| fault.kind == FaultKind::PanicStep);
-            if is_down[replica] || is_panicking || faults.has_clock_offset(scenario, node, bound) {
+            if is_down[replica] || is_panicking || has_clock_offset {
                 condition.absent = condition.absent.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }

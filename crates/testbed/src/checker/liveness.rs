@@ -39,7 +39,7 @@ impl Liveness {
     pub fn new(setup: &Setup, shard: &Shard, first_period: Period) -> Self {
         let loops = shard.loops.clone().map(|_| LoopState {
             condition: Condition::HEALTHY,
-            recovery: Recovery::new(shard, first_period),
+            recovery: Recovery::new(),
             consecutive_miss_count: 0,
             attribution: None,
         });

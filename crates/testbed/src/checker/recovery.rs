@@ -40,8 +40,7 @@ impl Timer {
 pub struct Recovery {
     /// By replica: runs until it signs a timely output.
     rejoins: [Option<Timer>; REPLICA_COUNT],
-    /// Replicas that have not signed since time 0, and those whose slow rejoin has been reported.
-    starting: ReplicaSet,
+    /// Replicas whose slow rejoin has been reported.
     reported: ReplicaSet,
     /// By replica: the last period with a fault that it does not account for.
     excluded_at: [Period; REPLICA_COUNT],
@@ -54,11 +53,9 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Time 0 requires only a quorum, so the other replicas may still be starting.
-    pub fn new(shard: &Shard, first_period: Period) -> Self {
+    pub fn new() -> Self {
         Self {
-            rejoins: std::array::from_fn(|index| Timer::start(first_period).filter(|_| index < shard.replicas.len())),
-            starting: ReplicaSet::ALL,
+            rejoins: [None; _],
             reported: ReplicaSet::EMPTY,
             excluded_at: [Period::MIN; _],
             suspects: ReplicaSet::ALL,
@@ -108,7 +105,7 @@ impl Recovery {
         let (is_absent, has_restarted) = (condition.absent.contains(replica), facts.restarts.contains(replica));
         if is_absent || has_restarted {
             self.rejoins[replica] = Timer::start(period);
-            self.starting = self.starting.remove_replica(replica);
+
             self.reported = self.reported.remove_replica(replica);
             return !is_absent;
         }
@@ -116,18 +113,13 @@ impl Recovery {
         if condition.suspects.is_empty() || condition.liars.contains(replica) {
             *timer = Timer { started_at: period, undisturbed_count: 0 };
         }
-        if !self.starting.contains(replica) {
-            let maximum = &mut context.statistics.rejoin_periods_max;
-            *maximum = (period - timer.started_at).max(*maximum);
-        }
+        context.statistics.rejoin_periods_max = context.statistics.rejoin_periods_max.max(period - timer.started_at);
         let excluded = if facts.excuses_own_delay { condition.suspects } else { ReplicaSet::from_replica(replica) };
         timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(excluded).is_none());
         if facts.outputs.contains(replica) {
             self.rejoins[replica] = None;
         }
-        // At time 0 a missed period says nothing about who is voting.
         self.rejoins[replica].is_some()
-            && !(self.starting.contains(replica) && facts.is_missed && facts.outputs.is_empty())
     }
 
     #[inline]

@@ -16,7 +16,7 @@ const FENCE_PERIODS: Period = 2;
 pub struct ReplicaState {
     /// Period and signers of the last installed certificate.
     origin: (Period, ReplicaSet),
-    has_rejoined: bool,
+    pub has_rejoined: bool,
     /// The last period for which the replica may not sign.
     fence: Period,
     /// An output that only a `Rejoined` record later in its block can justify.

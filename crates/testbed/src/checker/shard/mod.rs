@@ -107,6 +107,13 @@ impl ShardChecker {
         self.liveness = Some(Liveness::new(setup, &self.shard, first_period));
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
         self.timeline.open_periods = self.reporter.periods.clone();
+        // The driver sets time 0 after a timeout even if some replicas are not voting yet.
+        if let Some(facts) = self.timeline.find_facts(first_period) {
+            for (index, state) in self.loops.iter().enumerate() {
+                let replicas = facts.restarts.iter_mut().zip(&state.replicas).take(self.shard.replicas.len());
+                replicas.for_each(|(restarts, replica)| *restarts |= LoopMask::from(!replica.has_rejoined) << index);
+            }
+        }
     }
 
     pub fn note_lost_blocks(&mut self) {

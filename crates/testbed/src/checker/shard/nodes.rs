@@ -27,7 +27,9 @@ pub struct NodeState {
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
     pub is_always_correct: bool,
     pub lying_loops: LoopMask,
+    /// Loops whose state is corrupted again and again, and those with one flip, which recurs if its slot is replayed.
     pub corrupted_loops: LoopMask,
+    pub flipped_loops: LoopMask,
     /// By peer: the times of that peer's datagrams say nothing about this node.
     has_false_times: [bool; ROLE_COUNT],
     /// By peer: the periods that its last late hop covers.
@@ -147,14 +149,17 @@ impl ShardChecker {
     #[cold]
     fn update_faults(&mut self, role: RoleIndex, first_new_index: usize) {
         let (scenario, shard, state) = (&*self.reporter.setup.scenario, &self.shard, &mut self.nodes[role]);
-        (state.lying_loops, state.corrupted_loops, state.has_false_times) = Default::default();
-        let mut flipped_loops = 0;
+        (state.lying_loops, state.corrupted_loops, state.flipped_loops, state.has_false_times) = Default::default();
+        let mut new_flips = 0;
         for (index, fault) in state.faults.get_indexes().iter().map(|&index| (index, &scenario.faults[index])) {
             let fault_role = fault.node.and_then(|node| find_role(shard, node));
             let own_loops = if fault_role == Some(role) { get_loop_mask(shard, fault) } else { 0 };
             match (&fault.kind, fault_role) {
                 (FaultKind::CorruptState { interval_periods: Some(_) }, _) => state.corrupted_loops |= own_loops,
-                (FaultKind::CorruptState { .. }, _) if index >= first_new_index => flipped_loops |= own_loops,
+                (FaultKind::CorruptState { .. }, _) => {
+                    state.flipped_loops |= own_loops;
+                    new_flips |= if index >= first_new_index { own_loops } else { 0 };
+                }
                 (FaultKind::Replay | FaultKind::Flood { .. }, Some(peer)) => state.has_false_times[peer] = true,
                 (FaultKind::ClockOffset(offset), Some(peer)) if offset.abs() >= self.timing.period_ns => {
                     state.has_false_times[peer] = true
@@ -168,7 +173,7 @@ impl ShardChecker {
             state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { 0 };
         }
         if role < REPLICA_COUNT {
-            self.note_corruption(role, flipped_loops);
+            self.note_corruption(role, new_flips);
         }
     }
 

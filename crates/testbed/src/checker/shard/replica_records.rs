@@ -66,7 +66,7 @@ impl ShardChecker {
         if self.shard.replicas.len() == REPLICA_COUNT {
             if node.corrupted_loops >> index & 1 == 1 {
                 state.replicas[replica].note_corruption();
-            } else if may_be_corrupt {
+            } else if may_be_corrupt && decision.is_output {
                 state.replicas[replica].compare_untrusted_decision(position, outcome, &mut state.history);
             }
             if may_be_corrupt || node.lying_loops >> index & 1 == 1 {
@@ -147,6 +147,7 @@ impl ShardChecker {
         let index = self.get_loop_index(loop_id)?;
         self.loops[index].replicas[visit.role].note_restart(visit.period);
         self.loops[index].history.positions[visit.role] = Default::default();
+        self.note_corruption(visit.role, self.nodes[visit.role].flipped_loops & 1 << index);
         if let Some(facts) = self.timeline.find_facts(visit.period) {
             facts.restarts[visit.role] |= 1 << index;
             statistics.self_repair_count += u64::from(cause != RestartCause::ClockSteppedBack);
