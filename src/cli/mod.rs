@@ -1,5 +1,6 @@
 //! The command line.
 
+mod benchmark;
 mod progress;
 mod testbed;
 
@@ -28,6 +29,8 @@ enum Command {
     Check(testbed::CheckArguments),
     /// Print a recording as JSON Lines
     Export(testbed::ExportArguments),
+    /// Measure missed deadlines and latency under each fault, and print a table
+    Benchmark(benchmark::BenchmarkArguments),
     /// The node's name is an argument only so that process listings show it
     #[command(name = CHILD_COMMAND, hide = true)]
     Child { name: String },
@@ -40,6 +43,7 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::Simulate(arguments) => testbed::run_simulation(arguments, registry),
         Command::Check(arguments) => testbed::check_recording(arguments, registry),
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
+        Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
     result.unwrap_or_else(|error| {

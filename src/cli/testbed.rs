@@ -61,7 +61,7 @@ pub struct ExportArguments {
 }
 
 impl OutputArguments {
-    fn create_directory(self) -> Result<PathBuf> {
+    pub fn create_directory(self) -> Result<PathBuf> {
         let time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let default = || Path::new("quorumloop-output").join(format!("{time_s}-{}", std::process::id()));
         let directory = self.output_directory.unwrap_or_else(default);
@@ -86,6 +86,15 @@ fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Sce
     Ok(Scenario::parse(&text, "the built-in scenario", registry)?)
 }
 
+/// Returns a flag that SIGINT and SIGTERM set, in place of ending the process.
+pub fn catch_interrupts() -> Result<Arc<AtomicBool>> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    Ok(is_interrupted)
+}
+
 fn print_report(report: &Report, directory: &Path) -> ExitCode {
     println!("{}\nReport and recording: {}", report.to_string().trim_end(), directory.display());
     ExitCode::from(u8::from(report.violation_count > 0))
@@ -108,10 +117,7 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
         plan.replica_worker_count,
         format!("{:?}", plan.polling).to_lowercase(),
     );
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, is_interrupted.clone())?;
-    }
+    let is_interrupted = catch_interrupts()?;
     let mut display = ProgressDisplay::new(&scenario);
     let report = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
         display.show_status(status)

@@ -1,6 +1,7 @@
 //! Runs a scenario with faults, on real processes or in virtual time, and checks the promises against the recording.
 
 mod assembly;
+pub mod benchmark;
 mod checker;
 pub mod entry;
 pub mod export;

@@ -19,8 +19,6 @@ use std::sync::atomic::Ordering::Relaxed;
 const DEFERRAL_COUNT_MAX: u32 = 64;
 /// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
 const REPLY_DATAGRAM_COUNT: usize = 12;
-/// Extra receive tokens for a datagram with a message that no correct peer in step would send.
-const REJECTION_TOKEN_COUNT: usize = 3;
 
 /// Bit `i` represents loop `i` of a shard.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -99,7 +97,7 @@ impl ReplicaShard {
             program.write_initial_state(loop_id, &mut state);
             Replica::new(settings, loop_id, index, shard.id.into(), &state, clock)
         });
-        let reply_rate = get_datagram_rate(node, shard) / 2;
+        let reply_rate = get_datagram_rate(node, shard) / 3;
         Self {
             replicas: replicas.collect(),
             first_loop_id: shard.loops.start,
@@ -112,7 +110,7 @@ impl ReplicaShard {
             oldest_output_at: 0,
             checkpoints_due_at: 0,
             root_budget: Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST),
-            reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 6 * reply_rate)),
+            reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
             reply_cursors: [0; _],
             deferral_count: 0,
         }
@@ -166,19 +164,15 @@ impl ReplicaShard {
     ) {
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints) {
             let (link, mut reader) = (&lane.links[datagram.link_index], Reader::new(datagram.payload));
-            let (mut message_count, mut has_rejection) = (0, false);
+            let mut message_count = 0;
             while !reader.is_empty() {
                 message_count += 1;
                 if let Err(reason) = self.store_next_message(lane, datagram, &mut reader, clock, effects) {
                     lane.count_drops(link, reason, 1);
-                    has_rejection = true;
                     if reason == DropReason::Malformed {
                         break;
                     }
                 }
-            }
-            if has_rejection {
-                link.receive_budget.spend_tokens(REJECTION_TOKEN_COUNT, clock.monotonic);
             }
             host.note_work(Work::Messages(message_count));
         }
