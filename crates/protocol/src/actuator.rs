@@ -59,7 +59,7 @@ impl Actuator {
             timing: settings.timing,
             quorum: settings.get_vote_quorum(),
             open_period: period + 1,
-            applied_period: period,
+            applied_period: 0,
             miss_count: 0,
             polled_at: clock.monotonic,
             trusted_offset: clock.get_offset(),
