@@ -1,5 +1,7 @@
 //! Checks the production state machines of `quorumloop-protocol`. `docs/verification.md` is the manual.
 
+pub mod exhaustive;
+pub mod fuzzing;
 mod proposal;
 mod random;
 pub mod swarm;

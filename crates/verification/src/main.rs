@@ -1,7 +1,9 @@
 //! The long runs of the checks whose short runs are tests. Exits with 1 on a violation and 2 on bad usage.
 
 use clap::Parser;
+use quorumloop_verification::exhaustive::{Bound, explore_slot};
 use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 #[derive(Parser)]
@@ -11,6 +13,18 @@ enum Command {
     Swarm(SwarmOptions),
     /// Prints every fault, message and decision of one schedule.
     Trace { scenario: String, seed: u64 },
+    /// Searches one slot with one Byzantine replica exhaustively.
+    Explore {
+        /// Recovery ballots after ballot 0.
+        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=8))]
+        ballot_count: u8,
+        /// Local values that each correct replica may start with.
+        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=4))]
+        input_count: u8,
+        /// Default: the number of cores.
+        #[arg(long)]
+        thread_count: Option<NonZeroUsize>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -25,10 +39,14 @@ struct SwarmOptions {
     first_seed: u64,
     /// Default: the number of cores.
     #[arg(long)]
-    thread_count: Option<std::num::NonZeroUsize>,
+    thread_count: Option<NonZeroUsize>,
     /// Stops at the first violation.
     #[arg(long)]
     fail_fast: bool,
+}
+
+fn choose_thread_count(requested: Option<NonZeroUsize>) -> usize {
+    requested.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
 }
 
 fn select_scenarios(pattern: &str) -> Result<Vec<Scenario>, String> {
@@ -43,7 +61,7 @@ fn select_scenarios(pattern: &str) -> Result<Vec<Scenario>, String> {
 
 fn run_swarm(options: &SwarmOptions) -> Result<bool, String> {
     let scenarios = options.patterns.iter().map(|pattern| select_scenarios(pattern)).collect::<Result<Vec<_>, _>>()?;
-    let thread_count = options.thread_count.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let thread_count = choose_thread_count(options.thread_count);
     let (mut schedule_count, mut period_count, mut failure_count) = (0, 0, 0);
     for scenario in scenarios.iter().flatten() {
         let (name, is_unsafe) = (&scenario.name, scenario.expectation == Expectation::Unsafe);
@@ -75,6 +93,11 @@ fn run_swarm(options: &SwarmOptions) -> Result<bool, String> {
 fn run_command(command: Command) -> Result<bool, String> {
     match command {
         Command::Swarm(options) => run_swarm(&options),
+        Command::Explore { ballot_count, input_count, thread_count } => {
+            let result = explore_slot(Bound { ballot_count, input_count }, choose_thread_count(thread_count));
+            println!("{result:?}");
+            Ok(result.is_ok())
+        }
         Command::Trace { scenario, seed } => {
             let result = run_schedule(&select_scenarios(&scenario)?[0], seed, true);
             println!("{result:?}");

@@ -1,0 +1,139 @@
+//! The actuator's promises, under duplicates, clock steps and restarts.
+
+use crate::fixture::{TIMING, create_clock, create_settings};
+use quorumloop_protocol::{Action, Actuator, Clock, Rejection};
+use quorumloop_wire::{OutputStatement, Period, Time};
+use std::ops::RangeInclusive;
+
+const START: Period = 10_000_000;
+const HOUR: Time = 3_600_000_000_000;
+
+struct Device {
+    actuator: Actuator,
+    clock_error: Time,
+    applied: Vec<Period>,
+    missed: Vec<Period>,
+}
+
+impl Device {
+    fn start_at(period: Period, hop_count: i64) -> Self {
+        let actuator = Actuator::new(&create_settings(), create_clock(period, hop_count));
+        Self { actuator, clock_error: 0, applied: Vec::new(), missed: Vec::new() }
+    }
+
+    /// Delivers each replica's setpoints for `period` at `hop_count` hops after its true tick, then polls.
+    fn deliver_votes(&mut self, period: Period, hop_count: i64, votes: &[(usize, &[u8; 4])]) {
+        let clock = create_clock(period, hop_count);
+        let clock = Clock { now: clock.now + self.clock_error, ..clock };
+        for &(replica, setpoints) in votes {
+            let vote = OutputStatement { loop_id: 0, epoch: 1, period, setpoints };
+            self.actuator.store_vote(replica, &vote, clock).unwrap();
+        }
+        while let Some(action) = self.actuator.poll_action(clock) {
+            match action {
+                Action::Apply { period, setpoints, .. } => {
+                    assert_eq!(setpoints, b"true");
+                    self.applied.push(period);
+                }
+                Action::SignalMiss { first_period, period_count } => {
+                    self.missed.extend(first_period..first_period + period_count);
+                }
+            }
+        }
+        assert!(self.actuator.get_wake_time(clock) > clock.monotonic);
+    }
+
+    fn deliver_quorums(&mut self, periods: RangeInclusive<Period>, hop_count: i64) {
+        periods.for_each(|period| self.deliver_votes(period, hop_count, &[(0, b"true"), (1, b"true")]));
+    }
+}
+
+#[test]
+fn one_replica_cannot_apply_by_repeating_or_changing_its_vote() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_votes(START + 1, 4, &[(3, b"fake"), (3, b"fake"), (0, b"true"), (3, b"true")]);
+    assert_eq!(device.applied, []);
+    device.deliver_votes(START + 1, 5, &[(1, b"true"), (2, b"true")]);
+    device.deliver_quorums(START + 1..=START + 1, 6);
+    assert_eq!((device.applied, device.missed), (vec![START + 1], vec![]));
+}
+
+#[test]
+fn votes_of_different_epochs_or_sizes_do_not_match() {
+    let (mut device, clock) = (Device::start_at(START, 0), create_clock(START + 1, 1));
+    let vote = OutputStatement { loop_id: 0, epoch: 2, period: START + 1, setpoints: b"true" };
+    device.actuator.store_vote(0, &vote, clock).unwrap();
+    let long_vote = OutputStatement { setpoints: b"truetrue", ..vote };
+    assert_eq!(device.actuator.store_vote(2, &long_vote, clock), Err(Rejection::Malformed));
+    device.deliver_votes(START + 1, 4, &[(1, b"true")]);
+    assert_eq!(device.applied, []);
+}
+
+#[test]
+fn a_quorum_at_the_deadline_is_a_miss_and_an_early_one_waits_for_the_tick() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_quorums(START + 1..=START + 1, 8);
+    device.deliver_quorums(START + 3..=START + 3, -1);
+    assert_eq!((&device.applied, &device.missed), (&vec![], &vec![START + 1]));
+    device.deliver_votes(START + 3, 0, &[]);
+    assert_eq!((device.applied, device.missed), (vec![START + 3], vec![START + 1, START + 2]));
+}
+
+#[test]
+fn a_pause_signals_every_period_that_it_covered() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_quorums(START + 151..=START + 151, 4);
+    assert_eq!((device.applied, device.missed), (vec![START + 151], Vec::from_iter(START + 1..=START + 150)));
+}
+
+#[test]
+fn a_restart_does_not_apply_the_current_period_again() {
+    let mut device = Device::start_at(START, 5);
+    device.deliver_quorums(START - 1..=START - 1, 14);
+    device.deliver_quorums(START..=START + 1, 6);
+    assert_eq!(device.applied, [START + 1]);
+}
+
+#[test]
+fn a_backward_step_neither_extends_a_deadline_nor_repeats_a_period() {
+    for step in [TIMING.period_ns / 2, 3 * TIMING.period_ns, HOUR] {
+        let mut device = Device::start_at(START, 0);
+        device.deliver_quorums(START + 1..=START + 2, 4);
+        device.clock_error = -step;
+        device.deliver_quorums(START + 2..=START + 3, 5);
+        device.deliver_quorums(START + 4..=START + 4, 9);
+        device.deliver_quorums(START + 5..=START + 5, 4);
+        assert_eq!(device.applied, [1, 2, 3, 5].map(|index| START + index), "step={step}");
+        assert_eq!(device.missed, [START + 4], "step={step}");
+    }
+}
+
+#[test]
+fn a_forward_step_is_a_miss_until_soon_after_its_correction() {
+    for step in [3 * TIMING.period_ns, 100 * TIMING.period_ns, HOUR] {
+        let mut device = Device::start_at(START, 0);
+        device.deliver_quorums(START + 1..=START + 2, 4);
+        device.clock_error = step;
+        device.deliver_quorums(START + 3..=START + 10, 4);
+        assert_eq!(device.applied, [START + 1, START + 2], "step={step}");
+        assert!((8..=16).contains(&device.missed.len()), "step={step}: {:?}", device.missed);
+
+        device.clock_error = 0;
+        device.deliver_quorums(START + 11..=START + 150, 4);
+        assert!(device.applied.is_sorted_by(|a, b| a < b) && device.applied.contains(&(START + 140)), "step={step}");
+    }
+}
+
+/// The actuator's clock was ahead when it started, so the backward step is the correction.
+#[test]
+fn a_backward_step_is_believed_after_128_misses() {
+    let mut device = Device::start_at(START, 0);
+    let clock = create_clock(START, 0);
+    device.actuator = Actuator::new(&create_settings(), Clock { now: clock.now + HOUR, ..clock });
+    device.deliver_quorums(START + 1..=START + 140, 4);
+    assert!(
+        device.applied.contains(&(START + 140)) && !device.applied.contains(&(START + 128)),
+        "{:?}",
+        device.applied
+    );
+}

@@ -1,0 +1,8 @@
+//! Scripted tests of single rules. `crates/verification` checks the same code under random faults.
+
+mod actuator;
+mod agreement;
+mod cluster;
+mod fixture;
+mod rejoin;
+mod state_transfer;

@@ -1,0 +1,108 @@
+//! Checkpoints that are false, stale, early or lost.
+
+use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, encode_certificate};
+use quorumloop_protocol::Rejection;
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, CheckpointPart, History, Message, ReplicaSet, Status};
+
+#[test]
+fn only_signed_fields_of_a_transfer_are_adopted() {
+    let (mut node, certificate) = (Node::start_at(0, EPOCH + 20, 0), create_certificate(16));
+    let body = Body::Checkpoint(CheckpointPart { index: 0, total_size: certificate.len() as u16, bytes: &certificate });
+    let false_label = Message { loop_id: 0, voters: ReplicaSet::ALL, epoch: 2 * EPOCH, slot: 999, body };
+    node.replica.store_message(3, &false_label).unwrap();
+    node.apply_rules();
+    assert_eq!(node.replica.get_head().0.slot, 0, "nothing is adopted before the verification");
+
+    let received = node.replica.take_unverified_certificate(3).unwrap().to_vec();
+    node.replica.store_certificate(&received).unwrap();
+    node.apply_rules();
+    assert_eq!(node.replica.get_head(), (create_checkpoint(16).id, EPOCH + 16));
+}
+
+#[test]
+fn a_certificate_for_another_loop_or_state_is_rejected() {
+    let (mut node, checkpoint) = (Node::start_at(0, EPOCH + 20, 0), create_checkpoint(16));
+    let other_loop = encode_certificate(&Checkpoint { loop_id: 1, ..checkpoint }, &16_i64.to_le_bytes());
+    for certificate in [other_loop, encode_certificate(&checkpoint, &17_i64.to_le_bytes())] {
+        assert_eq!(node.replica.store_certificate(&certificate), Err(Rejection::Malformed));
+    }
+}
+
+#[test]
+fn a_stale_checkpoint_rolls_nothing_back() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=40);
+    node.recorder = Default::default();
+    for slot in [32, 16, 0] {
+        node.replica.store_certificate(&create_certificate(slot)).unwrap();
+        node.apply_rules();
+    }
+    assert_eq!((node.recorder.install_count, node.recorder.sent.len()), (0, 0));
+    node.run_slots(41..=41);
+    assert_eq!(node.recorder.executions, [(41, EPOCH + 41, 41)]);
+}
+
+#[test]
+fn a_checkpoint_and_a_decision_for_one_slot_make_one_transition() {
+    type Action = fn(&mut Node);
+    let certify: Action = |node| node.replica.store_certificate(&create_certificate(16)).unwrap();
+    let decide: Action = |node| node.receive_decision(16, EPOCH + 16);
+    let apply_without_steps: Action = |node| node.replica.apply_rules(&mut node.recorder);
+    for (index, [first, second]) in [[certify, decide], [decide, certify]].into_iter().enumerate() {
+        for between in [|_: &mut Node| {}, apply_without_steps, Node::apply_rules] {
+            let mut node = Node::start_voting(0);
+            node.run_slots(1..=15);
+            node.set_time(EPOCH + 17, 0);
+            [first, between, second].into_iter().for_each(|action| action(&mut node));
+            node.run_slots(17..=17);
+            assert_eq!(node.recorder.executions.last(), Some(&(17, EPOCH + 17, 17)), "order={index}");
+        }
+    }
+}
+
+/// The replica is voting but far behind. It keeps the observations and commits of the slots in its window.
+#[test]
+fn votes_that_arrive_before_the_checkpoint_still_decide() {
+    let (mut node, period) = (Node::start_voting(0), EPOCH + 17);
+    let (input, mut status) = (create_input(period, b"true"), Vec::new());
+    History { observation: input.compute_value(), ..History::default() }.encode(&mut status);
+    node.set_time(period, 6);
+    let (status, value) = (Status::parse(&status).unwrap(), input.compute_value());
+    for body in [Body::Observation(input), Body::Status(period, status), Body::Prepare(period, value)] {
+        node.receive_message(&[1, 2, 3], 17, body);
+    }
+    node.receive_message(&[1, 2, 3], 17, Body::Commit(period, value));
+    node.apply_rules();
+    node.replica.store_certificate(&create_certificate(16)).unwrap();
+    node.apply_rules();
+    assert_eq!(node.recorder.executions, [(17, period, 17)]);
+}
+
+#[test]
+fn a_checkpoint_needs_two_distinct_signers() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=16);
+    node.replica.save_certificate(|_| true);
+    let mut certified = Vec::new();
+    for signer in [3, 3, 0] {
+        node.replica.store_signature(signer, create_checkpoint(16), &PROOF).unwrap();
+        node.replica.save_certificate(|_| {
+            certified.push(signer);
+            true
+        });
+    }
+    assert_eq!(certified, [0]);
+}
+
+/// Otherwise a peer could wait forever for slots that have left the log.
+#[test]
+fn a_lost_checkpoint_signature_is_repeated_on_request() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=16);
+    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
+    node.run_slots(17..=19);
+    assert_eq!(node.replica.take_unsigned_checkpoint(), None);
+    node.receive_message(&[3], 1, Body::Fetch(CheckpointId::default()));
+    node.replica.answer_request(3, &mut node.recorder);
+    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
+}

@@ -1,0 +1,232 @@
+//! The successors of a state in each round: every delivery that the network and the Byzantine replica can choose.
+
+use super::participant::{Envelope, PREVIOUS_PERIOD, Participant, TIMING, Votes};
+use crate::proposal::{ABSENT, FORGED, Proposal};
+use quorumloop_protocol::RecoveryPool;
+use quorumloop_wire::{Ballot, Body, History, Period, ReplicaSet, Status, Time};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+const BYZANTINE: usize = 3;
+/// The first recovery ballot. It follows every observed period.
+pub const FIRST_BALLOT: Ballot = PREVIOUS_PERIOD + 2;
+
+/// The 3 correct replicas.
+pub type State = [Participant; 3];
+/// States are equal if their replicas cast the same votes, in any order of the replicas.
+pub type StateSet = BTreeMap<[Votes; 3], State>;
+
+pub fn insert_state(states: &mut StateSet, participants: [&Participant; 3]) {
+    let mut key = participants.map(|participant| participant.votes.clone());
+    key.sort();
+    states.entry(key).or_insert_with(|| participants.map(Participant::clone));
+}
+
+/// Returns every way to choose one item from each list.
+pub fn combine_choices<T>(lists: [&[T]; 3]) -> impl Iterator<Item = [&T; 3]> {
+    let [first, second, third] = lists;
+    first.iter().flat_map(move |a| second.iter().flat_map(move |b| third.iter().map(move |c| [a, b, c])))
+}
+
+pub fn create_proposal(period: Period, variant: u8) -> Proposal {
+    Proposal { period, variants: [variant, ABSENT, ABSENT] }
+}
+
+fn forge_message(body: Body) -> Envelope {
+    Envelope::new(BYZANTINE, ReplicaSet::ALL, body)
+}
+
+/// What one sender delivers to one recipient in a round.
+type Delivery = Vec<Envelope>;
+
+/// The choices of the 2 correct peers of `recipient`: nothing, or all that they sent to it.
+fn list_deliveries(recipient: usize, sent: [&[Envelope]; 3]) -> [[Delivery; 2]; 2] {
+    [1, 2].map(|distance| {
+        let envelopes = sent[(recipient + distance) % 3].iter().filter(|x| x.recipients.contains(recipient));
+        [Vec::new(), envelopes.cloned().collect()]
+    })
+}
+
+pub struct Rounds {
+    /// What the Byzantine replica can vote for: the inputs, their merges and a forged frame.
+    values: Vec<Proposal>,
+    readings: Vec<Envelope>,
+}
+
+impl Rounds {
+    pub fn new(inputs: &[Proposal]) -> Self {
+        let derived = inputs.iter().map(|input| create_proposal(input.period, ABSENT));
+        let values = derived.chain(inputs.iter().copied()).chain([create_proposal(PREVIOUS_PERIOD + 1, FORGED)]);
+        let values = Vec::from_iter(BTreeSet::from_iter(values));
+        let readings = values.iter().map(|value| forge_message(Body::Readings(value.to_input()))).collect();
+        Self { values, readings }
+    }
+
+    /// Delivers `batch`, then any readings that the replica asks for.
+    fn advance_participant(
+        &self,
+        participant: &Participant,
+        now: Time,
+        batch: &[&Delivery],
+    ) -> (Participant, Delivery) {
+        let (mut participant, pool) = (participant.clone(), &mut RecoveryPool::default());
+        participant.store_messages(batch.iter().copied().flatten(), pool);
+        let mut sent = participant.apply_rules(now, pool);
+        participant.store_messages(&self.readings, pool);
+        sent.extend(participant.apply_rules(now, pool));
+        (participant, sent)
+    }
+
+    /// Rule C. The prepares are those of `prepare_ballot`, which may be older than the replicas' own ballot.
+    pub fn run_commit_round(&self, state: &State, prepare_ballot: Ballot, now: Time, successors: &mut StateSet) {
+        let create_prepare = |sender, value: Proposal| match prepare_ballot {
+            0 => Envelope::new(sender, ReplicaSet::ALL, Body::Observation(value.to_input())),
+            _ => Envelope::new(sender, ReplicaSet::ALL, Body::Prepare(prepare_ballot, value.to_value())),
+        };
+        let sent = state.each_ref().map(|Participant { index, votes, .. }| {
+            let prepares = votes.prepares.iter().copied().chain([(0, votes.observation)]);
+            Vec::from_iter(prepares.filter(|x| x.0 == prepare_ballot).map(|(_, value)| create_prepare(*index, value)))
+        });
+        let lies = self.values.iter().map(|&value| vec![create_prepare(BYZANTINE, value)]);
+        let lies: Vec<Delivery> = std::iter::once(Vec::new()).chain(lies).collect();
+        let outcomes = state.each_ref().map(|participant| {
+            let [first, second] = list_deliveries(participant.index, sent.each_ref().map(Vec::as_slice));
+            // The empty batch comes first, so a replica that casts no vote stores nothing.
+            let mut outcomes = BTreeMap::new();
+            for batch in combine_choices([&first, &second, &lies]) {
+                let (successor, _) = self.advance_participant(participant, now, &batch);
+                outcomes.entry(successor.votes.clone()).or_insert(successor);
+            }
+            Vec::from_iter(outcomes.into_values())
+        });
+        combine_choices(outcomes.each_ref().map(Vec::as_slice)).for_each(|state| insert_state(successors, state));
+    }
+
+    /// Every status over `values`: any observation, any commit, and a table that supports none, one or all values.
+    fn list_false_statuses(&self, ballot: Ballot) -> Vec<Delivery> {
+        let values = Vec::from_iter(self.values.iter().map(|value| value.to_value()));
+        let ballots = std::iter::once(0).chain(FIRST_BALLOT..=ballot);
+        let commits = ballots.flat_map(|ballot| values.iter().map(move |&value| Some((ballot, value))));
+        let mut statuses = vec![vec![forge_message(Body::Status(ballot, Status::UNKNOWN))]];
+        for commit in commits.chain([None]) {
+            for &observation in &values {
+                for supported in values.chunks(1).chain([&[][..], &values]) {
+                    let (mut history, mut bytes) = (History { observation, commit, ..History::default() }, Vec::new());
+                    assert!(supported.iter().all(|value| history.prepared.record_prepare(ballot, value)));
+                    history.encode(&mut bytes);
+                    statuses.push(vec![forge_message(Body::Status(ballot, Status::from_trusted_bytes(&bytes)))]);
+                }
+            }
+        }
+        statuses
+    }
+
+    /// Rules S, R and V, up to the prepare.
+    pub fn run_status_rounds(&self, state: &State, ballot: Ballot, successors: &mut StateSet) {
+        let mut state = state.clone();
+        let statuses = state.each_mut().map(|participant| {
+            let pool = &mut RecoveryPool::new(1);
+            participant.store_messages([&forge_message(Body::Contested)], pool);
+            let mut sent = participant.apply_rules(TIMING.get_hop_time(ballot, 3), pool);
+            sent.retain(|envelope| matches!(envelope.decode_body(), Body::Status(..)));
+            sent
+        });
+        let statuses = statuses.each_ref().map(Vec::as_slice);
+        let mut round = VectorRound::new(self, &state, ballot, statuses);
+        for false_status in self.list_false_statuses(ballot) {
+            let lies = [Vec::new(), false_status];
+            let relayers = state.each_ref().map(|participant| {
+                let [first, second] = list_deliveries(participant.index, statuses);
+                let outcomes = combine_choices([&first, &second, &lies])
+                    .map(|batch| self.advance_participant(participant, TIMING.get_hop_time(ballot, 4), &batch));
+                // Not relaying has the same effect as a relay that is lost, followed by no prepare.
+                Vec::from_iter(outcomes.filter(|(_, relays)| !relays.is_empty()))
+            });
+            combine_choices(relayers.each_ref().map(Vec::as_slice)).for_each(|relayers| round.add_relays(relayers));
+        }
+        round.insert_successors(successors);
+    }
+
+    /// Returns every value that some replica would decide on the commits of `state` and on any lie.
+    pub fn find_decisions(&self, state: &State, now: Time) -> BTreeSet<Proposal> {
+        let commits =
+            BTreeSet::from_iter(state.iter().flat_map(|participant| participant.votes.commits.iter().copied()));
+        let lies = self.values.iter().map(|&value| (0, value));
+        let probes =
+            commits.into_iter().chain(lies).flat_map(|commit| state.iter().map(move |replica| (commit, replica)));
+        let decisions = probes.filter_map(|((ballot, value), participant)| {
+            let create_commit = |sender| Envelope::new(sender, ReplicaSet::ALL, Body::Commit(ballot, value.to_value()));
+            let senders =
+                state.iter().filter(|x| x.index != participant.index && x.votes.commits.contains(&(ballot, value)));
+            let mut batch = Vec::from_iter(senders.map(|sender| create_commit(sender.index)));
+            batch.extend([create_commit(BYZANTINE), forge_message(Body::Logged(value.to_input()))]);
+            let mut participant = participant.clone();
+            participant.store_messages(&batch, &mut RecoveryPool::default());
+            participant.decide_value(now)
+        });
+        decisions.collect()
+    }
+}
+
+/// Collects what the replicas can prepare after one exchange of statuses.
+struct VectorRound<'a> {
+    rounds: &'a Rounds,
+    now: Time,
+    /// By recipient. Only a true copy of a correct replica's status can match another copy.
+    false_relays: [Vec<Delivery>; 3],
+    /// By replica: its distinct outcomes. The first is to prepare nothing.
+    outcomes: [Vec<Participant>; 3],
+    /// From the fingerprint of a replica's own and received relays to an index in `outcomes`.
+    cache: HashMap<u64, usize>,
+    /// Bit masks of the outcomes that the replicas can reach independently of each other.
+    combinations: BTreeSet<[u32; 3]>,
+}
+
+impl<'a> VectorRound<'a> {
+    fn new(rounds: &'a Rounds, state: &State, ballot: Ballot, statuses: [&[Envelope]; 3]) -> Self {
+        let false_relays = std::array::from_fn(|recipient| {
+            let [first, second] = [1, 2].map(|distance| {
+                let origin = (recipient + distance) % 3;
+                let Body::Status(_, status) = statuses[origin][0].decode_body() else { unreachable!() };
+                [None, Some(status)].map(|status| forge_message(Body::Relay { ballot, origin, status }))
+            });
+            let pairs = first.iter().flat_map(|a| second.iter().map(move |b| vec![a.clone(), b.clone()]));
+            std::iter::once(Vec::new()).chain(pairs).collect()
+        });
+        let (now, outcomes) = (TIMING.get_hop_time(ballot, 5), state.each_ref().map(|replica| vec![replica.clone()]));
+        Self { rounds, now, false_relays, outcomes, cache: HashMap::new(), combinations: [[1; 3]].into() }
+    }
+
+    fn add_relays(&mut self, relayers: [&(Participant, Delivery); 3]) {
+        let masks = relayers.map(|(participant, own_relays)| {
+            let (index, mut mask) = (participant.index, 1);
+            let [first, second] = list_deliveries(index, relayers.map(|(_, relays)| relays.as_slice()));
+            for batch in combine_choices([&first, &second, &self.false_relays[index]]) {
+                let envelopes = own_relays.iter().chain(batch.into_iter().flatten());
+                let key = envelopes.fold(0, |key: u64, envelope| key.rotate_left(7) ^ envelope.fingerprint);
+                mask |= 1
+                    << *self.cache.entry(key).or_insert_with(|| {
+                        let (successor, _) = self.rounds.advance_participant(participant, self.now, &batch);
+                        let outcomes = &mut self.outcomes[index];
+                        outcomes.iter().position(|known| known.votes == successor.votes).unwrap_or_else(|| {
+                            outcomes.push(successor);
+                            outcomes.len() - 1
+                        })
+                    });
+            }
+            mask
+        });
+        self.combinations.insert(masks);
+    }
+
+    fn insert_successors(&self, successors: &mut StateSet) {
+        for masks in &self.combinations {
+            let choices: [Vec<&Participant>; 3] = std::array::from_fn(|index| {
+                let outcomes = self.outcomes[index].iter().enumerate();
+                outcomes.filter(|(bit, _)| masks[index] >> bit & 1 == 1).map(|(_, outcome)| outcome).collect()
+            });
+            for state in combine_choices(choices.each_ref().map(Vec::as_slice)) {
+                insert_state(successors, state.map(|participant| *participant));
+            }
+        }
+    }
+}
