@@ -9,7 +9,7 @@ use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
 
 /// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
-const LOCK_TIMEOUT: Time = 200_000;
+const LOCK_TIMEOUT: Time = 1_000_000;
 
 pub struct Link {
     pub peer: NodeId,
@@ -32,6 +32,8 @@ pub struct Lane<State> {
     pub visited_at: AtomicI64,
     /// A worker is overdue with work from this lane.
     pub needs_repeat: AtomicBool,
+    /// Repeating adds load, which could make more work overdue. The limit breaks that cycle.
+    pub repeat_budget: Budget,
     has_drops: AtomicBool,
 }
 
@@ -60,6 +62,7 @@ impl<State> Lane<State> {
             wake_at: AtomicI64::new(Time::MIN),
             visited_at: AtomicI64::new(Time::MAX),
             needs_repeat: AtomicBool::new(false),
+            repeat_budget: Budget::new(1, 2 * period_ns, 2),
             has_drops: AtomicBool::new(false),
         }
     }

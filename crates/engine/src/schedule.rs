@@ -176,7 +176,8 @@ fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
         let overdue_at = assignment.overdue_at.load(Relaxed);
         if now >= overdue_at && assignment.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
         {
-            board.lanes[assignment.lane_index.load(Relaxed)].needs_repeat.store(true, Relaxed);
+            let lane = &board.lanes[assignment.lane_index.load(Relaxed)];
+            lane.needs_repeat.fetch_or(lane.repeat_budget.try_spend_token(now), Relaxed);
         }
         wake_at = wake_at.min(overdue_at);
     }

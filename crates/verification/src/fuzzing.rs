@@ -249,7 +249,7 @@ impl ReplicaFuzzer {
             replica.answer_request(peer, sink);
             _ = replica.take_unverified_certificate(peer).map(Certificate::parse);
         }
-        replica.repeat_work(sink);
+        replica.repeat_steps();
         replica.save_certificate(|bytes| Certificate::parse(bytes).is_ok());
         assert!(replica.get_wake_time() > self.clock.now);
     }

@@ -156,7 +156,7 @@ impl ReplicaService {
 
         let expected_duration = self.steps.get_expected_duration();
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * expected_duration;
-        duty.announce_work(board, lane_index, clock.monotonic + timeout);
+        duty.announce_work(board, lane_index, host.read_clock().monotonic + timeout);
         if self.steps.is_slow() {
             duty.leave_lanes(board, host);
         }

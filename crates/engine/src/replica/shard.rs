@@ -213,7 +213,7 @@ impl ReplicaShard {
         for index in 0..if is_repeat || clock.monotonic >= self.wake_at { self.replicas.len() } else { 0 } {
             if is_repeat {
                 let replica = self.open_replica(index, clock, effects);
-                replica.repeat_work(effects);
+                replica.repeat_steps();
                 effects.outputs.set_member(index, replica.find_output().is_some());
             } else if clock.monotonic >= self.wake_times[index] {
                 self.pending.input.set_member(index, true);

@@ -29,15 +29,9 @@ impl Replica {
         self.executor.complete_step(job);
     }
 
-    /// Offers the running steps again and resends this replica's votes, in case the thread that holds them has stalled.
-    pub fn repeat_work(&mut self, effects: &mut impl Effects) {
+    /// Offers the running steps again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
+    pub fn repeat_steps(&mut self) {
         self.executor.repeat_running_steps();
-        if self.is_unreplicated() {
-            return;
-        }
-        let is_recent = self.window.head_period >= self.period;
-        let first_slot = self.window.head.slot + i64::from(!is_recent);
-        self.get_peers().iter().for_each(|peer| self.resend_votes(peer, first_slot.., effects));
     }
 
     /// Returns the newest setpoints if this replica may sign them and their period has not ended.

@@ -6,7 +6,7 @@ use crate::retransmission::Retransmission;
 use crate::transfer::split_certificate;
 use crate::{ALARM_PERIODS, Effects, Event, RESET_PERIODS, Rejection, RestartCause, SLOT_WINDOW};
 use quorumloop_wire::{Body, Checkpoint, Message, Period, ReplicaSet, SlotIndex};
-use std::ops::RangeBounds;
+use std::ops::Range;
 
 /// After a larger backward step, the ballots that the replica has promised would block the slot for too long.
 const CLOCK_REGRESSION_PERIODS_MAX: Period = 16;
@@ -75,7 +75,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn resend_votes(&self, peer: usize, slots: impl RangeBounds<SlotIndex>, effects: &mut impl Effects) {
+    fn resend_votes(&self, peer: usize, slots: Range<SlotIndex>, effects: &mut impl Effects) {
         let head_slot = self.window.head.slot;
         for (index, slot) in [(head_slot, self.window.previous.as_ref()), (head_slot + 1, self.window.slots.front())] {
             if let Some(slot) = slot.filter(|_| slots.contains(&index)) {

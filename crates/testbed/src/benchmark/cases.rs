@@ -1,5 +1,7 @@
 //! The benchmark matrix, as scenarios.
 
+use std::collections::BTreeMap;
+
 /// A few loops with a slow step, and a few whose sensors lose frames.
 const UNEVEN_LOAD: &str = r#"
 [[load]]
@@ -42,11 +44,11 @@ pub struct Case {
 }
 
 impl Case {
-    /// Returns the scenario. Each of `overrides` is a `key = value` line that replaces the case's own.
+    /// Returns the scenario. Each of `overrides` is a `key = value` line that replaces earlier ones of that key.
     pub fn format_scenario(&self, overrides: &[String]) -> String {
-        let get_key = |line: &str| line.split('=').next().unwrap_or_default().trim().to_owned();
-        let kept = self.keys.lines().filter(|line| !overrides.iter().any(|other| get_key(other) == get_key(line)));
-        kept.chain(overrides.iter().map(String::as_str)).chain([&self.tables[..]]).collect::<Vec<_>>().join("\n")
+        let lines = self.keys.lines().chain(overrides.iter().map(String::as_str));
+        let lines: BTreeMap<_, _> = lines.map(|line| (line.split('=').next().map(str::trim), line)).collect();
+        lines.into_values().chain([&self.tables[..]]).collect::<Vec<_>>().join("\n")
     }
 }
 

@@ -221,7 +221,7 @@ impl<'a> Process<'a> {
             self.replica.apply_rules(&mut self.outbox);
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
-                self.replica.repeat_work(&mut self.outbox);
+                self.replica.repeat_steps();
             }
         }
         self.send_vote();
