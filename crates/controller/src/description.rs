@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::Xxh3;
 pub const SOURCE_COUNT_MAX: usize = 4;
 /// The most channels that one source can supply.
 pub const SOURCE_CHANNEL_COUNT_MAX: usize = 60;
+/// Every channel has a source, so this limit follows from the two above.
+pub(crate) const CHANNEL_COUNT_MAX: usize = SOURCE_COUNT_MAX * SOURCE_CHANNEL_COUNT_MAX;
 /// The most setpoints that one loop can have.
 pub const SETPOINT_COUNT_MAX: usize = 32;
 /// The most fields that an operator command can have.

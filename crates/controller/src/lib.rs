@@ -4,7 +4,9 @@
 //! only a [`Program`]: a pure function from state bytes and sensor frames to new state bytes and setpoints. Nothing in
 //! this crate depends on replication.
 
+mod c_library;
 mod channel_merge;
+mod check;
 mod closed_loop;
 mod controller;
 mod description;
@@ -13,7 +15,10 @@ pub mod math;
 mod plant;
 mod program;
 mod registry;
+mod trace;
 
+pub use c_library::LibraryError;
+pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
 pub use controller::Controller;
 pub use description::{
@@ -21,6 +26,7 @@ pub use description::{
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source,
 };
 pub use input::{AGE_UNKNOWN, Input};
-pub use plant::{Plant, PlantSettings};
+pub use plant::{NoisePlant, Plant, PlantSettings};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
+pub use trace::{Trace, TraceError, TraceOptions};

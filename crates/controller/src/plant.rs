@@ -1,5 +1,9 @@
 //! The simulated physical system that closes a loop in the testbed.
 
+use std::sync::Arc;
+
+use crate::Trace;
+
 /// A model of what one loop controls. It is not replicated, so it only needs to be repeatable for a seed.
 pub trait Plant: Send {
     /// Advances the model by `elapsed_s` with the setpoints that the actuator `applied` or held. After a pause
@@ -12,6 +16,10 @@ pub trait Plant: Send {
 
     /// Starts a disturbance. `kind` is one of the event kinds registered with the plant.
     fn start_event(&mut self, _kind: &str) {}
+
+    /// Replaces the model's frequency, voltage or both with `trace`, starting now. A plant that implements this
+    /// registers the event kind `trace`.
+    fn follow_trace(&mut self, _trace: Arc<Trace>) {}
 }
 
 /// What distinguishes one loop's plant from another's.
@@ -22,4 +30,35 @@ pub struct PlantSettings {
     pub seed: u64,
     /// A factor on the sensor noise: 1 is nominal and 0 is none.
     pub noise_scale: f64,
+}
+
+impl PlantSettings {
+    /// Returns a seed that differs between loops.
+    pub fn compute_loop_seed(&self) -> u64 {
+        self.seed ^ fastrand::Rng::with_seed(self.loop_id.into()).u64(..)
+    }
+}
+
+/// The plant of a controller that has no model: every channel reads uniform noise between -1 and 1, times the noise
+/// scale, whatever the setpoints are.
+pub struct NoisePlant {
+    generator: fastrand::Rng,
+    amplitude: f32,
+}
+
+impl NoisePlant {
+    pub fn new(settings: &PlantSettings) -> Self {
+        Self {
+            generator: fastrand::Rng::with_seed(settings.compute_loop_seed()),
+            amplitude: settings.noise_scale as f32,
+        }
+    }
+}
+
+impl Plant for NoisePlant {
+    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {}
+
+    fn sample(&mut self, channels: &mut [f32]) {
+        channels.fill_with(|| self.amplitude * (2.0 * self.generator.f32() - 1.0));
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{Controller, DescriptionError, Plant, PlantSettings, Program};
+use crate::{Controller, DescriptionError, Plant, PlantSettings, Program, Trace};
 
 type PlantFactory = dyn Fn(&PlantSettings) -> Box<dyn Plant> + Send + Sync;
 
@@ -18,6 +18,14 @@ pub struct Registration {
 }
 
 impl Registration {
+    pub(crate) fn new<P: Plant + 'static>(
+        program: Program,
+        create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
+        event_kinds: Vec<String>,
+    ) -> Self {
+        Self { program, event_kinds, plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))) }
+    }
+
     pub fn create_plant(&self, settings: &PlantSettings) -> Box<dyn Plant> {
         (self.plant_factory)(settings)
     }
@@ -54,16 +62,16 @@ impl Registry {
         create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
         event_kinds: &[&str],
     ) -> Result<(), RegistryError> {
-        let program = Program::new(controller)?;
-        let name = program.get_description().name.clone();
+        let event_kinds = event_kinds.iter().map(|&kind| kind.to_owned()).collect();
+        self.insert(Registration::new(Program::new(controller)?, create_plant, event_kinds))
+    }
+
+    /// Adds `registration`, for example one from [`Registration::load_library`], under the name in its description.
+    pub fn insert(&mut self, registration: Registration) -> Result<(), RegistryError> {
+        let name = registration.program.get_description().name.clone();
         if self.registrations.contains_key(&name) {
             return Err(RegistryError::DuplicateName { name });
         }
-        let registration = Registration {
-            program,
-            event_kinds: event_kinds.iter().map(|&kind| kind.to_owned()).collect(),
-            plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))),
-        };
         self.registrations.insert(name, registration);
         Ok(())
     }
@@ -73,6 +81,13 @@ impl Registry {
             name: name.to_owned(),
             known_names: self.get_names().map(str::to_owned).collect(),
         })
+    }
+
+    /// Returns the variant of controller `name` for the grid that `trace` was recorded on: the controller `NAME-50hz`
+    /// or `NAME-60hz` if it is registered, and otherwise `name` itself.
+    pub fn get_for_trace(&self, name: &str, trace: &Trace) -> Result<&Registration, RegistryError> {
+        let variant_name = trace.get_nominal_frequency_hz().map(|frequency_hz| format!("{name}-{frequency_hz}hz"));
+        variant_name.and_then(|name| self.registrations.get(&name)).map_or_else(|| self.get(name), Ok)
     }
 
     /// Returns the registered names in alphabetical order.

@@ -32,7 +32,7 @@ pub fn register_controllers(registry: &mut Registry) {
             let settings = Settings { tracking, ..profile.clone() };
             let controller = InverterController::new(format!("{name}{suffix}"), settings);
             let create_plant = move |settings: &PlantSettings| InverterPlant::new(settings, grid);
-            if let Err(error) = registry.register(controller, create_plant, &EVENT_KINDS) {
+            if let Err(error) = registry.register(controller, create_plant, &[&EVENT_KINDS[..], &["trace"]].concat()) {
                 panic!("{error}");
             }
         }

@@ -5,13 +5,15 @@ mod events;
 mod grid;
 mod noise;
 
+use std::sync::Arc;
+
 use battery::{AMBIENT_CELSIUS, Battery, SERIES_CELL_COUNT};
 pub use events::EVENT_KINDS;
 use events::{Disturbance, Events};
 use grid::Grid;
 pub use grid::GridModel;
 use noise::Noise;
-use quorumloop_controller::{Plant, PlantSettings, math};
+use quorumloop_controller::{Plant, PlantSettings, Trace, math};
 
 use crate::get_default_dispatch_kw;
 use crate::grid_support::Power;
@@ -34,11 +36,13 @@ pub struct InverterPlant {
     is_breaker_closed: bool,
     frequency_hz: f64,
     frequency_rate_hz_per_s: f64,
-    voltage_pu: f64,
+    phase_voltages_pu: [f64; 3],
     grid: Grid,
     battery: Battery,
     events: Events,
     disturbance: Disturbance,
+    /// The trace that the grid follows, and the time at which it started.
+    trace: Option<(Arc<Trace>, f64)>,
     noise: Noise,
     /// The latest readings; the slow channels keep theirs between updates.
     readings: [f32; channel::FEEDBACK.start],
@@ -55,11 +59,12 @@ impl InverterPlant {
             is_breaker_closed: true,
             frequency_hz: model.nominal_frequency_hz,
             frequency_rate_hz_per_s: 0.0,
-            voltage_pu: 1.0,
+            phase_voltages_pu: [1.0; 3],
             grid: Grid::new(&model),
             battery: Battery::new(0.45 + 0.01 * f64::from(settings.loop_id % 11)),
             events: Events::default(),
             disturbance: Disturbance::default(),
+            trace: None,
             noise: Noise::new(settings),
             readings: [0.0; channel::FEEDBACK.start],
             next_slow_sample_s: 0.0,
@@ -83,29 +88,39 @@ impl InverterPlant {
         let loss_mw = if self.disturbance.is_generation_lost { self.model.generation_loss_mw } else { 0.0 };
         self.grid.advance(elapsed_s, site_surplus_mw - loss_mw);
 
-        let frequency_hz =
-            self.model.nominal_frequency_hz + self.grid.deviation_hz + self.disturbance.frequency_offset_hz;
-        self.frequency_rate_hz_per_s = math::clamp((frequency_hz - self.frequency_hz) / elapsed_s, -5.0, 5.0);
+        let (traced_frequency_hz, traced_voltages_pu) = self.trace.as_ref().map_or((None, None), |(trace, start_s)| {
+            (
+                trace.interpolate_frequency_hz(self.time_s - start_s),
+                trace.interpolate_voltages_pu(self.time_s - start_s),
+            )
+        });
+        let frequency_hz = traced_frequency_hz.unwrap_or(self.model.nominal_frequency_hz + self.grid.deviation_hz)
+            + self.disturbance.frequency_offset_hz;
+        self.frequency_rate_hz_per_s = ((frequency_hz - self.frequency_hz) / elapsed_s).clamp(-5.0, 5.0);
         self.frequency_hz = frequency_hz;
         let rise_pu = GRID_RESISTANCE_PU * self.power.active_pu + GRID_REACTANCE_PU * self.power.reactive_pu;
-        self.voltage_pu = math::max(1.0 + self.disturbance.voltage_offset_pu + rise_pu, 0.0);
+        // This argument order keeps the NaN of a gap in the trace, which then reads as a failed sensor.
+        let add_offsets = |grid_pu| math::max(0.0, grid_pu + self.disturbance.voltage_offset_pu + rise_pu);
+        self.phase_voltages_pu = traced_voltages_pu.unwrap_or([1.0; 3]).map(add_offsets);
     }
 
     fn sample_fast_channels(&mut self) {
         let [active_kw, reactive_kvar] = self.power.to_kilo_units();
         let apparent_kva = (active_kw * active_kw + reactive_kvar * reactive_kvar).sqrt();
-        let phase_voltage_v = self.voltage_pu * NOMINAL_PHASE_VOLTAGE_V;
+        let voltage_pu = self.phase_voltages_pu.iter().sum::<f64>() * (1.0 / 3.0);
+        let phase_voltage_v = voltage_pu * NOMINAL_PHASE_VOLTAGE_V;
         let phase_current_a = f64::from(apparent_kva) * 1000.0 / (3.0 * math::max(phase_voltage_v, 1.0));
         let breaker_bit = if self.is_breaker_closed { switch::BREAKER_CLOSED } else { 0 };
 
         let readings = &mut self.readings;
-        readings[channel::PHASE_VOLTAGES].fill(phase_voltage_v as f32);
+        readings[channel::PHASE_VOLTAGES]
+            .copy_from_slice(&self.phase_voltages_pu.map(|phase_pu| (phase_pu * NOMINAL_PHASE_VOLTAGE_V) as f32));
         readings[channel::PHASE_CURRENTS].fill(math::min(phase_current_a, PHASE_CURRENT_MAX_A) as f32);
         readings[channel::FREQUENCY] = self.frequency_hz as f32;
         readings[channel::FREQUENCY_RATE] = self.frequency_rate_hz_per_s as f32;
         readings[channel::ACTIVE_POWER] = active_kw;
         readings[channel::REACTIVE_POWER] = reactive_kvar;
-        readings[channel::GRID_VOLTAGE] = self.voltage_pu as f32;
+        readings[channel::GRID_VOLTAGE] = voltage_pu as f32;
         readings[channel::DC_VOLTAGE] = self.battery.voltage_v as f32;
         readings[channel::DC_CURRENT] = self.battery.current_a as f32;
         readings[channel::RACK_CURRENTS].fill(self.battery.current_a as f32 / channel::RACK_CURRENTS.len() as f32);
@@ -158,5 +173,9 @@ impl Plant for InverterPlant {
 
     fn start_event(&mut self, kind: &str) {
         self.events.start(kind, self.time_s);
+    }
+
+    fn follow_trace(&mut self, trace: Arc<Trace>) {
+        self.trace = Some((trace, self.time_s));
     }
 }

@@ -33,9 +33,8 @@ impl Noise {
         amplitudes[channel::CELL_TEMPERATURES.start..=channel::AMBIENT_TEMPERATURE].fill(0.02);
         amplitudes[channel::INSULATION_RESISTANCE] = 0.005;
         amplitudes[channel::HYDROGEN] = 0.5;
-        let loop_seed = fastrand::Rng::with_seed(settings.loop_id.into()).u64(..);
         Self {
-            generator: fastrand::Rng::with_seed(settings.seed ^ loop_seed),
+            generator: fastrand::Rng::with_seed(settings.compute_loop_seed()),
             factors: amplitudes.map(|amplitude| (amplitude * settings.noise_scale / 32768.0) as f32),
         }
     }

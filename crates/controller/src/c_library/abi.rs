@@ -1,0 +1,161 @@
+//! The structures of `include/quorumloop.h`, and their conversion to owned descriptions.
+
+use std::ffi::{CStr, c_char, c_void};
+
+use crate::{Channel, CommandField, Description, Setpoint, Source};
+
+pub const ABI_VERSION: u32 = 1;
+/// Above every limit of a description. It stops a garbage count from being used as an array length.
+const ARRAY_LENGTH_MAX: usize = 1024;
+
+#[repr(C)]
+pub struct RawChannel {
+    name: *const c_char,
+    unit: *const c_char,
+    is_feedback: bool,
+    feedback_setpoint: u32,
+}
+
+#[repr(C)]
+pub struct RawSource {
+    name: *const c_char,
+    channel_indexes: *const u32,
+    channel_count: usize,
+}
+
+#[repr(C)]
+pub struct RawSetpoint {
+    name: *const c_char,
+    unit: *const c_char,
+    safe_value: f32,
+}
+
+#[repr(C)]
+pub struct RawCommandField {
+    name: *const c_char,
+    minimum: f32,
+    maximum: f32,
+}
+
+#[repr(C)]
+pub struct RawInput {
+    pub period: i64,
+    pub period_ns: i64,
+    pub loop_id: u32,
+    pub elapsed_periods: u32,
+    pub is_state_lost: bool,
+    pub values: *const f32,
+    pub ages: *const u16,
+    pub command: *const f32,
+}
+
+pub type InitializePlant = unsafe extern "C" fn(*mut c_void, u32, u64, f64);
+pub type AdvancePlant = unsafe extern "C" fn(*mut c_void, f64, *const f32);
+pub type SamplePlant = unsafe extern "C" fn(*mut c_void, *mut f32);
+pub type StartEvent = unsafe extern "C" fn(*mut c_void, usize);
+
+#[repr(C)]
+pub struct RawPlant {
+    pub state_size: usize,
+    pub initialize: Option<InitializePlant>,
+    pub advance: Option<AdvancePlant>,
+    pub sample: Option<SamplePlant>,
+    event_kinds: *const *const c_char,
+    event_kind_count: usize,
+    pub start_event: Option<StartEvent>,
+}
+
+pub type InitializeState = unsafe extern "C" fn(*mut c_void, u32);
+pub type Step = unsafe extern "C" fn(*mut c_void, *const RawInput, *mut f32);
+pub type WriteSafeSetpoints = unsafe extern "C" fn(*mut f32);
+
+/// A reference to this type or to [`RawPlant`] exists only for a structure that a library returned, so its non-null
+/// pointers are valid as the header requires.
+#[repr(C)]
+pub struct RawController {
+    abi_version: u32,
+    version: u32,
+    name: *const c_char,
+    pub parameter_hash: u64,
+    channels: *const RawChannel,
+    channel_count: usize,
+    sources: *const RawSource,
+    source_count: usize,
+    setpoints: *const RawSetpoint,
+    setpoint_count: usize,
+    command_fields: *const RawCommandField,
+    command_field_count: usize,
+    pub state_size: usize,
+    pub initialize_state: Option<InitializeState>,
+    pub step: Option<Step>,
+    pub write_safe_setpoints: Option<WriteSafeSetpoints>,
+    pub plant: Option<&'static RawPlant>,
+}
+
+impl RawController {
+    pub fn read_description(&self) -> Result<Description, String> {
+        // SAFETY: the header requires each pointer to be null or to point to a C string, or to an array of the length
+        // beside it.
+        unsafe {
+            let channels = read_array("channels", self.channels, self.channel_count)?.iter().map(|channel| Channel {
+                name: read_string(channel.name),
+                unit: read_string(channel.unit),
+                feedback_setpoint: channel.is_feedback.then_some(channel.feedback_setpoint as usize),
+            });
+            let sources = read_array("sources", self.sources, self.source_count)?.iter().map(|source| {
+                let indexes = read_array("channel_indexes", source.channel_indexes, source.channel_count)?;
+                Ok(Source::new(read_string(source.name), indexes.iter().map(|&index| index as usize)))
+            });
+            let setpoints = read_array("setpoints", self.setpoints, self.setpoint_count)?.iter().map(|setpoint| {
+                Setpoint::new(read_string(setpoint.name), read_string(setpoint.unit), setpoint.safe_value)
+            });
+            let command_fields = read_array("command_fields", self.command_fields, self.command_field_count)?
+                .iter()
+                .map(|field| CommandField::new(read_string(field.name), field.minimum..=field.maximum));
+            Ok(Description {
+                name: read_string(self.name),
+                version: self.version,
+                channels: channels.collect(),
+                sources: sources.collect::<Result<_, String>>()?,
+                setpoints: setpoints.collect(),
+                command_fields: command_fields.collect(),
+            })
+        }
+    }
+}
+
+impl RawPlant {
+    pub fn read_event_kinds(&self) -> Result<Vec<String>, String> {
+        // SAFETY: the header requires `event_kinds` to be null or to point to `event_kind_count` C strings.
+        unsafe {
+            let kinds = read_array("event_kinds", self.event_kinds, self.event_kind_count)?;
+            Ok(kinds.iter().map(|&kind| read_string(kind)).collect())
+        }
+    }
+}
+
+/// # Safety
+///
+/// `pointer` is null, or points to `length` elements that outlive the result.
+unsafe fn read_array<'a, T>(field: &str, pointer: *const T, length: usize) -> Result<&'a [T], String> {
+    match length {
+        0 => Ok(&[]),
+        _ if length > ARRAY_LENGTH_MAX => Err(format!("the count of {field} is {length}, above every limit")),
+        _ if pointer.is_null() => Err(format!("{field} is NULL, but its count is {length}")),
+        // SAFETY: guaranteed by the caller.
+        _ => Ok(unsafe { std::slice::from_raw_parts(pointer, length) }),
+    }
+}
+
+/// Returns an empty string for a null pointer.
+///
+/// # Safety
+///
+/// `pointer` is null, or points to a C string.
+unsafe fn read_string(pointer: *const c_char) -> String {
+    if pointer.is_null() {
+        return String::new();
+    }
+    // SAFETY: guaranteed by the caller.
+    unsafe { CStr::from_ptr(pointer) }.to_string_lossy().into_owned()
+}

@@ -1,0 +1,88 @@
+//! Calls a library's controller functions.
+
+use std::ffi::c_void;
+use std::mem::MaybeUninit;
+
+use arrayvec::ArrayVec;
+
+use super::abi::{InitializeState, RawController, RawInput, Step, WriteSafeSetpoints};
+use crate::description::CHANNEL_COUNT_MAX;
+use crate::program::ErasedController;
+use crate::{Input, STATE_SIZE_MAX};
+
+/// Only `Program` calls this type, with slices of the lengths that the library declared.
+pub struct LibraryController {
+    state_size: usize,
+    parameter_hash: u64,
+    initialize_state: Option<InitializeState>,
+    step: Step,
+    write_safe_setpoints: Option<WriteSafeSetpoints>,
+}
+
+impl LibraryController {
+    pub fn new(raw: &RawController, file_hash: u64) -> Result<Self, String> {
+        Ok(Self {
+            state_size: raw.state_size,
+            parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
+            initialize_state: raw.initialize_state,
+            step: raw.step.ok_or("step is NULL")?,
+            write_safe_setpoints: raw.write_safe_setpoints,
+        })
+    }
+}
+
+/// Passes an aligned copy of `state` to `function`, and copies the result back.
+fn call_with_aligned_state(state: &mut [u8], function: impl FnOnce(*mut c_void)) {
+    #[repr(align(64))]
+    struct Buffer([MaybeUninit<u8>; STATE_SIZE_MAX]);
+
+    let mut buffer = Buffer([const { MaybeUninit::uninit() }; STATE_SIZE_MAX]);
+    let aligned_state = buffer.0[..state.len()].write_copy_of_slice(state);
+    function(aligned_state.as_mut_ptr().cast());
+    state.copy_from_slice(aligned_state);
+}
+
+impl ErasedController for LibraryController {
+    fn get_state_size(&self) -> usize {
+        self.state_size
+    }
+
+    fn get_parameter_hash(&self) -> u64 {
+        self.parameter_hash
+    }
+
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
+        if let Some(initialize_state) = self.initialize_state {
+            // SAFETY: the state is aligned, zeroed and of the declared size.
+            call_with_aligned_state(state, |state| unsafe { initialize_state(state, loop_id) });
+        }
+    }
+
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
+        let mut values = ArrayVec::<f32, CHANNEL_COUNT_MAX>::new();
+        let mut ages = ArrayVec::<u16, CHANNEL_COUNT_MAX>::new();
+        values.extend(input.values.iter().map(|value| value.get()));
+        ages.extend(input.ages.iter().map(|age| age.get()));
+        let raw_input = RawInput {
+            period: input.period,
+            period_ns: input.period_ns,
+            loop_id: input.loop_id,
+            elapsed_periods: input.elapsed_periods,
+            is_state_lost: input.is_state_lost,
+            values: values.as_ptr(),
+            ages: ages.as_ptr(),
+            command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
+        };
+        // SAFETY: every array is aligned, has the declared length and outlives the call.
+        call_with_aligned_state(state, |state| unsafe { (self.step)(state, &raw_input, setpoints.as_mut_ptr()) });
+    }
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        assert_eq!(held.len(), declared.len(), "held length differs from the setpoint count");
+        match self.write_safe_setpoints {
+            // SAFETY: `held` has one value per declared setpoint.
+            Some(write_safe_setpoints) => unsafe { write_safe_setpoints(held.as_mut_ptr()) },
+            None => held.copy_from_slice(declared),
+        }
+    }
+}

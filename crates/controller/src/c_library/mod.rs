@@ -1,0 +1,80 @@
+//! Loads a controller from a shared library that implements `include/quorumloop.h`.
+//!
+//! The library runs in the replica's process, so it is trusted like the replica's own code. It is never unloaded, which
+//! keeps its function pointers valid.
+
+#![expect(unsafe_code, reason = "this is the C boundary")]
+
+mod abi;
+mod controller;
+mod plant;
+
+use std::hint::black_box;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use abi::{ABI_VERSION, RawController};
+use controller::LibraryController;
+use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
+use plant::{LibraryPlant, PlantModel};
+
+use crate::{NoisePlant, Program, Registration, math};
+
+/// A shared library that cannot be used as a controller.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("controller library {}: {reason}", path.display())]
+pub struct LibraryError {
+    pub path: PathBuf,
+    pub reason: String,
+}
+
+impl Registration {
+    /// Loads the controller, and the plant if there is one, from the shared library at `path`. This runs the library's
+    /// code in the calling process.
+    pub fn load_library(path: &Path) -> Result<Self, LibraryError> {
+        load_registration(path).map_err(|reason| LibraryError { path: path.to_owned(), reason })
+    }
+}
+
+fn load_registration(path: &Path) -> Result<Registration, String> {
+    // An absolute path keeps the dynamic loader from searching its own directories for the name.
+    let path = path.canonicalize().map_err(|error| error.to_string())?;
+    let file_hash = math::hash_bytes(&std::fs::read(&path).map_err(|error| error.to_string())?);
+    let raw = open_library(&path)?;
+    if black_box(f32::MIN_POSITIVE) / black_box(2.0) == 0.0 {
+        return Err(
+            "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
+        );
+    }
+    let controller = Box::new(LibraryController::new(raw, file_hash)?);
+    let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
+    let Some(raw_plant) = raw.plant else {
+        return Ok(Registration::new(program, NoisePlant::new, Vec::new()));
+    };
+    let model = Arc::new(PlantModel::new(raw_plant, program.get_description())?);
+    let event_kinds = model.event_kinds.clone();
+    Ok(Registration::new(program, move |settings| LibraryPlant::new(model.clone(), settings), event_kinds))
+}
+
+fn open_library(path: &Path) -> Result<&'static RawController, String> {
+    // SAFETY: the user named this library as the controller, and so vouches for its initialisers. RTLD_NOW reports a
+    // missing symbol here instead of in a control step.
+    let library = unsafe { Library::open(Some(path), RTLD_NOW | RTLD_LOCAL) }.map_err(|error| error.to_string())?;
+    let library = Box::leak(Box::new(library));
+    // SAFETY: the header declares this signature.
+    let get_controller =
+        unsafe { library.get::<unsafe extern "C" fn() -> *const RawController>(b"quorumloop_get_controller") }
+            .map_err(|_| "it does not export the function quorumloop_get_controller")?;
+    // SAFETY: the function has no precondition.
+    let raw = unsafe { get_controller() };
+    if raw.is_null() {
+        return Err("quorumloop_get_controller returned NULL".to_owned());
+    }
+    // SAFETY: every version of the structure begins with this field.
+    let abi_version = unsafe { raw.cast::<u32>().read() };
+    if abi_version != ABI_VERSION {
+        return Err(format!("abi_version is {abi_version}, expected {ABI_VERSION}"));
+    }
+    // SAFETY: the structure has this version's layout, and the header requires it to stay valid and unchanged.
+    Ok(unsafe { &*raw })
+}

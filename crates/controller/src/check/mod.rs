@@ -1,0 +1,200 @@
+//! Tests whether a controller is safe to replicate.
+//!
+//! The check records closed-loop runs, then executes the recorded steps again in the ways that replicas do and compares
+//! every bit. It finds impurity only on the paths that the recorded inputs reach.
+
+mod recording;
+mod report;
+
+use std::sync::Barrier;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use recording::{RecordedStep, StepOutput, record_steps};
+pub use report::{CheckReport, Finding, Trial};
+
+use crate::channel_merge::CHANNEL_STATE_SIZE;
+use crate::{Program, Registration, StepError};
+
+const TIMING_PASS_COUNT: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct CheckSettings {
+    pub period_ns: i64,
+    /// The periods to record for each of 4 loops. Each recorded step holds two copies of the state in memory.
+    pub period_count: usize,
+    pub thread_count: usize,
+    pub step_budget: Duration,
+    /// The delay before the last trial.
+    pub delay: Duration,
+    pub seed: u64,
+}
+
+impl Default for CheckSettings {
+    fn default() -> Self {
+        Self {
+            period_ns: 2_000_000,
+            period_count: 1000,
+            thread_count: 4,
+            step_budget: Duration::from_micros(500),
+            delay: Duration::from_millis(1100),
+            seed: 1,
+        }
+    }
+}
+
+/// Reports nondeterminism, hidden global state, failed steps, and the step time against its budget.
+pub fn check_controller(registration: &Registration, settings: &CheckSettings) -> CheckReport {
+    let steps = record_steps(registration, settings);
+    let replay = Replay { program: &registration.program, steps: &steps };
+    let mut findings: Vec<_> = [
+        replay.find_step_failure(),
+        replay.compare_initial_states(),
+        replay.compare_repetitions(),
+        replay.compare_after_candidates(settings.seed),
+        replay.compare_in_random_order(Trial::RandomOrder, settings.seed),
+        replay.compare_on_threads(settings),
+        replay.compare_after_delay(settings),
+    ]
+    .into_iter()
+    .flatten()
+    .collect();
+
+    let step_times = replay.measure_sorted_step_times();
+    let step_time_max = step_times.last().copied().unwrap_or_default();
+    if step_time_max > settings.step_budget {
+        findings.push(Finding::OverBudget { step_time: step_time_max, budget: settings.step_budget });
+    }
+    let step_time_median = step_times.get(step_times.len() / 2).copied().unwrap_or_default();
+    CheckReport {
+        findings,
+        step_count: steps.len(),
+        step_time_median,
+        step_time_max,
+        step_budget: settings.step_budget,
+    }
+}
+
+struct Replay<'a> {
+    program: &'a Program,
+    steps: &'a [RecordedStep],
+}
+
+impl Replay<'_> {
+    fn find_step_failure(&self) -> Option<Finding> {
+        self.steps.iter().find_map(|RecordedStep { input, outcome }| {
+            let error = outcome.as_ref().err()?.clone();
+            Some(Finding::StepFailure { loop_id: input.context.loop_id, period: input.context.period, error })
+        })
+    }
+
+    fn compare_initial_states(&self) -> Option<Finding> {
+        let loops = self.steps.chunk_by(|first, second| first.input.context.loop_id == second.input.context.loop_id);
+        loops.map(|steps| &steps[0]).find_map(|step| {
+            let mut state = step.input.state.clone();
+            self.program.write_initial_state(step.input.context.loop_id, &mut state);
+            Some(create_mismatch(Trial::InitialState, step, self.describe_state_difference(&step.input.state, &state)?))
+        })
+    }
+
+    fn compare_repetitions(&self) -> Option<Finding> {
+        self.steps.iter().find_map(|step| {
+            let [first, second] = [(); 2].map(|()| step.input.execute(self.program));
+            Some(create_mismatch(Trial::Repetition, step, self.describe_difference(&first, &second)?))
+        })
+    }
+
+    /// The candidates are the step with one source absent, and with another period's frames.
+    fn compare_after_candidates(&self, seed: u64) -> Option<Finding> {
+        let mut generator = Rng::with_seed(seed);
+        self.steps.iter().find_map(|step| {
+            let mut candidate = step.input.clone();
+            let source_index = generator.usize(..candidate.frames.len());
+            candidate.frames[source_index].clear();
+            _ = candidate.execute(self.program);
+            candidate.frames.clone_from(&self.steps[generator.usize(..self.steps.len())].input.frames);
+            _ = candidate.execute(self.program);
+            self.compare_with_recording(Trial::DiscardedCandidates, step)
+        })
+    }
+
+    fn compare_in_random_order(&self, trial: Trial, seed: u64) -> Option<Finding> {
+        let mut steps: Vec<_> = self.steps.iter().collect();
+        Rng::with_seed(seed).shuffle(&mut steps);
+        steps.into_iter().find_map(|step| self.compare_with_recording(trial, step))
+    }
+
+    fn compare_on_threads(&self, settings: &CheckSettings) -> Option<Finding> {
+        let barrier = &Barrier::new(settings.thread_count);
+        std::thread::scope(|scope| {
+            let spawn_thread = |thread_index| {
+                scope.spawn(move || {
+                    barrier.wait();
+                    self.compare_in_random_order(Trial::Threads, settings.seed ^ thread_index as u64)
+                })
+            };
+            let threads: Vec<_> = (0..settings.thread_count).map(spawn_thread).collect();
+            threads.into_iter().find_map(|thread| thread.join().expect("Program catches a controller's panic"))
+        })
+    }
+
+    fn compare_after_delay(&self, settings: &CheckSettings) -> Option<Finding> {
+        std::thread::sleep(settings.delay);
+        self.steps.iter().find_map(|step| self.compare_with_recording(Trial::Delay, step))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "this clock times steps and is no input of one")]
+    fn measure_sorted_step_times(&self) -> Vec<Duration> {
+        let mut step_times = vec![Duration::MAX; self.steps.len()];
+        for _ in 0..TIMING_PASS_COUNT {
+            for (step, step_time) in self.steps.iter().zip(&mut step_times) {
+                _ = step.input.execute_wrapped(self.program, |call| {
+                    let start = Instant::now();
+                    let result = call();
+                    *step_time = start.elapsed().min(*step_time);
+                    result
+                });
+            }
+        }
+        step_times.sort_unstable();
+        step_times
+    }
+
+    fn compare_with_recording(&self, trial: Trial, step: &RecordedStep) -> Option<Finding> {
+        let difference = self.describe_difference(&step.outcome, &step.input.execute(self.program))?;
+        Some(create_mismatch(trial, step, difference))
+    }
+
+    fn describe_difference(
+        &self,
+        first: &Result<StepOutput, StepError>,
+        second: &Result<StepOutput, StepError>,
+    ) -> Option<String> {
+        let (first, second) = match (first, second) {
+            (Ok(first), Ok(second)) => (first, second),
+            (Err(_), Err(_)) => return None,
+            (Err(error), Ok(_)) | (Ok(_), Err(error)) => return Some(format!("one of two executions failed: {error}")),
+        };
+        let Some(index) = find_difference(&first.setpoints, &second.setpoints) else {
+            return self.describe_state_difference(&first.state, &second.state);
+        };
+        let name = &self.program.get_description().setpoints[index].name;
+        Some(format!("setpoint \"{name}\" was {:?}, then {:?}", first.setpoints[index], second.setpoints[index]))
+    }
+
+    /// Gives the offset within the controller's own state.
+    fn describe_state_difference(&self, first: &[u8], second: &[u8]) -> Option<String> {
+        let start = self.program.get_description().channels.len() * CHANNEL_STATE_SIZE;
+        let (first, second) = (&first[start..], &second[start..]);
+        let offset = find_difference(first, second)?;
+        Some(format!("state byte {offset} was {:#04x}, then {:#04x}", first[offset], second[offset]))
+    }
+}
+
+fn find_difference<T: PartialEq>(first: &[T], second: &[T]) -> Option<usize> {
+    first.iter().zip(second).position(|(first, second)| first != second)
+}
+
+fn create_mismatch(trial: Trial, step: &RecordedStep, difference: String) -> Finding {
+    Finding::Mismatch { trial, loop_id: step.input.context.loop_id, period: step.input.context.period, difference }
+}

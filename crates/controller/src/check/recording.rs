@@ -1,0 +1,119 @@
+//! Records the steps that the check replays.
+
+use fastrand::Rng;
+
+use super::CheckSettings;
+use crate::{ClosedLoop, PlantSettings, Program, Registration, StepContext, StepError};
+
+pub const LOOP_COUNT: u32 = 4;
+/// Readings that real sensors produce and that control laws tend to mishandle.
+const SPECIAL_READINGS: [f32; 5] = [f32::NAN, f32::INFINITY, 0.0, -0.0, f32::from_bits(1)];
+
+/// Everything that a step depends on.
+#[derive(Clone)]
+pub struct StepInput {
+    pub context: StepContext,
+    pub frames: Vec<Vec<u8>>,
+    pub command: Option<Vec<f32>>,
+    pub state: Vec<u8>,
+}
+
+pub struct StepOutput {
+    pub state: Vec<u8>,
+    pub setpoints: Vec<f32>,
+}
+
+pub struct RecordedStep {
+    pub input: StepInput,
+    pub outcome: Result<StepOutput, StepError>,
+}
+
+impl StepInput {
+    /// Executes the step. `wrap_call` runs its argument, which is the step without the copies around it.
+    pub fn execute_wrapped(
+        &self,
+        program: &Program,
+        wrap_call: impl FnOnce(&mut dyn FnMut() -> Result<(), StepError>) -> Result<(), StepError>,
+    ) -> Result<StepOutput, StepError> {
+        let frames: Vec<&[u8]> = self.frames.iter().map(Vec::as_slice).collect();
+        let (mut state, mut setpoints) = (self.state.clone(), program.get_default_setpoints());
+        let command = self.command.as_deref();
+        wrap_call(&mut || {
+            program.execute_step_with_command(&self.context, &frames, command, &mut state, &mut setpoints)
+        })?;
+        Ok(StepOutput { state, setpoints })
+    }
+
+    pub fn execute(&self, program: &Program) -> Result<StepOutput, StepError> {
+        self.execute_wrapped(program, |call| call())
+    }
+}
+
+/// Runs loop 0 undisturbed, loop 1 with events and commands, and the others also with bad readings, skipped periods
+/// and lost state. A loop's recording ends at its first failed step.
+pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Vec<RecordedStep> {
+    let mut generator = Rng::with_seed(settings.seed);
+    let mut steps = Vec::new();
+    for loop_id in 0..LOOP_COUNT {
+        let plant = registration.create_plant(&PlantSettings { loop_id, seed: settings.seed, noise_scale: 1.0 });
+        let mut closed_loop = ClosedLoop::new(registration.program.clone(), plant, loop_id, settings.period_ns);
+        for _ in 0..settings.period_count {
+            if loop_id >= 1 && generator.u32(..100) == 0 {
+                change_conditions(&mut closed_loop, &registration.event_kinds, &mut generator);
+            }
+            closed_loop.sample_plant();
+            if loop_id >= 2 {
+                inject_input_fault(&mut closed_loop, &mut generator);
+            }
+            let step = record_step(&mut closed_loop);
+            let has_failed = step.outcome.is_err();
+            steps.push(step);
+            if has_failed {
+                break;
+            }
+        }
+    }
+    steps
+}
+
+fn change_conditions(closed_loop: &mut ClosedLoop, event_kinds: &[String], generator: &mut Rng) {
+    if let Some(kind) = generator.choice(event_kinds) {
+        closed_loop.plant.start_event(kind);
+    }
+    let fields = &closed_loop.program.get_description().command_fields;
+    closed_loop.command = (!fields.is_empty() && generator.bool()).then(|| {
+        let shares = fields.iter().map(|field| (field, generator.f32()));
+        shares.map(|(field, share)| (1.0 - share) * field.range.start() + share * field.range.end()).collect()
+    });
+}
+
+fn inject_input_fault(closed_loop: &mut ClosedLoop, generator: &mut Rng) {
+    // The last loop starts with no reading at all, as after a cold start while the sensors are down.
+    let is_start_without_readings = closed_loop.context.loop_id == LOOP_COUNT - 1 && closed_loop.context.period < 2;
+    match generator.u32(..100) {
+        _ if is_start_without_readings => closed_loop.readings.fill(f32::NAN),
+        0 => closed_loop.context.is_state_lost = true,
+        1 => (0..generator.u32(1..200)).for_each(|_| closed_loop.skip_period()),
+        2..5 => closed_loop.readings.fill(f32::NAN),
+        5..15 => {
+            let channel_index = generator.usize(..closed_loop.readings.len());
+            closed_loop.readings[channel_index] = SPECIAL_READINGS[generator.usize(..SPECIAL_READINGS.len())];
+        }
+        _ => {}
+    }
+}
+
+fn record_step(closed_loop: &mut ClosedLoop) -> RecordedStep {
+    let input = StepInput {
+        context: closed_loop.context,
+        frames: closed_loop.encode_frames(),
+        command: closed_loop.command.clone(),
+        state: closed_loop.state.clone(),
+    };
+    let outcome = closed_loop.execute_step().map(|setpoints| {
+        closed_loop.applied.clone_from(&setpoints);
+        closed_loop.finish_period();
+        StepOutput { state: closed_loop.state.clone(), setpoints }
+    });
+    RecordedStep { input, outcome }
+}

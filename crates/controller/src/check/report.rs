@@ -1,0 +1,103 @@
+//! What the check of a controller found.
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::StepError;
+
+/// A way of executing recorded steps again. A pure step gives the recorded result in all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// The initial state of each loop, computed again.
+    InitialState,
+    /// Each step twice in a row.
+    Repetition,
+    /// Each step after other candidates for the same period, whose results are discarded.
+    DiscardedCandidates,
+    /// All loops' steps in random order.
+    RandomOrder,
+    /// All steps on several threads at once.
+    Threads,
+    /// All steps after a delay, which exposes a clock with a resolution of one second.
+    Delay,
+}
+
+/// A reason why a controller cannot be replicated.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Finding {
+    /// The same state and input gave another result; `difference` describes the first one in `trial`.
+    Mismatch {
+        trial: Trial,
+        loop_id: u32,
+        period: i64,
+        difference: String,
+    },
+    /// A step panicked or gave a non-finite setpoint.
+    StepFailure {
+        loop_id: u32,
+        period: i64,
+        error: StepError,
+    },
+    OverBudget {
+        step_time: Duration,
+        budget: Duration,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct CheckReport {
+    /// Empty if the controller passed.
+    pub findings: Vec<Finding>,
+    pub step_count: usize,
+    /// Each step's time is its shortest of several executions, which excludes preemption.
+    pub step_time_median: Duration,
+    pub step_time_max: Duration,
+    pub step_budget: Duration,
+}
+
+impl Trial {
+    fn get_diagnosis(self) -> &'static str {
+        match self {
+            Self::InitialState => "nondeterministic initial state (a pointer, a clock or a global variable)",
+            Self::Repetition => "nondeterminism when a step is repeated (a clock, random numbers or a global variable)",
+            Self::DiscardedCandidates => "a discarded candidate changes the result (hidden global state, or a clock)",
+            Self::RandomOrder => "the order of steps changes the result (hidden global state, or a clock)",
+            Self::Threads => "other threads change the result (hidden global or thread-local state, or a clock)",
+            Self::Delay => "a delay changes the result (a clock, or hidden global state)",
+        }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Mismatch { trial, loop_id, period, difference } => {
+                write!(formatter, "{}: loop {loop_id}, period {period}: {difference}", trial.get_diagnosis())
+            }
+            Self::StepFailure { loop_id, period, error } => {
+                let kind = if matches!(error, StepError::Panic { .. }) { "failed step" } else { "non-finite output" };
+                write!(formatter, "{kind}: loop {loop_id}, period {period}: {error}")
+            }
+            Self::OverBudget { step_time, budget } => {
+                write!(formatter, "the slowest step takes {step_time:.1?}, above the budget of {budget:?}")
+            }
+        }
+    }
+}
+
+impl fmt::Display for CheckReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { findings, step_count, step_time_median, step_time_max, step_budget } = self;
+        writeln!(
+            formatter,
+            "{step_count} steps; step time: median {step_time_median:.1?}, maximum {step_time_max:.1?}, budget {step_budget:?}"
+        )?;
+        if findings.is_empty() {
+            return writeln!(
+                formatter,
+                "PASS: every step gave the same finite result in every order and on every thread"
+            );
+        }
+        findings.iter().try_for_each(|finding| writeln!(formatter, "FAIL: {finding}"))
+    }
+}
