@@ -2,7 +2,7 @@
 
 use super::ACTUATOR_ROLE;
 use super::faults::Condition;
-use super::timeline::PeriodFacts;
+use super::timeline::{PeriodFacts, select_loop};
 use crate::report::Stage;
 use quorumloop_engine::{Decision, Shard, Timing};
 use quorumloop_wire::{NodeId, ReplicaSet, Time};
@@ -24,32 +24,51 @@ pub fn is_slow_step(timing: Timing, decision: &Decision, executed_at: Time) -> b
     decided_at == 0 || executed_at - decided_at > timing.get_hop_time(decision.period + 1, -1) - timely_decided_at
 }
 
-/// Returns the stage and the node that were last or absent in a missed period. `previous` is the result for the period
-/// before, if the loop missed that too: replicas skip the periods that pass while they wait.
-pub fn attribute_miss(
-    shard: &Shard,
-    loop_index: usize,
-    facts: &PeriodFacts,
-    condition: Condition,
-    quorum: usize,
+/// Finds the stage and the node that were last or absent in each of one loop's missed periods.
+#[derive(Default)]
+pub struct Attributor {
+    /// The result for the previous period, if that was missed. Replicas skip the periods that pass while they wait.
     previous: Option<(Stage, NodeId)>,
-) -> (Stage, NodeId) {
-    let select = |masks: [u64; 4]| ReplicaSet::from_predicate(|replica| masks[replica] >> loop_index & 1 == 1);
-    let (outputs, votes) = (select(facts.outputs), select(facts.votes));
-    let correct = (0..shard.replicas.len()).filter(|&x| !condition.faulty.contains(x) && !condition.absent.contains(x));
-    let signers = correct.clone().filter(|&replica| outputs.contains(replica));
-    if facts.is_down[ACTUATOR_ROLE] {
-        return (Stage::Application, shard.actuator);
+    /// The replicas with an output in the last applied period.
+    working_replicas: ReplicaSet,
+}
+
+impl Attributor {
+    #[inline]
+    pub fn note_application(&mut self, outputs: ReplicaSet) {
+        *self = Self { previous: None, working_replicas: outputs };
     }
-    if let Some((stage, replica)) = facts.late_stages[loop_index].filter(|_| !condition.suspects.is_empty()) {
-        return (stage, shard.replicas[usize::from(replica)]);
+
+    pub fn attribute_miss(
+        &mut self,
+        shard: &Shard,
+        loop_index: usize,
+        facts: &PeriodFacts,
+        condition: Condition,
+        quorum: usize,
+    ) -> (Stage, NodeId) {
+        let (outputs, votes) = (select_loop(&facts.outputs, loop_index), select_loop(&facts.votes, loop_index));
+        let is_available =
+            |replica: &usize| !condition.faulty.contains(*replica) && !condition.absent.contains(*replica);
+        let replicas = 0..shard.replicas.len();
+        let mut signers = replicas.clone().filter(is_available).filter(|&replica| outputs.contains(replica));
+        let result = if facts.is_down[ACTUATOR_ROLE] {
+            (Stage::Application, shard.actuator)
+        } else if condition.suspects.is_empty() {
+            // The replica that failed last is the one that stopped the loop.
+            let unavailable = replicas.filter(|replica| !is_available(replica));
+            let replica = unavailable.max_by_key(|&replica| self.working_replicas.contains(replica));
+            (Stage::Decision, shard.replicas[replica.unwrap_or(0)])
+        } else if let Some((stage, replica)) = facts.late_stages[loop_index] {
+            (stage, shard.replicas[usize::from(replica)])
+        } else if signers.clone().count() >= quorum {
+            // If the actuator had one vote, it was running, and the delay was on the way from another signer.
+            let silent_signer = signers.find(|&replica| !votes.is_empty() && !votes.contains(replica));
+            (Stage::Application, silent_signer.map_or(shard.actuator, |replica| shard.replicas[replica]))
+        } else {
+            let replica = replicas.filter(is_available).find(|&replica| !outputs.contains(replica));
+            self.previous.unwrap_or((Stage::Decision, shard.replicas[replica.unwrap_or(0)]))
+        };
+        *self.previous.insert(result)
     }
-    if signers.clone().count() >= quorum {
-        // If the actuator had one vote, it was running, and the delay was on the way from another signer.
-        let silent_signer = signers.clone().find(|&replica| !votes.is_empty() && !votes.contains(replica));
-        return (Stage::Application, silent_signer.map_or(shard.actuator, |replica| shard.replicas[replica]));
-    }
-    let unavailable = condition.absent.iter().chain(condition.faulty.iter()).filter(|_| condition.suspects.is_empty());
-    let replica = unavailable.chain(correct.filter(|&replica| !outputs.contains(replica))).next().unwrap_or(0);
-    previous.filter(|_| !condition.suspects.is_empty()).unwrap_or((Stage::Decision, shard.replicas[replica]))
 }

@@ -85,13 +85,18 @@ pub struct Condition {
     pub suspects: ReplicaSet,
     /// The replicas that are faulty themselves, whatever their links do.
     pub faulty: ReplicaSet,
-    /// The replicas that can claim to be voters without voting: by lying, or because their clock is wrong.
+    /// The replicas that can claim to be voters without voting: they lie, their clock is wrong, or they are heard but
+    /// may not hear.
     pub liars: ReplicaSet,
     /// The replicas that must catch up afterwards.
     pub absent: ReplicaSet,
 }
 
-pub fn intersect_sets(left: ReplicaSet, right: ReplicaSet) -> ReplicaSet {
+fn unite_sets(left: ReplicaSet, right: ReplicaSet) -> ReplicaSet {
+    ReplicaSet::from_bits(left.to_bits() | right.to_bits())
+}
+
+fn intersect_sets(left: ReplicaSet, right: ReplicaSet) -> ReplicaSet {
     ReplicaSet::from_bits(left.to_bits() & right.to_bits())
 }
 
@@ -124,21 +129,30 @@ impl Condition {
                 condition.add_faulty_replica(shard, replica);
             }
         }
-        let mut endpoints = ReplicaSet::EMPTY;
-        for fault in faults.get_faults(scenario) {
-            if let FaultKind::Link(link) = &fault.kind
-                && (link.loss > 0.0 || link.delay + link.jitter > bound)
-            {
-                for replicas in get_link_replicas(shard, link, fault.loops.contains(loop_id)) {
-                    condition.add_fault(shard, replicas);
-                    endpoints = endpoints.iter().chain(replicas.iter()).collect();
+        let links = faults.get_faults(scenario).filter_map(|fault| match &fault.kind {
+            FaultKind::Link(link) if link.loss > 0.0 || link.delay + link.jitter > bound => Some((fault, link)),
+            _ => None,
+        });
+        condition.add_links(shard, links.map(|(fault, link)| (link, fault.loops.contains(loop_id))));
+        condition
+    }
+
+    /// Adds impaired links, each with whether its `loops` key selects this loop.
+    fn add_links<'a>(&mut self, shard: &Shard, links: impl Iterator<Item = (&'a Link, bool)>) {
+        let (mut endpoints, mut unreachable) = (ReplicaSet::EMPTY, [ReplicaSet::EMPTY; REPLICA_COUNT]);
+        for (link, is_loop_selected) in links {
+            for roles @ [sender, recipient] in get_link_roles(shard, link, is_loop_selected) {
+                self.add_fault(shard, select_replicas(roles));
+                endpoints = unite_sets(endpoints, select_replicas(roles));
+                if link.loss >= 1.0 {
+                    unreachable[sender] = unite_sets(unreachable[sender], select_replicas([recipient]));
                 }
             }
         }
-        let isolated =
-            if condition.suspects.is_empty() { endpoints } else { intersect_sets(endpoints, condition.suspects) };
-        condition.absent = condition.absent.iter().chain(isolated.iter()).collect();
-        condition
+        let isolated = intersect_sets(endpoints, self.suspects);
+        let audible = ReplicaSet::from_predicate(|replica| unreachable[replica].len() < REPLICA_COUNT - 1);
+        self.absent = unite_sets(self.absent, if self.suspects.is_empty() { endpoints } else { isolated });
+        self.liars = unite_sets(self.liars, intersect_sets(isolated, audible));
     }
 
     /// Adds a fault that any one of `replicas` accounts for. The unreplicated baseline tolerates none.
@@ -153,11 +167,11 @@ impl Condition {
     }
 }
 
-/// The replicas at the ends of each link that a deadline depends on. No deadline depends on a sensor link.
-fn get_link_replicas(shard: &Shard, link: &Link, is_loop_selected: bool) -> Vec<ReplicaSet> {
+/// The sender and the recipient of each link that a deadline depends on. No deadline depends on a sensor link.
+fn get_link_roles(shard: &Shard, link: &Link, is_loop_selected: bool) -> impl Iterator<Item = [RoleIndex; 2]> {
     let senders = link.senders.iter().filter_map(|&node| find_role(shard, node)).filter(|&role| role < REPLICA_COUNT);
     let recipients = link.recipients.iter().filter_map(|&node| find_role(shard, node));
-    let recipients = recipients.filter(|&role| role < REPLICA_COUNT || role == ACTUATOR_ROLE && is_loop_selected);
-    let pairs = senders.flat_map(|sender| recipients.clone().map(move |recipient| [sender, recipient]));
-    pairs.filter(|[sender, recipient]| sender != recipient).map(select_replicas).collect()
+    let recipients = recipients.filter(move |&role| role < REPLICA_COUNT || role == ACTUATOR_ROLE && is_loop_selected);
+    let pairs = senders.flat_map(move |sender| recipients.clone().map(move |recipient| [sender, recipient]));
+    pairs.filter(|[sender, recipient]| sender != recipient)
 }

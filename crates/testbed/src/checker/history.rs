@@ -124,7 +124,7 @@ impl History {
             Some((_, Some(expected))) if expected == outcome => {}
             Some((_, Some(expected))) => {
                 let (field, slot) = (expected.name_difference(&outcome), position.slot);
-                let detail = format_args!("replica {replica} has another {field} for slot {slot} than its peers");
+                let detail = format_args!("replica {replica} has another {field} for slot {slot} than the loop");
                 context.report_violation(Check::Agreement, outcome.period, detail);
             }
             Some((index, None)) if !self.epochs[index].is_evicted(position.slot) => {

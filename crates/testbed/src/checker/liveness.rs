@@ -1,23 +1,23 @@
 //! Checks one shard's periods in order: counts each miss under its cause, and reports those that have none.
 
-use super::attribution::attribute_miss;
+use super::attribution::Attributor;
 use super::faults::{Condition, FaultCursor};
 use super::findings::Context;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
-use super::timeline::PeriodFacts;
+use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow};
 use super::{ACTUATOR_ROLE, LoopMask, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::{Driver, Setup};
-use crate::report::{Check, MissCause, Stage};
+use crate::report::{Check, MissCause};
 use quorumloop_engine::Shard;
-use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, ReplicaSet};
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::ops::Range;
 
 struct LoopState {
     condition: Condition,
     recovery: Recovery,
     consecutive_miss_count: u64,
-    attribution: Option<(Stage, NodeId)>,
+    attributor: Attributor,
 }
 
 pub struct Liveness {
@@ -41,7 +41,7 @@ impl Liveness {
             condition: Condition::HEALTHY,
             recovery: Recovery::new(),
             consecutive_miss_count: 0,
-            attribution: None,
+            attributor: Attributor::default(),
         });
         let scenario = &setup.scenario;
         Self {
@@ -96,7 +96,7 @@ impl Liveness {
         let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let contains = |mask: LoopMask| mask >> index & 1 == 1;
-            let select = |masks: &[LoopMask; REPLICA_COUNT]| ReplicaSet::from_predicate(|x| contains(masks[x]));
+            let select = |masks| select_loop(masks, index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
             if self.consumed_periods.contains(&period) && !contains(facts.applied) {
@@ -118,7 +118,8 @@ impl Liveness {
             if loop_period.is_missed {
                 self.check_miss(shard, index, &facts, &loop_period, context);
             } else {
-                (state.consecutive_miss_count, state.attribution) = (0, None);
+                state.consecutive_miss_count = 0;
+                state.attributor.note_application(loop_period.outputs);
             }
         }
         let applied_count = u64::from(facts.applied.count_ones());
@@ -162,8 +163,7 @@ impl Liveness {
             }
         }
         let quorum = context.cluster.settings.get_vote_quorum();
-        let attribution = attribute_miss(shard, index, facts, condition, quorum, state.attribution);
-        state.attribution = Some(attribution);
+        let attribution = state.attributor.attribute_miss(shard, index, facts, condition, quorum);
 
         let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
         let statistics = &mut *context.statistics;

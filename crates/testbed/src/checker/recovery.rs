@@ -40,7 +40,8 @@ impl Timer {
 pub struct Recovery {
     /// By replica: runs until it signs a timely output.
     rejoins: [Option<Timer>; REPLICA_COUNT],
-    /// Replicas whose slow rejoin has been reported.
+    /// Rejoining replicas that have forgotten their votes, and those whose slow rejoin has been reported.
+    fenced: ReplicaSet,
     reported: ReplicaSet,
     /// By replica: the last period with a fault that it does not account for.
     excluded_at: [Period; REPLICA_COUNT],
@@ -56,6 +57,7 @@ impl Recovery {
     pub fn new() -> Self {
         Self {
             rejoins: [None; _],
+            fenced: ReplicaSet::EMPTY,
             reported: ReplicaSet::EMPTY,
             excluded_at: [Period::MIN; _],
             suspects: ReplicaSet::ALL,
@@ -75,8 +77,7 @@ impl Recovery {
 
     /// True if a liar may be stalling the loop by withholding the votes that a restarted replica cannot give.
     pub fn is_blocked_by_liar(&self, condition: Condition) -> bool {
-        let is_rejoining = |replica: usize| self.rejoins[replica].is_some() && !condition.liars.contains(replica);
-        !condition.liars.is_empty() && (0..REPLICA_COUNT).any(is_rejoining)
+        self.fenced.iter().any(|replica| !condition.liars.remove_replica(replica).is_empty())
     }
 
     /// Call once for each period, in order.
@@ -107,6 +108,10 @@ impl Recovery {
             self.rejoins[replica] = Timer::start(period);
 
             self.reported = self.reported.remove_replica(replica);
+            // A clock step fences a replica without a record.
+            if has_restarted || condition.liars.contains(replica) && condition.faulty.contains(replica) {
+                self.fenced = self.fenced.add_replica(replica);
+            }
             return !is_absent;
         }
         let Some(timer) = &mut self.rejoins[replica] else { return false };
@@ -117,7 +122,7 @@ impl Recovery {
         let excluded = if facts.excuses_own_delay { condition.suspects } else { ReplicaSet::from_replica(replica) };
         timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(excluded).is_none());
         if facts.outputs.contains(replica) {
-            self.rejoins[replica] = None;
+            (self.rejoins[replica], self.fenced) = (None, self.fenced.remove_replica(replica));
         }
         self.rejoins[replica].is_some()
     }
@@ -133,7 +138,7 @@ impl Recovery {
             timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(facts.condition.suspects).is_none());
             let is_disturbed = is_past_limit || facts.is_missed;
             let elapsed = if is_disturbed { timer.undisturbed_count } else { facts.period - timer.started_at };
-            if elapsed > RECOVERY_PERIODS_MAX {
+            if elapsed >= RECOVERY_PERIODS_MAX {
                 self.outage = None;
             }
         }

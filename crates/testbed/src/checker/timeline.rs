@@ -4,7 +4,7 @@ use super::timing_evidence::TimingEvidence;
 use super::{LoopMask, ROLE_COUNT};
 use crate::report::Stage;
 use quorumloop_engine::SHARD_SIZE_MAX;
-use quorumloop_wire::{Period, REPLICA_COUNT};
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
@@ -45,6 +45,12 @@ impl Default for PeriodFacts {
             late_stages: [None; _],
         }
     }
+}
+
+/// The replicas whose mask contains the loop.
+#[inline]
+pub fn select_loop(masks: &[LoopMask; REPLICA_COUNT], loop_index: usize) -> ReplicaSet {
+    ReplicaSet::from_predicate(|replica| masks[replica] >> loop_index & 1 == 1)
 }
 
 #[derive(Default)]

@@ -139,8 +139,10 @@ impl ShardChecker {
             }
         }
         if visit.role >= REPLICA_COUNT {
-            self.mark_stop(visit.role, created_period..=visit.period);
-        } else if !self.is_simulated() {
+            return self.mark_stop(visit.role, created_period..=visit.period);
+        }
+        self.timeline.update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = !0);
+        if !self.is_simulated() {
             self.mark_delay(Delay::NodeStall, [visit.role; 2], created_period..=visit.period);
         }
     }

@@ -1,0 +1,161 @@
+//! A simulated run in memory, and ways to edit it.
+
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, BlockWriter, Clock, Record};
+use quorumloop_testbed::entry::Entry;
+use quorumloop_testbed::manifest::{Manifest, Setup};
+use quorumloop_testbed::monitor::Monitor;
+use quorumloop_testbed::recording::{decode_entries, encode_entry};
+use quorumloop_testbed::report::{Check, Report};
+use quorumloop_testbed::scenario::Scenario;
+use quorumloop_testbed::simulator::Simulator;
+use quorumloop_wire::{NodeId, Period};
+use std::collections::BTreeSet;
+use std::path::Path;
+
+pub const PERIOD_NS: i64 = 2_000_000;
+
+pub fn create_registry() -> Registry {
+    let mut registry = Registry::default();
+    quorumloop_inverter::register_controllers(&mut registry);
+    registry
+}
+
+/// Each of `faults` is the content of an inline TOML table.
+pub fn format_scenario(duration_ms: u32, loop_count: u32, faults: &[&str]) -> String {
+    let faults: String = faults.iter().map(|fault| format!("{{ {fault} }},")).collect();
+    format!("duration_ms = {duration_ms}\nloop_count = {loop_count}\ncontroller = 'droop'\nfault = [{faults}]\n")
+}
+
+/// The node that recorded a block, and the block's period from time 0.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub node: NodeId,
+    pub period: Period,
+    pub clock: Clock,
+}
+
+#[derive(Clone)]
+pub struct Trace {
+    pub setup: Setup,
+    pub first_period: Period,
+    bytes: Vec<u8>,
+}
+
+impl Trace {
+    /// One loop with `faults`.
+    pub fn simulate(duration_ms: u32, faults: &[&str]) -> Self {
+        Self::simulate_text(&format_scenario(duration_ms, 1, faults))
+    }
+
+    pub fn simulate_text(text: &str) -> Self {
+        let registry = create_registry();
+        let simulator = Simulator::new(&Scenario::parse(text, "test", &registry).unwrap(), &registry).unwrap();
+        let mut trace = Self { setup: simulator.setup.clone(), first_period: 0, bytes: Vec::new() };
+        let result = simulator.run_to_end(&mut |entry| {
+            if let Entry::Start { first_period } = entry {
+                trace.first_period = first_period;
+            }
+            encode_entry(&entry, &mut trace.bytes);
+            Ok(())
+        });
+        result.map(|()| trace).unwrap()
+    }
+
+    pub fn get_entries(&self) -> Vec<Entry<'_>> {
+        let mut entries = Vec::new();
+        let result = decode_entries(&self.bytes, |entry| {
+            entries.push(entry);
+            Ok(())
+        });
+        result.map(|()| entries).unwrap()
+    }
+
+    pub fn replace_entries<'a>(&self, entries: impl IntoIterator<Item = Entry<'a>>) -> Self {
+        let mut bytes = Vec::new();
+        entries.into_iter().for_each(|entry| encode_entry(&entry, &mut bytes));
+        Self { bytes, setup: self.setup.clone(), ..*self }
+    }
+
+    pub fn edit_manifest(&self, edit: impl FnOnce(&mut Manifest)) -> Self {
+        let mut manifest = self.setup.manifest.clone();
+        edit(&mut manifest);
+        Self { setup: Setup::new(manifest, &create_registry()).unwrap(), ..self.clone() }
+    }
+
+    pub fn get_origin(&self, node: NodeId, bytes: &[u8]) -> Origin {
+        let clock = Block::parse(bytes).unwrap().clock;
+        let time = clock.monotonic + self.setup.manifest.monotonic_offset.unwrap();
+        Origin { node, period: time / PERIOD_NS - self.first_period, clock }
+    }
+
+    /// `rewrite` writes what replaces each record.
+    pub fn rewrite_records(&self, mut rewrite: impl FnMut(Origin, Record, &mut BlockWriter)) -> Self {
+        let (mut output, mut writer) = (Vec::new(), BlockWriter::new(0));
+        for entry in self.get_entries() {
+            let Entry::Block { node, shard, bytes } = entry else {
+                encode_entry(&entry, &mut output);
+                continue;
+            };
+            let origin = self.get_origin(node, bytes);
+            writer.start_block(origin.clock);
+            Block::parse(bytes).unwrap().for_each(|record| rewrite(origin, record.unwrap(), &mut writer));
+            if let Some(bytes) = writer.find_block() {
+                encode_entry(&Entry::Block { node, shard, bytes }, &mut output);
+            }
+        }
+        Self { bytes: output, setup: self.setup.clone(), ..*self }
+    }
+
+    pub fn edit_records(&self, mut edit: impl FnMut(Origin, &mut Record)) -> Self {
+        self.rewrite_records(|origin, mut record, writer| {
+            edit(origin, &mut record);
+            writer.push_record(&record);
+        })
+    }
+
+    pub fn remove_records(&self, mut is_removed: impl FnMut(Origin, &Record) -> bool) -> Self {
+        self.rewrite_records(|origin, record, writer| {
+            if !is_removed(origin, &record) {
+                writer.push_record(&record);
+            }
+        })
+    }
+
+    pub fn run_monitor(&self, output_directory: Option<&Path>, thread_count: usize) -> anyhow::Result<Report> {
+        let mut monitor = Monitor::new(&self.setup, output_directory, thread_count)?;
+        decode_entries(&self.bytes, |entry| monitor.push_entry(entry))?;
+        monitor.finish()
+    }
+
+    pub fn create_report(&self) -> Report {
+        let report = self.run_monitor(None, 0).unwrap();
+        assert_eq!(report.applied_count + report.missed_count, report.loop_period_count);
+        report
+    }
+
+    /// Requires that every check ran and passed.
+    #[track_caller]
+    pub fn expect_clean(&self) -> Report {
+        let report = self.create_report();
+        let scenario = &self.setup.scenario.text;
+        assert_eq!((report.violation_count, report.unverified_count), (0, 0), "{scenario}\n{report}");
+        report
+    }
+
+    /// Requires that exactly the `expected` checks fail.
+    #[track_caller]
+    pub fn expect_violations(&self, expected: &[Check]) -> Report {
+        let report = self.create_report();
+        let actual: BTreeSet<_> = report.violations.iter().map(|violation| violation.check).collect();
+        assert_eq!(actual, expected.iter().copied().collect(), "{:#?}", report.violations);
+        report
+    }
+}
+
+/// Returns a copy of `bytes` with one bit flipped in the byte at `index`. It is leaked so that a record can borrow it.
+pub fn flip_bit(bytes: &[u8], index: usize) -> &'static [u8] {
+    let mut bytes = bytes.to_vec();
+    bytes[index] ^= 1;
+    bytes.leak()
+}

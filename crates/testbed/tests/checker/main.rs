@@ -1,0 +1,8 @@
+//! The checker, the recording and the export, on simulated runs and on edited copies of them.
+
+mod clean_runs;
+mod export;
+mod fixture;
+mod miss_causes;
+mod planted_violations;
+mod recording;

@@ -1,0 +1,141 @@
+//! A miss is a violation unless a fault or a recorded delay explains it.
+
+use crate::fixture::{PERIOD_NS, Trace, format_scenario};
+use quorumloop_engine::{Clock, DropReason, Record};
+use quorumloop_testbed::entry::Entry;
+use quorumloop_testbed::manifest::Driver;
+use quorumloop_testbed::report::{Check, MissCause, MissedPeriod, Report, Stage};
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_wire::{Period, decode_floats, encode_floats};
+
+const MISSED_PERIOD: Period = 60;
+
+/// Replaces the application of [`MISSED_PERIOD`] by a correct signal at its deadline.
+fn plant_miss(trace: &Trace) -> Trace {
+    let mut held = Vec::new();
+    trace.rewrite_records(|origin, record, writer| match record {
+        Record::Applied { loop_id, period, .. } if origin.period == MISSED_PERIOD => {
+            let mut setpoints = Vec::new();
+            trace.setup.cluster.program.write_safe_setpoints(&mut held);
+            encode_floats(&held, &mut setpoints);
+            let wait = PERIOD_NS - origin.clock.now % PERIOD_NS;
+            writer.start_block(Clock { now: origin.clock.now + wait, monotonic: origin.clock.monotonic + wait });
+            writer.push_record(&Record::Missed {
+                loop_id,
+                first_period: period,
+                period_count: 1,
+                setpoints: &setpoints,
+            });
+        }
+        _ => {
+            if let Record::Applied { setpoints, .. } = record {
+                held = decode_floats(setpoints).collect();
+            }
+            writer.push_record(&record);
+        }
+    })
+}
+
+/// Adds a record to the decision of replica 0 in `period`.
+fn plant_evidence(trace: &Trace, period: Period, create_record: impl Fn(Clock) -> Record<'static>) -> Trace {
+    trace.rewrite_records(|origin, record, writer| {
+        if (origin.node, origin.period) == (get_replica_node(0), period) && matches!(record, Record::Decision(_)) {
+            writer.push_record(&create_record(origin.clock));
+        }
+        writer.push_record(&record);
+    })
+}
+
+fn plant_late_hop(trace: &Trace, period: Period, peer: usize, delay: i64) -> Trace {
+    plant_evidence(trace, period, |now| Record::LateHop { peer: get_replica_node(peer), caused_at: now.now - delay })
+}
+
+fn get_causes(report: &Report) -> Vec<MissCause> {
+    report.miss_causes.keys().copied().collect()
+}
+
+#[test]
+fn nothing_within_the_fault_limit_explains_a_miss() {
+    let faults = [
+        "at_ms = 0, kind = 'full_disk', node = 'replica1'",
+        "at_ms = 10, kind = 'crash', node = 'replica1'",
+        "at_ms = 10, kind = 'equivocate', node = 'replica1'",
+        "at_ms = 10, kind = 'clock_offset', node = 'replica1', offset_us = -1000",
+        "at_ms = 10, kind = 'partition', sides = [['replica1'], ['replica0', 'replica2', 'replica3', 'actuators']]",
+        "at_ms = 10, kind = 'link', from = ['replica1'], delay_us = 900",
+        "at_ms = 10, kind = 'link', from = ['sensors'], loss = 0.3",
+        "at_ms = 10, kind = 'link', from = ['sensors'], jitter_us = 900",
+        "at_ms = 10, kind = 'divergent_sensor'",
+        "at_ms = 10, kind = 'restart', node = 'replica1'",
+        "at_ms = 10, kind = 'pause', node = 'replica1', duration_ms = 90",
+    ];
+    for fault in faults {
+        let report = plant_miss(&Trace::simulate(140, &[fault])).create_report();
+        let violations: Vec<_> = report.violations.iter().map(|x| (x.check, x.period)).collect();
+        assert_eq!(violations, [(Check::UnexplainedMiss, MISSED_PERIOD)], "{fault}\n{report}");
+        assert_eq!(report.missed_periods, [MissedPeriod { period: MISSED_PERIOD, loop_count: 1 }]);
+        assert_eq!(report.miss_histogram_ms, [(100, 1)].into());
+    }
+}
+
+#[test]
+fn a_late_hop_explains_its_own_periods_and_the_next_24() {
+    let trace = plant_miss(&Trace::simulate(200, &[]));
+    for (period, delay) in [(MISSED_PERIOD - 24, 201_000), (MISSED_PERIOD + 30, 30 * PERIOD_NS)] {
+        assert_eq!(get_causes(&plant_late_hop(&trace, period, 1, delay).expect_clean()), [MissCause::LateHop]);
+    }
+    for (period, delay) in [(MISSED_PERIOD - 25, 201_000), (MISSED_PERIOD + 30, 29 * PERIOD_NS)] {
+        plant_late_hop(&trace, period, 1, delay).expect_violations(&[Check::UnexplainedMiss]);
+    }
+}
+
+#[test]
+fn a_late_hop_from_the_faulty_replica_explains_nothing() {
+    let trace = plant_miss(&Trace::simulate(140, &["at_ms = 10, kind = 'withhold', node = 'replica1'"]));
+    plant_late_hop(&trace, MISSED_PERIOD, 1, 201_000).expect_violations(&[Check::UnexplainedMiss]);
+    plant_late_hop(&trace, MISSED_PERIOD, 2, 201_000).expect_clean();
+}
+
+#[test]
+fn only_drops_of_valid_datagrams_explain_a_miss() {
+    let trace = plant_miss(&Trace::simulate(140, &[]));
+    let plant_drop =
+        |reason| plant_evidence(&trace, MISSED_PERIOD, |_| Record::Dropped { peer: ACTUATOR_NODE, reason, count: 3 });
+    let report = plant_drop(DropReason::Overflow).expect_clean();
+    assert_eq!((get_causes(&report), report.dropped["overflow"]), (vec![MissCause::Dropped], 3));
+    plant_drop(DropReason::Malformed).expect_violations(&[Check::UnexplainedMiss]);
+}
+
+#[test]
+fn a_stall_that_lasts_until_the_end_explains_misses_only_on_a_real_machine() {
+    let faults = [1, 2].map(|number| format!("at_ms = 51, kind = 'pause', node = 'replica{number}'"));
+    let trace = Trace::simulate(100, &faults.each_ref().map(String::as_str));
+    let entries = trace.get_entries().into_iter();
+    let entries = entries.filter(|entry| !matches!(entry, Entry::Process { .. }));
+    let trace = trace.replace_entries(entries);
+    trace.expect_violations(&[Check::UnexplainedMiss]);
+    let report = trace.edit_manifest(|manifest| manifest.driver = Driver::Run).expect_clean();
+    assert_eq!(get_causes(&report), [MissCause::NodeStall]);
+}
+
+#[test]
+fn a_step_that_does_not_fit_is_attributed_to_the_execution() {
+    let trace = Trace::simulate_text(&(format_scenario(40, 1, &[]) + "load = [{ extra_step_us = 1950 }]"));
+    let report = trace.expect_clean();
+    assert_eq!(get_causes(&report), [MissCause::SlowStep]);
+    assert!(report.miss_attribution.iter().all(|x| x.stage == Stage::Execution), "{:?}", report.miss_attribution);
+}
+
+#[test]
+fn a_second_faulty_replica_and_a_stopped_actuator_are_named() {
+    let faults = [
+        "at_ms = 0, kind = 'crash', node = 'replica0'",
+        "at_ms = 20, duration_ms = 20, kind = 'pause', node = 'replica2'",
+        "at_ms = 100, duration_ms = 10, kind = 'pause', node = 'actuators'",
+    ];
+    let report = Trace::simulate(140, &faults).expect_clean();
+    assert_eq!((report.miss_causes[&MissCause::FaultLimit], report.miss_causes[&MissCause::ActuatorDown]), (10, 5));
+    let get_count = |node| report.miss_attribution.iter().filter(|x| x.node == node).map(|x| x.missed_count).sum();
+    assert_eq!((get_count("replica2"), get_count("actuators")), (10u64, 5u64), "{:?}", report.miss_attribution);
+    assert_eq!(report.consecutive_miss_max, 10);
+}

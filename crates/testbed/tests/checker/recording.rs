@@ -1,0 +1,95 @@
+//! A recording gives the same report as the live check, and a damaged one gives an error or an incomplete report.
+
+use crate::fixture::{Trace, create_registry, format_scenario};
+use quorumloop_testbed::entry::Entry;
+use quorumloop_testbed::export::export_directory;
+use quorumloop_testbed::monitor::check_directory;
+use quorumloop_testbed::report::Report;
+use quorumloop_testbed::{recording, report};
+use std::fs;
+use std::sync::LazyLock;
+use tempfile::TempDir;
+
+static TRACE: LazyLock<Trace> = LazyLock::new(|| {
+    let faults = [
+        "at_ms = 0, kind = 'false_output', node = 'replica3'",
+        "at_ms = 50, duration_ms = 20, kind = 'pause', node = 'actuators'",
+    ];
+    Trace::simulate_text(&(format_scenario(300, 16, &faults) + "shard_count = 3\n"))
+});
+
+fn record_trace(trace: &Trace) -> (TempDir, Report) {
+    let directory = TempDir::new().unwrap();
+    let report = trace.run_monitor(Some(directory.path()), 2).unwrap();
+    (directory, report)
+}
+
+fn check_edited_file(edit: impl FnOnce(&mut Vec<u8>)) -> anyhow::Result<Report> {
+    let (directory, _) = record_trace(&TRACE);
+    let path = directory.path().join(recording::FILE_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+    check_directory(directory.path(), &create_registry())
+}
+
+#[test]
+fn the_report_is_the_same_inline_on_threads_and_from_the_directory() {
+    let (directory, report) = record_trace(&TRACE);
+    assert!(report.missed_count > 0 && report.is_complete);
+    assert_eq!(TRACE.expect_clean(), report);
+    assert_eq!(check_directory(directory.path(), &create_registry()).unwrap(), report);
+    let json = fs::read_to_string(directory.path().join(report::FILE_NAME)).unwrap();
+    assert_eq!(json.trim_end(), serde_json::to_string_pretty(&report).unwrap());
+}
+
+#[test]
+fn checking_goes_on_past_the_budget() {
+    let trace = TRACE.edit_manifest(|manifest| manifest.scenario += "recording_budget_mib = 1");
+    let (directory, live) = record_trace(&trace);
+    assert!(fs::metadata(directory.path().join(recording::FILE_NAME)).unwrap().len() <= 1 << 20);
+    assert_eq!(live, Report { is_recording_over_budget: true, ..TRACE.create_report() });
+
+    let report = check_directory(directory.path(), &create_registry()).unwrap();
+    assert!(report.is_recording_over_budget && !report.is_complete && report.violation_count == 0, "{report}");
+    assert!((1..live.period_count).contains(&report.period_count));
+    assert!(report.to_string().contains("recording_budget_mib"));
+}
+
+#[test]
+fn a_truncated_recording_is_incomplete() {
+    for divisor in [2, 1000] {
+        let report = check_edited_file(|bytes| bytes.truncate(bytes.len() / divisor)).unwrap();
+        assert!(!report.is_complete && report.violation_count == 0 && report.period_count < 75, "{report}");
+        assert_eq!(report.applied_count + report.missed_count, report.loop_period_count);
+    }
+}
+
+#[test]
+fn a_corrupt_recording_is_an_error_that_names_the_file() {
+    for (index, expected) in [(0, "not a recording"), (8, "version is"), (15, "its size"), (500_000, "checksum")] {
+        let error = format!("{:#}", check_edited_file(|bytes| bytes[index] ^= 0x80).unwrap_err());
+        assert!(error.contains(recording::FILE_NAME) && error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn malformed_entries_never_cause_a_panic() {
+    let trace = Trace::simulate(20, &["at_ms = 2, kind = 'restart', node = 'replica0'"]);
+    let (mut random, entries) = (fastrand::Rng::with_seed(1), trace.get_entries());
+    let (directory, registry, mut error_count) = (TempDir::new().unwrap(), create_registry(), 0);
+    for _ in 0..400 {
+        let mut entries = entries.clone();
+        let index = random.usize(..entries.len());
+        let Entry::Block { node, shard, bytes } = entries[index] else { continue };
+        let mut bytes = bytes.to_vec();
+        let offset = random.usize(..bytes.len());
+        bytes[offset..].iter_mut().take(random.usize(1..9)).for_each(|byte| *byte = random.u8(..64));
+        entries[index] = Entry::Block { node: node ^ u16::from(random.u8(..) < 16), shard, bytes: &bytes };
+        match trace.replace_entries(entries).run_monitor(Some(directory.path()), random.usize(..2)) {
+            Ok(_) => _ = export_directory(directory.path(), &registry, None, std::io::sink()),
+            Err(_) => error_count += 1,
+        }
+    }
+    assert!(error_count > 20, "only {error_count} edits were rejected");
+}
