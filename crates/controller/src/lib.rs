@@ -29,4 +29,4 @@ pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
-pub use trace::{Trace, TraceError, TraceOptions};
+pub use trace::{TRACE_EVENT_KIND, Trace, TraceError, TraceOptions};

@@ -18,7 +18,7 @@ pub trait Plant: Send {
     fn start_event(&mut self, _kind: &str) {}
 
     /// Replaces the model's frequency, voltage or both with `trace`, starting now. A plant that implements this
-    /// registers the event kind `trace`.
+    /// registers [`TRACE_EVENT_KIND`](crate::TRACE_EVENT_KIND).
     fn follow_trace(&mut self, _trace: Arc<Trace>) {}
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{Controller, DescriptionError, Plant, PlantSettings, Program, Trace};
+use crate::{Controller, DescriptionError, Plant, PlantSettings, Program};
 
 type PlantFactory = dyn Fn(&PlantSettings) -> Box<dyn Plant> + Send + Sync;
 
@@ -83,11 +83,10 @@ impl Registry {
         })
     }
 
-    /// Returns the variant of controller `name` for the grid that `trace` was recorded on: the controller `NAME-50hz`
-    /// or `NAME-60hz` if it is registered, and otherwise `name` itself.
-    pub fn get_for_trace(&self, name: &str, trace: &Trace) -> Result<&Registration, RegistryError> {
-        let variant_name = trace.get_nominal_frequency_hz().map(|frequency_hz| format!("{name}-{frequency_hz}hz"));
-        variant_name.and_then(|name| self.registrations.get(&name)).map_or_else(|| self.get(name), Ok)
+    /// Returns the variant of controller `name` for a grid's nominal frequency, which is registered under a name such
+    /// as `NAME-50hz`. A scenario with a trace selects it.
+    pub fn find_frequency_variant(&self, name: &str, nominal_frequency_hz: f64) -> Option<&Registration> {
+        self.registrations.get(&format!("{name}-{nominal_frequency_hz}hz"))
     }
 
     /// Returns the registered names in alphabetical order.

@@ -16,7 +16,7 @@ mod tracking;
 
 pub use controller::{InverterController, get_default_dispatch_kw};
 pub use plant::{EVENT_KINDS, GridModel, InverterPlant};
-use quorumloop_controller::{PlantSettings, Registry};
+use quorumloop_controller::{PlantSettings, Registry, TRACE_EVENT_KIND};
 pub use settings::{Settings, Tracking};
 pub use signal::Limits;
 
@@ -32,7 +32,9 @@ pub fn register_controllers(registry: &mut Registry) {
             let settings = Settings { tracking, ..profile.clone() };
             let controller = InverterController::new(format!("{name}{suffix}"), settings);
             let create_plant = move |settings: &PlantSettings| InverterPlant::new(settings, grid);
-            if let Err(error) = registry.register(controller, create_plant, &[&EVENT_KINDS[..], &["trace"]].concat()) {
+            if let Err(error) =
+                registry.register(controller, create_plant, &[&EVENT_KINDS[..], &[TRACE_EVENT_KIND]].concat())
+            {
                 panic!("{error}");
             }
         }

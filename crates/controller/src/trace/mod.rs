@@ -11,6 +11,9 @@ use columns::Columns;
 use series::Series;
 use table::Table;
 
+/// The event kind that a plant registers if it can follow a trace.
+pub const TRACE_EVENT_KIND: &str = "trace";
+
 const NOMINAL_FREQUENCIES_HZ: [f64; 2] = [50.0, 60.0];
 /// A trace is assumed to start within this distance of its nominal frequency.
 const NOMINAL_FREQUENCY_TOLERANCE_HZ: f64 = 4.0;

@@ -1,0 +1,6 @@
+//! Tests of the controller interfaces through the crate's public API.
+
+mod c_library;
+mod check;
+mod program;
+mod trace;
