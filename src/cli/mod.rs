@@ -1,6 +1,7 @@
 //! The command line.
 
 mod benchmark;
+mod check_controller;
 mod progress;
 mod testbed;
 
@@ -31,6 +32,8 @@ enum Command {
     Export(testbed::ExportArguments),
     /// Measure missed deadlines and latency under each fault, and print a table
     Benchmark(benchmark::BenchmarkArguments),
+    /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
+    CheckController(check_controller::CheckControllerArguments),
     /// The node's name is an argument only so that process listings show it
     #[command(name = CHILD_COMMAND, hide = true)]
     Child { name: String },
@@ -44,6 +47,7 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::Check(arguments) => testbed::check_recording(arguments, registry),
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
         Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
+        Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
     result.unwrap_or_else(|error| {

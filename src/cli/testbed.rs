@@ -3,7 +3,7 @@
 use super::progress::ProgressDisplay;
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumloop_controller::Registry;
+use quorumloop_controller::{Registry, TRACE_EVENT_KIND};
 use quorumloop_testbed::launcher::{Plan, count_cores, get_default_loop_count, run_scenario};
 use quorumloop_testbed::monitor::{Monitor, check_directory};
 use quorumloop_testbed::report::Report;
@@ -80,7 +80,7 @@ fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Sce
     let controller =
         registry.get_names().min_by_key(|&name| name != "inverter").context("no controller is registered")?;
     let mut text = format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{DEFAULT_SCENARIO}");
-    if let Some(kind) = registry.get(controller)?.event_kinds.first() {
+    if let Some(kind) = registry.get(controller)?.event_kinds.iter().find(|&kind| kind != TRACE_EVENT_KIND) {
         text += &format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n");
     }
     Ok(Scenario::parse(&text, "the built-in scenario", registry)?)

@@ -35,7 +35,10 @@ impl SensorDevice for SimulatedSensors {
         {
             self.next_event_index += 1;
             if event.loops.contains(self.loop_id) {
-                self.plant.start_event(&event.kind);
+                match &event.trace {
+                    Some(trace) => self.plant.follow_trace(trace.clone()),
+                    None => self.plant.start_event(&event.kind),
+                }
             }
         }
         let period_count = self.last_period.replace(period).map_or(1, |last| (period - last).max(1));

@@ -6,7 +6,7 @@ use quorumloop_controller::{Registration, Registry};
 use quorumloop_engine::{Cluster, place_loops};
 use quorumloop_wire::{ClusterId, PublicKey, SecretKey, Time};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const VERSION: u32 = 1;
@@ -33,6 +33,11 @@ pub struct Manifest {
     pub driver: Driver,
     /// The scenario's TOML source.
     pub scenario: String,
+    /// Where the scenario's relative paths start.
+    pub scenario_directory: PathBuf,
+    /// Another controller would re-execute the recorded inputs differently.
+    #[serde(with = "hex")]
+    pub controller_fingerprint: [u8; 8],
     #[serde(with = "hex")]
     pub cluster_id: ClusterId,
     /// Public keys by node id.
@@ -62,8 +67,17 @@ impl Manifest {
     ) -> Self {
         let public_keys = secret_keys.iter().map(SecretKey::derive_public_key);
         let nodes = public_keys.map(|key| NodeKeys { signing_key: key.signing, exchange_key: key.exchange }).collect();
-        let scenario = scenario.text.clone();
-        Self { version: VERSION, driver, scenario, cluster_id, nodes, shard_count_min, monotonic_offset }
+        Self {
+            version: VERSION,
+            driver,
+            scenario: scenario.text.clone(),
+            scenario_directory: scenario.directory.clone(),
+            controller_fingerprint: scenario.registration.program.get_fingerprint().to_be_bytes(),
+            cluster_id,
+            nodes,
+            shard_count_min,
+            monotonic_offset,
+        }
     }
 
     pub fn read_from(directory: &Path) -> Result<Self> {
@@ -84,8 +98,20 @@ impl Manifest {
 
 impl Setup {
     pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
-        let scenario = Scenario::parse(&manifest.scenario, "the recorded scenario", registry)?;
-        let registration = registry.get(&scenario.controller)?.clone();
+        let scenario = Scenario::parse_in_directory(
+            &manifest.scenario,
+            "the recorded scenario",
+            &manifest.scenario_directory,
+            registry,
+        )?;
+        let registration = scenario.registration.clone();
+        ensure!(
+            registration.program.get_fingerprint().to_be_bytes() == manifest.controller_fingerprint,
+            "controller {:?} has changed since the recording was made: its fingerprint is {:016x}, expected {}",
+            scenario.controller,
+            registration.program.get_fingerprint(),
+            hex::encode(manifest.controller_fingerprint)
+        );
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
         let sources = vec![SENSOR_NODE; registration.program.get_description().sources.len()];

@@ -1,11 +1,13 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
+use super::events::EventTable;
 use super::*;
 use quorumloop_controller::Registry;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
 const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 const FAULT_COUNT_MAX: usize = 100_000;
@@ -25,7 +27,8 @@ struct ScenarioTable {
     loop_count: usize,
     period_us: f64,
     delay_bound_us: f64,
-    controller: String,
+    controller: Option<String>,
+    controller_library: Option<PathBuf>,
     execution: Execution,
     candidate_limit: usize,
     replica_node_count: usize,
@@ -46,7 +49,8 @@ impl Default for ScenarioTable {
             loop_count: 200,
             period_us: 2000.0,
             delay_bound_us: 200.0,
-            controller: "inverter".into(),
+            controller: None,
+            controller_library: None,
             execution: Execution::Eager,
             candidate_limit: 8,
             replica_node_count: 4,
@@ -75,15 +79,6 @@ struct LoadTable {
     loops: Option<Vec<LoopId>>,
     extra_step_us: Option<f64>,
     noise_scale: Option<f64>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct EventTable {
-    #[serde(default)]
-    at_ms: f64,
-    kind: String,
-    loops: Option<Vec<LoopId>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -133,7 +128,7 @@ struct FaultTable {
     rate_per_s: Option<f64>,
 }
 
-type Checked<T> = Result<T, String>;
+pub(super) type Checked<T> = Result<T, String>;
 
 fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked<T> {
     if range.contains(&value) {
@@ -164,22 +159,29 @@ fn convert_tables<T, U>(name: &str, tables: Vec<T>, convert: impl Fn(T) -> Check
 impl Scenario {
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self, ScenarioError> {
         let origin = path.display().to_string();
-        let text = std::fs::read_to_string(path);
-        Self::parse(
-            &text.map_err(|error| ScenarioError { origin: origin.clone(), reason: error.to_string() })?,
-            &origin,
-            registry,
-        )
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ScenarioError { origin: origin.clone(), reason: error.to_string() })?;
+        Self::parse_in_directory(&text, &origin, Path::new(".").join(path).parent().unwrap_or(path), registry)
     }
 
-    /// `origin` names the text in errors.
+    /// `origin` names the text in errors. Paths in `text` are relative to the working directory.
     pub fn parse(text: &str, origin: &str, registry: &Registry) -> Result<Self, ScenarioError> {
+        Self::parse_in_directory(text, origin, Path::new("."), registry)
+    }
+
+    /// Paths in `text` are relative to `directory`.
+    pub fn parse_in_directory(
+        text: &str,
+        origin: &str,
+        directory: &Path,
+        registry: &Registry,
+    ) -> Result<Self, ScenarioError> {
         let table = toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned());
-        let scenario = table.and_then(|table| Self::convert_table(table, text, registry));
+        let scenario = table.and_then(|table| Self::convert_table(table, text, directory, registry));
         scenario.map_err(|reason| ScenarioError { origin: origin.into(), reason })
     }
 
-    fn convert_table(table: ScenarioTable, text: &str, registry: &Registry) -> Checked<Self> {
+    fn convert_table(table: ScenarioTable, text: &str, directory: &Path, registry: &Registry) -> Checked<Self> {
         let period_ns = convert_time("period_us", table.period_us, 100.0..=1e6)?;
         let delay_bound_ns = convert_time("delay_bound_us", table.delay_bound_us, 10.0..=table.period_us / 8.0)
             .map_err(|reason| {
@@ -191,14 +193,17 @@ impl Scenario {
             Execution::Unreplicated => ExecutionMode::Unreplicated,
         };
         let replica_node_count = check_range("replica_node_count", table.replica_node_count, 4..=256)?;
-        let event_kinds = &registry.get(&table.controller).map_err(|error| format!("controller: {error}"))?.event_kinds;
+        let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
+        let registration = table.select_controller(&directory, registry)?;
         let mut scenario = Self {
             text: text.into(),
+            directory,
             seed: table.seed,
             duration: convert_time("duration_ms", table.duration_ms, table.period_us / 1e3..=DURATION_MS_MAX)?,
             loop_count: check_range("loop_count", table.loop_count, 1..=LOOP_COUNT_MAX)?,
             timing: Timing { period_ns, delay_bound_ns },
-            controller: table.controller,
+            controller: registration.program.get_description().name.clone(),
+            registration,
             mode,
             candidate_limit: check_range("candidate_limit", table.candidate_limit, 1..=64)?,
             replica_node_count: if mode == ExecutionMode::Unreplicated { 1 } else { replica_node_count },
@@ -211,7 +216,10 @@ impl Scenario {
             faults: Vec::new(),
         };
         scenario.loads = convert_tables("load", table.load, |load| scenario.convert_load(load))?;
-        scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event, event_kinds))?;
+        scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event))?;
+        if table.controller_library.is_none() {
+            scenario.select_grid_profile(registry)?;
+        }
         scenario.events.sort_by_key(|event| event.at);
         scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();
         scenario.faults.sort_by_key(|fault| fault.interval.start);
@@ -219,11 +227,11 @@ impl Scenario {
         Ok(scenario)
     }
 
-    fn convert_start(&self, at_ms: f64) -> Checked<Time> {
+    pub(super) fn convert_start(&self, at_ms: f64) -> Checked<Time> {
         convert_time("at_ms", at_ms, 0.0..=self.duration as f64 / 1e6)
     }
 
-    fn convert_loops(&self, mut loops: Option<Vec<LoopId>>) -> Checked<Loops> {
+    pub(super) fn convert_loops(&self, mut loops: Option<Vec<LoopId>>) -> Checked<Loops> {
         if let Some(loops) = &mut loops {
             loops.sort_unstable();
             check_optional("loops", loops.last().copied(), 0..=self.loop_count as LoopId - 1)?;
@@ -237,13 +245,6 @@ impl Scenario {
             extra_step_time: convert_time("extra_step_us", table.extra_step_us.unwrap_or(0.0), 0.0..=1e6)?,
             noise_scale: check_range("noise_scale", table.noise_scale.unwrap_or(1.0), 0.0..=1e6)?,
         })
-    }
-
-    fn convert_event(&self, table: EventTable, event_kinds: &[String]) -> Checked<Event> {
-        if !event_kinds.contains(&table.kind) {
-            return Err(format!("kind = {:?} is unknown: expected one of {event_kinds:?}", table.kind));
-        }
-        Ok(Event { at: self.convert_start(table.at_ms)?, kind: table.kind, loops: self.convert_loops(table.loops)? })
     }
 
     fn get_node_ids(&self) -> Range<NodeId> {
@@ -367,6 +368,24 @@ impl Scenario {
             FaultKind::Link(Link { senders, recipients, loss: 1.0, ..Link::default() })
         };
         Ok(sides.into_iter().map(isolate_side).collect())
+    }
+}
+
+impl ScenarioTable {
+    fn select_controller(&self, directory: &Path, registry: &Registry) -> Checked<Registration> {
+        let Some(path) = &self.controller_library else {
+            let name = self.controller.as_deref().unwrap_or(DEFAULT_CONTROLLER);
+            return registry.get(name).cloned().map_err(|error| format!("controller: {error}"));
+        };
+        let registration = Registration::load_library(&directory.join(path))
+            .map_err(|error| format!("controller_library: {error}"))?;
+        let library_name = &registration.program.get_description().name;
+        match &self.controller {
+            Some(name) if name != library_name => {
+                Err(format!("controller = {name:?}, but controller_library = {path:?} contains {library_name:?}"))
+            }
+            _ => Ok(registration),
+        }
     }
 }
 

@@ -1,27 +1,35 @@
 //! A validated scenario: the load, the grid events and the faults of one run. `docs/scenarios.md` describes the file.
 
+mod events;
 mod file;
 mod names;
 
 pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
+use quorumloop_controller::{Registration, Trace};
 use quorumloop_engine::{ExecutionMode, Timing};
 use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
 use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 /// Times are nanoseconds from time 0.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// The TOML source, which a recording stores.
     pub text: String,
+    /// The absolute directory that paths in `text` are relative to.
+    pub directory: PathBuf,
     pub seed: u64,
     pub duration: Time,
     pub loop_count: usize,
     pub timing: Timing,
+    /// The name of `registration`.
     pub controller: String,
+    pub registration: Registration,
     pub mode: ExecutionMode,
     pub candidate_limit: usize,
     pub replica_node_count: usize,
@@ -59,6 +67,8 @@ pub struct Event {
     pub at: Time,
     pub kind: String,
     pub loops: Loops,
+    /// Set for the kind `trace`.
+    pub trace: Option<Arc<Trace>>,
 }
 
 #[derive(Clone, Debug)]

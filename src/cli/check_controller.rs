@@ -1,0 +1,59 @@
+//! The command `check-controller`.
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, value_parser};
+use quorumloop_controller::{CheckSettings, Registration, Registry, check_controller};
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+#[derive(Args)]
+pub struct CheckControllerArguments {
+    /// The name of a built-in controller, or the path of a shared library [default: every built-in controller]
+    controller: Option<String>,
+    /// The length of a period
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(100..=1_000_000))]
+    period_us: u32,
+    /// The longest acceptable step [default: a quarter of the period]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    budget_us: Option<u32>,
+    /// The periods to run for each of 4 loops; memory grows by 8 copies of the state per period
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=100_000))]
+    period_count: u32,
+    /// Selects the sensor noise, the input faults and the execution orders
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn select_controllers(controller: Option<&str>, registry: &Registry) -> Result<Vec<Registration>> {
+    let Some(controller) = controller else {
+        return registry.get_names().map(|name| Ok(registry.get(name)?.clone())).collect();
+    };
+    let registration = match registry.get(controller) {
+        Ok(registration) => registration.clone(),
+        Err(_) if controller.contains(['/', '.']) => Registration::load_library(Path::new(controller))?,
+        Err(error) => return Err(error).context("the argument is neither a library's path nor a controller's name"),
+    };
+    Ok(vec![registration])
+}
+
+pub fn run_check(arguments: CheckControllerArguments, registry: &Registry) -> Result<ExitCode> {
+    let settings = CheckSettings {
+        period_ns: i64::from(arguments.period_us) * 1000,
+        period_count: arguments.period_count as usize,
+        step_budget: Duration::from_micros(arguments.budget_us.unwrap_or(arguments.period_us / 4).into()),
+        seed: arguments.seed,
+        ..CheckSettings::default()
+    };
+    let registrations = select_controllers(arguments.controller.as_deref(), registry)?;
+    if registrations.is_empty() {
+        bail!("no controller is registered; give the path of a shared library");
+    }
+    let mut has_failed = false;
+    for registration in &registrations {
+        let report = check_controller(registration, &settings);
+        print!("{}: {report}", registration.program.get_description().name);
+        has_failed |= !report.findings.is_empty();
+    }
+    Ok(ExitCode::from(u8::from(has_failed)))
+}
