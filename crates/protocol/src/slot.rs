@@ -101,11 +101,16 @@ impl Slot {
                 self.store_observation(sender, value);
             }
             Body::Commit(ballot, value) => store_highest(&mut self.commits[sender], *ballot, value),
-            Body::Decided(value) => _ = self.decisions[sender].get_or_insert(*value),
+            Body::Decided(value) => self.store_decision(sender, *value),
             Body::Logged(input) if self.decisions[sender].is_none() => {
-                self.decisions[sender] = Some(self.frames.store_input(input));
+                let value = self.frames.store_input(input);
+                self.store_decision(sender, value);
             }
-            Body::Logged(input) | Body::Readings(input) => self.store_needed_frames(input),
+            Body::Logged(input) => {
+                self.store_decision(sender, input.compute_value());
+                self.store_needed_frames(input);
+            }
+            Body::Readings(input) => self.store_needed_frames(input),
             Body::Contested => self.is_contested = true,
             Body::Prepare(..) | Body::Status(..) | Body::Relay { .. } => {
                 self.is_contested |= matches!(body, Body::Status(..));
@@ -122,6 +127,13 @@ impl Slot {
         self.is_contested = self.is_contested || self.observations.iter().flatten().any(|stored| *stored != value);
         self.observations[sender] = Some(value);
         (self.has_new_prepare, self.is_empty) = (true, false);
+    }
+
+    /// Conflicting `DECIDED`s contest the slot. A false first message is never replaced, so if another replica is down,
+    /// only a recovery ballot can bring the liar's true vote here after it has stopped lying.
+    fn store_decision(&mut self, sender: usize, value: Value) {
+        self.is_contested |= self.decisions.iter().flatten().any(|stored| *stored != value);
+        self.decisions[sender].get_or_insert(value);
     }
 
     /// Keeps only frames that a stored `DECIDED`, a commit quorum or this replica's next prepare names, so that a

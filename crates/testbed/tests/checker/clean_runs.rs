@@ -130,3 +130,12 @@ fn missing_blocks_are_unverified_only_if_their_loss_is_reported() {
         assert!(on_separate_machines.expect_violations(&[]).unverified_count > 0);
     }
 }
+
+#[test]
+fn a_loop_recovers_when_a_liar_that_it_depends_on_stops_lying() {
+    let faults = [
+        "at_ms = 0, kind = 'crash', node = 'replica0'",
+        "at_ms = 10, duration_ms = 300, kind = 'replay', node = 'replica1'",
+    ];
+    Trace::simulate_text(&(format_scenario(900, 4, &faults) + "shard_count = 1")).expect_clean();
+}
