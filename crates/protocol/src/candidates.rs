@@ -5,7 +5,7 @@
 
 use crate::Slot;
 use crate::choice::merge_observations;
-use crate::quorum::{filter_matching, find_matching};
+use crate::quorum::filter_matching;
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Digest, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
 
@@ -23,24 +23,25 @@ pub enum Priority {
 /// Offers the candidates of `slot`, best first, until `schedule` returns false.
 #[inline]
 pub fn select_candidates(slot: &Slot, index: usize, mut schedule: impl FnMut(&Value, Priority) -> bool) {
-    let observation = slot.observations[index].as_ref();
-    if !slot.is_contested {
+    let observation = slot.find_observation(index);
+    let own = slot.votes.tallies.observations[index];
+    if !slot.is_contested || (slot.recovery.is_none() && own.is_some() && own == slot.votes.tallies.observed_by_quorum)
+    {
         if let Some(value) = observation {
             schedule(value, Priority::Observed);
         }
         return;
     }
-    let recovery = slot.recovery.as_deref();
-    let find_prepared = |count_min| {
-        (recovery.and_then(|recovery| recovery.find_prepared_value(count_min)))
-            .or_else(|| find_matching(&slot.observations, count_min))
+    let (recovery, tallies) = (slot.recovery.as_deref(), &slot.votes.tallies);
+    let find_prepared = |count_min, observed| {
+        recovery.and_then(|recovery| recovery.find_prepared_value(count_min)).or(slot.votes.find_value(observed))
     };
     // With timely links every correct replica prepares the same value in a recovery ballot.
     let own_prepare = recovery.and_then(|recovery| recovery.prepares[index].as_ref()).map(|(_, value)| value);
     let values = [
-        (find_prepared(3), Priority::PreparedByQuorum),
+        (find_prepared(3, tallies.observed_by_quorum), Priority::PreparedByQuorum),
         (own_prepare, Priority::PreparedByQuorum),
-        (find_prepared(2), Priority::PreparedTwice),
+        (find_prepared(2, tallies.observed_twice), Priority::PreparedTwice),
         (observation, Priority::Observed),
     ];
     for (value, priority) in values {
@@ -55,7 +56,7 @@ pub fn select_candidates(slot: &Slot, index: usize, mut schedule: impl FnMut(&Va
 
 /// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first.
 fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMut(&Value, Priority) -> bool) {
-    let observations = slot.observations.iter().flatten().filter(|value| value.period == observation.period);
+    let observations = slot.votes.get_observations().filter(|value| value.period == observation.period);
     if observations.clone().filter(|value| *value != observation).count() < 2 {
         return;
     }

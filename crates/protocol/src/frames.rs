@@ -123,12 +123,13 @@ impl LocalFrames {
 
 /// The distinct frames seen in one slot. Each is hashed once; later copies are recognized by comparing bytes.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct FrameTable {
+    bytes: Box<[u8]>,
     layout: FrameLayout,
     counts: [u8; SOURCE_COUNT_MAX],
     /// Row 0 holds each source's first frame, so an uncontested slot touches contiguous memory.
     keys: [[(Period, Digest); SOURCE_COUNT_MAX]; Self::ROW_COUNT],
-    bytes: Box<[u8]>,
 }
 
 impl FrameTable {
@@ -151,22 +152,28 @@ impl FrameTable {
     }
 
     /// Returns the period, digest and readings of each stored frame of `source`.
-    #[inline]
     pub fn get_frames(&self, source: usize) -> impl Iterator<Item = (Period, &Digest, &[u8])> {
-        (0..usize::from(self.counts[source])).map(move |row| {
-            let (period, digest) = &self.keys[row][source];
-            (*period, digest, &self.bytes[self.get_byte_range(row, source)])
-        })
+        self.get_rows(source)
+            .map(move |row| (self.keys[row][source].0, &self.keys[row][source].1, self.get_readings(row, source)))
     }
 
-    /// Returns the frame's digest, and stores the frame if there is room.
+    #[inline]
+    fn get_rows(&self, source: usize) -> Range<usize> {
+        0..usize::from(self.counts[source])
+    }
+
+    #[inline]
+    fn get_readings(&self, row: usize, source: usize) -> &[u8] {
+        &self.bytes[self.get_byte_range(row, source)]
+    }
+
+    /// Returns the digest of `readings`, which are not empty, and stores the frame if there is room.
     #[inline]
     pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) -> Digest {
-        if readings.is_empty() {
-            return Digest::ABSENT;
-        }
-        if let Some((_, digest, _)) = self.get_frames(source).find(|frame| (frame.0, frame.2) == (period, readings)) {
-            return *digest;
+        for row in self.get_rows(source) {
+            if self.keys[row][source].0 == period && self.get_readings(row, source) == readings {
+                return self.keys[row][source].1;
+            }
         }
         let (row, digest) = (usize::from(self.counts[source]), Digest::compute_for_frame(period, source, readings));
         if row < Self::ROW_COUNT {
@@ -180,8 +187,11 @@ impl FrameTable {
 
     #[inline]
     pub fn store_input(&mut self, input: &Input) -> Value {
-        let frames = std::array::from_fn(|source| self.store_frame(input.period, source, input.frames[source]));
-        Value { period: input.period, frames }
+        let mut value = Value::create_empty(input.period);
+        for (source, readings) in input.frames.iter().enumerate().filter(|(_, readings)| !readings.is_empty()) {
+            value.frames[source] = self.store_frame(input.period, source, readings);
+        }
+        value
     }
 
     /// Returns `None` unless every frame of `value` is stored.
@@ -189,7 +199,8 @@ impl FrameTable {
     pub fn find_input(&self, value: &Value) -> Option<Input<'_>> {
         let mut input = Input { period: value.period, ..Input::default() };
         for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
-            input.frames[source] = self.get_frames(source).find(|frame| frame.1 == digest)?.2;
+            let row = self.get_rows(source).find(|&row| self.keys[row][source].1 == *digest)?;
+            input.frames[source] = self.get_readings(row, source);
         }
         Some(input)
     }

@@ -20,6 +20,7 @@ mod retransmission;
 mod settings;
 mod slot;
 mod transfer;
+mod votes;
 mod window;
 
 pub use actuator::{Action, Actuator};

@@ -11,6 +11,8 @@ pub struct Membership {
     fence_at: Time,
     /// Per peer: the monotonic time until which it counts as a voter.
     voting_until: [Time; REPLICA_COUNT],
+    /// The peers for which that time had not passed at the last [`Self::expire_voters`].
+    peer_voters: ReplicaSet,
     reported_voters: [ReplicaSet; REPLICA_COUNT],
 }
 
@@ -18,7 +20,14 @@ impl Membership {
     /// A process may have voted before it started, in any slot up to one that follows the next period.
     pub fn new(timing: Timing, index: usize, clock: Clock) -> Self {
         let voting_until = [clock.monotonic + STALL_PERIODS * timing.period_ns; _];
-        let mut membership = Self { timing, index, fence_at: 0, voting_until, reported_voters: [ReplicaSet::ALL; _] };
+        let mut membership = Self {
+            timing,
+            index,
+            fence_at: 0,
+            voting_until,
+            peer_voters: ReplicaSet::ALL.remove_replica(index),
+            reported_voters: [ReplicaSet::ALL; _],
+        };
         membership.set_fence(timing.get_period(clock.now) + 2, clock);
         membership
     }
@@ -38,12 +47,17 @@ impl Membership {
         self.reported_voters[peer] = voters;
         if voters.contains(peer) {
             self.voting_until[peer] = clock.monotonic + STALL_PERIODS * self.timing.period_ns;
+            self.peer_voters = self.peer_voters.add_replica(peer);
         }
     }
 
+    pub fn expire_voters(&mut self, clock: Clock) {
+        self.peer_voters = ReplicaSet::from_predicate(|i| i != self.index && clock.monotonic < self.voting_until[i]);
+    }
+
     #[inline]
-    pub fn get_voters(&self, is_voting: bool, clock: Clock) -> ReplicaSet {
-        ReplicaSet::from_predicate(|i| if i == self.index { is_voting } else { clock.monotonic < self.voting_until[i] })
+    pub fn get_voters(&self, is_voting: bool) -> ReplicaSet {
+        if is_voting { self.peer_voters.add_replica(self.index) } else { self.peer_voters }
     }
 
     /// True if the voters are 2 peers that both see only each other voting.

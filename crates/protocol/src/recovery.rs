@@ -2,7 +2,7 @@
 
 use crate::choice::choose_value;
 use crate::frames::FrameTable;
-use crate::quorum::{filter_matching, find_matching};
+use crate::quorum::find_matching;
 use crate::{Context, Slot};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -16,14 +16,6 @@ const START_HOP_COUNT: i64 = 3;
 const LONG_BALLOT_INTERVAL: Period = 32;
 const LONG_BALLOT_PERIODS: Period = 16;
 const LONG_TIMEOUT_PERIODS: Period = 5;
-
-/// Keeps the first message of the highest ballot.
-#[inline]
-pub fn store_highest(entry: &mut Option<(Ballot, Value)>, ballot: Ballot, value: &Value) {
-    if entry.as_ref().is_none_or(|(stored, _)| *stored < ballot) {
-        *entry = Some((ballot, *value));
-    }
-}
 
 /// The first status, or report of none, of the highest ballot received on one path.
 #[derive(Clone, Debug, Default)]
@@ -88,6 +80,7 @@ impl RecoveryPool {
         attached.as_deref_mut()
     }
 
+    #[inline]
     pub(crate) fn release_recovery(&mut self, recovery: Option<Box<Recovery>>) {
         if let Some(mut recovery) = recovery {
             recovery.clear();
@@ -111,7 +104,9 @@ impl Recovery {
 
     pub fn store_message(&mut self, sender: usize, body: &Body) {
         match *body {
-            Body::Prepare(ballot, ref value) => store_highest(&mut self.prepares[sender], ballot, value),
+            Body::Prepare(ballot, value) if self.prepares[sender].as_ref().is_none_or(|stored| stored.0 < ballot) => {
+                self.prepares[sender] = Some((ballot, value));
+            }
             Body::Status(ballot, status) => self.statuses[sender].store_status(ballot, Some(status)),
             Body::Relay { ballot, origin, status } => self.relays[sender][origin].store_status(ballot, status),
             _ => {}
@@ -120,8 +115,9 @@ impl Recovery {
 
     /// Returns a value that `count_min` replicas prepared in the current ballot.
     pub fn find_prepared_value(&self, count_min: usize) -> Option<&Value> {
-        let prepares = self.prepares.iter().flatten().filter(|(ballot, _)| *ballot == self.ballot);
-        filter_matching(prepares.map(|(_, value)| value), count_min).next()
+        let prepares =
+            self.prepares.each_ref().map(|prepare| prepare.as_ref().filter(|prepare| prepare.0 == self.ballot));
+        find_matching(&prepares, count_min).map(|(_, value)| value)
     }
 
     /// Rule R.
@@ -259,14 +255,15 @@ impl Slot {
         pool: &mut RecoveryPool,
         send: &mut impl FnMut(ReplicaSet, Body),
     ) -> bool {
-        let observation = self.observations[context.index].as_ref().filter(|_| !self.is_fenced(context));
+        let observation =
+            self.votes.find_value(self.votes.tallies.observations[context.index]).filter(|_| !self.is_fenced(context));
         if observation.is_some_and(|value| value.period > ballot) || self.is_settled(context.index) {
             return false;
         }
         let Some(recovery) = pool.attach_recovery(&mut self.recovery) else { return false };
         let status = observation.map_or(Status::UNKNOWN, |&observation| {
-            let history =
-                History { observation, commit: self.commits[context.index], prepared: recovery.prepared.clone() };
+            let commit = self.votes.find_commit(context.index).map(|(ballot, value)| (ballot, *value));
+            let history = History { observation, commit, prepared: recovery.prepared.clone() };
             pool.status_buffer.clear();
             history.encode(&mut pool.status_buffer);
             Status::from_trusted_bytes(&pool.status_buffer)

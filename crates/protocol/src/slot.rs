@@ -1,10 +1,10 @@
 //! Agreement on one slot: stored votes and the rules of ballot 0 (D, K, O, C).
 
 use crate::frames::FrameTable;
-use crate::quorum::find_matching;
-use crate::recovery::{Recovery, RecoveryPool, store_highest};
+use crate::recovery::{Recovery, RecoveryPool};
+use crate::votes::{Tallies, ValueId, Votes, count_votes};
 use crate::{FRAME_PERIODS, FrameLayout, LocalFrames, Timing};
-use quorumloop_wire::{Ballot, Body, Digest, Input, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
+use quorumloop_wire::{Ballot, Body, Digest, Input, Period, ReplicaSet, Time, Value};
 
 /// The state of the replica that a slot's rules read.
 #[derive(Clone, Copy)]
@@ -25,34 +25,34 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    #[inline]
     pub(crate) fn get_peers(&self) -> ReplicaSet {
         ReplicaSet::ALL.remove_replica(self.index)
     }
 
     /// Returns the local value of `period`, which is not in the future, once it is complete or its cutoff has passed.
+    #[inline]
     pub(crate) fn find_ready_input(&self, period: Period) -> Option<Input<'_>> {
         let is_ready = self.local_frames.is_complete(period) || self.now >= self.timing.get_hop_time(period, 1);
         (is_ready && self.period - period < FRAME_PERIODS).then(|| self.local_frames.get_input(period))
     }
 }
 
-/// Each array holds one message per replica, this one included.
+/// The fields are in order of use, so that an uncontested slot touches few cache lines.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct Slot {
     /// The period of the slot before this one. Meaningful once the slot is open.
     pub(crate) previous_period: Period,
     earliest_period: Period,
+    /// Attached on first use, because it is large and rarely needed.
+    pub(crate) recovery: Option<Box<Recovery>>,
     pub(crate) is_contested: bool,
     has_sent_contested: bool,
     /// A prepare was stored since the candidates were last selected.
     pub(crate) has_new_prepare: bool,
     is_empty: bool,
-    pub(crate) decision: Option<Value>,
-    pub(crate) observations: [Option<Value>; REPLICA_COUNT],
-    pub(crate) commits: [Option<(Ballot, Value)>; REPLICA_COUNT],
-    pub(crate) decisions: [Option<Value>; REPLICA_COUNT],
-    /// Attached on first use, because it is large and rarely needed.
-    pub(crate) recovery: Option<Box<Recovery>>,
+    pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
 }
 
@@ -61,30 +61,26 @@ impl Slot {
         Self {
             previous_period: 0,
             earliest_period: 0,
+            recovery: None,
             is_contested: false,
             has_sent_contested: false,
             has_new_prepare: false,
             is_empty: true,
-            decision: None,
-            observations: [None; _],
-            commits: [None; _],
-            decisions: [None; _],
-            recovery: None,
+            votes: Votes::default(),
             frames: FrameTable::new(layout),
         }
     }
 
+    #[inline]
     pub(crate) fn clear(&mut self, pool: &mut RecoveryPool) {
         (self.is_contested, self.has_sent_contested, self.has_new_prepare, self.is_empty) = (false, false, false, true);
-        self.decision = None;
-        self.observations.fill(None);
-        self.commits.fill(None);
-        self.decisions.fill(None);
+        self.votes.tallies = Tallies::default();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
     }
 
     /// Makes this the open slot. Skipping a period contests it, because peers that decided earlier may not skip.
+    #[inline]
     pub fn open(&mut self, previous_period: Period, earliest_period: Period) {
         self.previous_period = previous_period;
         self.earliest_period = earliest_period.max(previous_period + 1);
@@ -96,18 +92,21 @@ impl Slot {
     pub fn store_message(&mut self, sender: usize, body: &Body, pool: &mut RecoveryPool) {
         self.is_empty = false;
         match body {
-            Body::Observation(input) if self.observations[sender].is_none() => {
-                let value = self.frames.store_input(input);
-                self.store_observation(sender, value);
+            Body::Observation(input) if self.votes.tallies.observations[sender].is_none() => {
+                let id = self.intern_input(input);
+                self.store_observation(sender, id);
             }
-            Body::Commit(ballot, value) => store_highest(&mut self.commits[sender], *ballot, value),
-            Body::Decided(value) => self.store_decision(sender, *value),
-            Body::Logged(input) if self.decisions[sender].is_none() => {
+            Body::Commit(ballot, value) if self.votes.accepts_commit(sender, *ballot) => {
+                let id = self.votes.intern_value(value);
+                self.votes.store_commit(sender, *ballot, id);
+            }
+            Body::Decided(value) => self.store_decision(sender, value),
+            Body::Logged(input) if self.votes.tallies.decisions[sender].is_none() => {
                 let value = self.frames.store_input(input);
-                self.store_decision(sender, value);
+                self.store_decision(sender, &value);
             }
             Body::Logged(input) => {
-                self.store_decision(sender, input.compute_value());
+                self.store_decision(sender, &input.compute_value());
                 self.store_needed_frames(input);
             }
             Body::Readings(input) => self.store_needed_frames(input),
@@ -119,74 +118,76 @@ impl Slot {
                     recovery.store_message(sender, body);
                 }
             }
-            Body::Observation(_) | Body::Fetch(_) | Body::Checkpoint(_) => {}
+            Body::Observation(_) | Body::Commit(..) | Body::Fetch(_) | Body::Checkpoint(_) => {}
         }
     }
 
-    fn store_observation(&mut self, sender: usize, value: Value) {
-        self.is_contested = self.is_contested || self.observations.iter().flatten().any(|stored| *stored != value);
-        self.observations[sender] = Some(value);
+    #[inline]
+    fn intern_input(&mut self, input: &Input) -> ValueId {
+        self.votes.intern_value(&self.frames.store_input(input))
+    }
+
+    #[inline]
+    fn store_observation(&mut self, sender: usize, id: ValueId) {
+        self.votes.store_observation(sender, id);
+        self.is_contested |= self.votes.tallies.has_conflict;
         (self.has_new_prepare, self.is_empty) = (true, false);
     }
 
-    /// Conflicting `DECIDED`s contest the slot. A false first message is never replaced, so if another replica is down,
-    /// only a recovery ballot can bring the liar's true vote here after it has stopped lying.
-    fn store_decision(&mut self, sender: usize, value: Value) {
-        self.is_contested |= self.decisions.iter().flatten().any(|stored| *stored != value);
-        self.decisions[sender].get_or_insert(value);
+    #[inline]
+    fn store_decision(&mut self, sender: usize, value: &Value) {
+        let id = self.votes.intern_value(value);
+        self.votes.store_decision(sender, id);
+        self.is_contested |= self.votes.tallies.has_conflict;
     }
 
     /// Keeps only frames that a stored `DECIDED`, a commit quorum or this replica's next prepare names, so that a
     /// peer cannot fill the table.
     fn store_needed_frames(&mut self, input: &Input) {
-        let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen);
+        let Tallies { decisions, decided, .. } = self.votes.tallies;
+        let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen.as_ref());
+        let needed = decisions.into_iter().chain([decided]).filter_map(|id| self.votes.find_value(id)).chain(chosen);
         for (source, readings) in input.frames.iter().enumerate().filter(|(_, readings)| !readings.is_empty()) {
             let digest = Digest::compute_for_frame(input.period, source, readings);
-            let mut needed = self.decisions.iter().flatten().chain(self.find_commit_quorum()).chain(&chosen);
-            if needed.any(|value| value.frames[source] == digest) {
+            if needed.clone().any(|value| value.frames[source] == digest) {
                 self.frames.store_frame(input.period, source, readings);
             }
         }
     }
 
-    /// A `DECIDED` counts as its sender's `COMMIT` in every ballot.
-    fn find_commit_quorum(&self) -> Option<&Value> {
-        let voters = (0..REPLICA_COUNT).filter(|&i| self.commits[i].is_some() || self.decisions[i].is_some());
-        if voters.clone().count() < 3 {
-            return None;
-        }
-        let has_quorum = |commit: &&(Ballot, Value)| {
-            let has_voted =
-                |&i: &usize| self.commits[i].as_ref() == Some(commit) || self.decisions[i].as_ref() == Some(&commit.1);
-            voters.clone().filter(has_voted).count() >= 3
-        };
-        self.commits.iter().flatten().find(has_quorum).map(|(_, value)| value)
-    }
-
-    /// Rule D. Returns the value once it is decided and its readings are here.
+    /// Rule D. Returns true once a value is decided and its readings are here.
     #[inline]
-    pub fn decide_value(&mut self, context: &Context) -> Option<Value> {
-        let trusted_voters = if self.is_degraded(context) { context.voters } else { ReplicaSet::EMPTY };
-        let value = (self.find_commit_quorum())
-            .or_else(|| find_matching(&self.decisions, 2))
-            .or_else(|| trusted_voters.iter().find_map(|voter| self.decisions[voter].as_ref()))?;
-        self.frames.find_input(value)?;
-        self.decision = Some(*value);
-        self.decision
+    pub fn decide_value(&mut self, context: &Context) -> bool {
+        let tallies = &self.votes.tallies;
+        let find_single = || context.voters.iter().find_map(|voter| tallies.decisions[voter]);
+        let decided = tallies.decided.or_else(|| self.is_degraded(context).then(find_single)?);
+        self.votes.tallies.decision = decided.filter(|&id| self.frames.find_input(self.votes.get_value(id)).is_some());
+        self.votes.tallies.decision.is_some()
     }
 
     /// Decides the local value without votes, for the unreplicated baseline.
-    pub(crate) fn decide_local_value(&mut self, context: &Context) -> Option<Value> {
-        let input = self.find_proposal(context)?;
-        self.decision = Some(self.frames.store_input(&input));
-        self.decision
+    pub(crate) fn decide_local_value(&mut self, context: &Context) -> bool {
+        self.votes.tallies.decision = self.find_proposal(context).map(|input| self.intern_input(&input));
+        self.votes.tallies.decision.is_some()
+    }
+
+    #[inline]
+    pub fn find_decision(&self) -> Option<&Value> {
+        self.votes.find_value(self.votes.tallies.decision)
+    }
+
+    #[inline]
+    pub(crate) fn find_observation(&self, index: usize) -> Option<&Value> {
+        self.votes.find_value(self.votes.tallies.observations[index])
     }
 
     /// The replica may have voted in this slot before a restart.
+    #[inline]
     pub(crate) fn is_fenced(&self, context: &Context) -> bool {
         self.previous_period < context.fence
     }
 
+    #[inline]
     fn is_degraded(&self, context: &Context) -> bool {
         context.is_degraded && self.is_fenced(context)
     }
@@ -207,13 +208,14 @@ impl Slot {
         if is_fenced && !is_degraded {
             return false;
         }
-        if !is_fenced && self.observations[context.index].is_none() {
+        if !is_fenced && self.votes.tallies.observations[context.index].is_none() {
             return self.send_observation(context, send);
         }
         self.send_commit(context, send) || self.advance_recovery(context, pool, send)
     }
 
     /// Rule K.
+    #[inline]
     fn announce_contest(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
         if !self.is_contested {
             return false;
@@ -223,38 +225,48 @@ impl Slot {
             send(context.get_peers(), Body::Contested);
             return true;
         }
-        let Some(value) = self.decision.filter(|_| self.decisions[context.index].is_none()) else { return false };
-        self.decisions[context.index] = Some(value);
-        send(context.get_peers(), Body::Decided(value));
+        let Some(id) = self.votes.tallies.decision.filter(|_| self.votes.tallies.decisions[context.index].is_none())
+        else {
+            return false;
+        };
+        self.votes.store_decision(context.index, id);
+        send(context.get_peers(), Body::Decided(*self.votes.get_value(id)));
         true
     }
 
     /// Rule O.
+    #[inline]
     fn send_observation(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
-        let value = match self.decision {
-            Some(value) => Some(value).filter(|value| value.period <= context.period),
-            None => (self.find_adoption(context).copied())
-                .or_else(|| self.find_proposal(context).map(|input| self.frames.store_input(&input))),
+        let id = match self.votes.tallies.decision {
+            Some(id) => Some(id).filter(|&id| self.votes.get_value(id).period <= context.period),
+            None => self
+                .find_adoption(context)
+                .or_else(|| self.find_proposal(context).map(|input| self.intern_input(&input))),
         };
-        let Some((value, input)) = value.and_then(|value| Some((value, self.frames.find_input(&value)?))) else {
+        let Some((id, input)) = id.and_then(|id| Some((id, self.frames.find_input(self.votes.get_value(id))?))) else {
             return false;
         };
         send(context.get_peers(), Body::Observation(input));
-        self.store_observation(context.index, value);
+        self.store_observation(context.index, id);
         true
     }
 
     /// Rules O.2 and O.3.
-    fn find_adoption(&self, context: &Context) -> Option<&Value> {
-        let is_allowed = |value: &&Value| (self.earliest_period..=context.period).contains(&value.period);
-        let is_local = |value: &&Value| {
+    #[inline]
+    fn find_adoption(&self, context: &Context) -> Option<ValueId> {
+        let (votes, allowed_periods) = (&self.votes, self.earliest_period..=context.period);
+        let is_allowed = |&id: &ValueId| allowed_periods.contains(&votes.get_value(id).period);
+        let is_local = |&id: &ValueId| {
+            let value = votes.get_value(id);
             context.find_ready_input(value.period).is_some_and(|input| self.frames.find_input(value) == Some(input))
         };
-        (find_matching(&self.observations, 2).filter(is_allowed))
-            .or_else(|| self.observations.iter().flatten().filter(is_allowed).filter(is_local).max())
+        let observed = votes.tallies.observations.into_iter().flatten();
+        (votes.tallies.observed_twice.filter(is_allowed))
+            .or_else(|| observed.filter(is_allowed).filter(is_local).max_by_key(|&id| votes.get_value(id).period))
     }
 
     /// Rule O.4. A proposal in the last Δ of a period could reach peers after they have proposed the next period.
+    #[inline]
     fn find_proposal<'a>(&self, context: &'a Context) -> Option<Input<'a>> {
         let is_allowed = context.can_propose
             && context.period >= self.earliest_period
@@ -263,50 +275,55 @@ impl Slot {
     }
 
     /// Rule C. Sending a `STATUS` promises not to commit in any earlier ballot.
+    #[inline]
     fn send_commit(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
         let ballot = self.get_ballot();
-        if self.commits[context.index].as_ref().is_some_and(|commit| commit.0 == ballot) {
+        if !self.votes.accepts_commit(context.index, ballot) {
             return false;
         }
-        let value = match &self.recovery {
-            Some(recovery) if ballot > 0 => recovery.find_prepared_value(3),
-            _ => find_matching(&self.observations, 3).filter(|_| !self.is_fenced(context)),
+        let id = match &self.recovery {
+            Some(recovery) if ballot > 0 => recovery.find_prepared_value(3).map(|value| self.votes.intern_value(value)),
+            _ => self.votes.tallies.observed_by_quorum.filter(|_| !self.is_fenced(context)),
         };
-        let Some(&value) = value else { return false };
-        self.commits[context.index] = Some((ballot, value));
-        send(context.get_peers(), Body::Commit(ballot, value));
+        let Some(id) = id else { return false };
+        self.votes.store_commit(context.index, ballot, id);
+        send(context.get_peers(), Body::Commit(ballot, *self.votes.get_value(id)));
         true
     }
 
     /// The ballot of this replica's last `STATUS`, or 0.
+    #[inline]
     pub(crate) fn get_ballot(&self) -> Ballot {
         self.recovery.as_ref().map_or(0, |recovery| recovery.ballot)
     }
 
     /// Two peers have announced the decision, so every correct replica can learn it without this one.
+    #[inline]
     pub(crate) fn is_settled(&self, index: usize) -> bool {
-        let peer_decisions: [_; REPLICA_COUNT] =
-            std::array::from_fn(|i| self.decisions[i].as_ref().filter(|_| i != index));
-        find_matching(&peer_decisions, 2).is_some()
+        let mut peer_decisions = self.votes.tallies.decisions;
+        peer_decisions[index] = None;
+        peer_decisions.into_iter().flatten().any(|id| count_votes(&peer_decisions, id) >= 2)
     }
 
     /// True if no timer can enable a rule of this decided slot.
+    #[inline]
     pub(crate) fn is_finished(&self, index: usize) -> bool {
-        self.observations[index].is_some()
+        self.find_observation(index).is_some()
             && (!self.is_contested || (self.recovery.is_none() && self.is_settled(index)))
     }
 
     /// True if no message has been stored or is due.
+    #[inline]
     pub(crate) fn is_unused(&self) -> bool {
         self.is_empty && !self.is_contested
     }
 
     /// Repeats this replica's votes, other than `DECIDED`.
     pub fn resend_votes(&self, index: usize, recipient: usize, send: &mut impl FnMut(Body)) {
-        if let Some(input) = self.observations[index].and_then(|value| self.frames.find_input(&value)) {
+        if let Some(input) = self.find_observation(index).and_then(|value| self.frames.find_input(value)) {
             send(Body::Observation(input));
         }
-        if let Some((ballot, value)) = self.commits[index] {
+        if let Some((ballot, &value)) = self.votes.find_commit(index) {
             send(Body::Commit(ballot, value));
         }
         if self.has_sent_contested {

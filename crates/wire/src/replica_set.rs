@@ -12,48 +12,59 @@ impl ReplicaSet {
     pub const ALL: Self = Self((1 << REPLICA_COUNT) - 1);
 
     /// Ignores bits above the last replica.
+    #[inline]
     pub fn from_bits(bits: u8) -> Self {
         Self(bits & Self::ALL.0)
     }
 
+    #[inline]
     pub fn from_replica(replica: usize) -> Self {
         Self::EMPTY.add_replica(replica)
     }
 
+    #[inline]
     pub fn from_predicate(is_member: impl Fn(usize) -> bool) -> Self {
-        (0..REPLICA_COUNT).filter(|&replica| is_member(replica)).collect()
+        Self((0..REPLICA_COUNT).map(|replica| u8::from(is_member(replica)) << replica).sum())
     }
 
+    #[inline]
     pub fn to_bits(self) -> u8 {
         self.0
     }
 
+    #[inline]
     pub fn contains(self, replica: usize) -> bool {
         self.0 >> replica & 1 == 1
     }
 
     #[must_use]
+    #[inline]
     pub fn add_replica(self, replica: usize) -> Self {
         Self(self.0 | 1 << replica)
     }
 
     #[must_use]
+    #[inline]
     pub fn remove_replica(self, replica: usize) -> Self {
         Self(self.0 & !(1 << replica))
     }
 
+    #[inline]
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    #[inline]
     pub fn is_empty(self) -> bool {
         self == Self::EMPTY
     }
 
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
         (0..REPLICA_COUNT).filter(move |&replica| self.contains(replica))
     }
 
+    #[inline]
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.read_index("replica_set", 1 << REPLICA_COUNT).map(|bits| Self(bits as u8))
     }

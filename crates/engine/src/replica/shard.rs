@@ -225,9 +225,13 @@ impl ReplicaShard {
             let replica = &mut self.replicas[index];
             replica.set_clock(clock, effects);
             replica.apply_rules(effects);
-            replica.save_certificate(|bytes| host.save_certificate(self.first_loop_id + index as LoopId, bytes));
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
-            self.update_pending_work(index);
+            self.pending.undecided.set_member(index, replica.is_agreeing());
+            if replica.take_chore_notice() {
+                replica.save_certificate(|bytes| host.save_certificate(self.first_loop_id + index as LoopId, bytes));
+                self.update_pending_chores(index);
+            }
+            self.update_pending_step(index);
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
         self.pending.outputs.0 |= effects.outputs.0;
@@ -240,11 +244,8 @@ impl ReplicaShard {
         }
     }
 
-    #[inline]
-    fn update_pending_work(&mut self, index: usize) {
-        self.update_pending_step(index);
+    fn update_pending_chores(&mut self, index: usize) {
         let (replica, pending) = (&self.replicas[index], &mut self.pending);
-        pending.undecided.set_member(index, replica.is_agreeing());
         pending.unsigned_checkpoints.set_member(index, replica.has_unsigned_checkpoint());
         for peer in 0..REPLICA_COUNT {
             pending.certificates[peer].set_member(index, replica.has_unverified_certificate(peer));
@@ -359,7 +360,7 @@ impl ReplicaShard {
             for index in requests.filter(|&index| index >= cursor).chain(requests.filter(|&index| index < cursor)) {
                 self.replicas[index].set_clock(clock, effects);
                 self.replicas[index].answer_request(peer, effects);
-                self.update_pending_work(index);
+                self.update_pending_chores(index);
                 self.reply_cursors[peer] = index + 1;
                 if effects.outbox.buffers[peer].get_datagram_count() >= REPLY_DATAGRAM_COUNT {
                     break;

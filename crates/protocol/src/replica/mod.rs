@@ -14,8 +14,9 @@ use crate::{
     Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
 };
 use quorumloop_wire::{
-    Body, Certificate, CheckpointId, Epoch, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time, Value,
+    Body, Certificate, CheckpointId, Epoch, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time,
 };
+use std::ops::Range;
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +41,8 @@ pub struct Replica {
     checkpoint_phase: Period,
     clock: Clock,
     period: Period,
+    /// The interval between timer boundaries that contains `clock`. Nothing derived from time changes within it.
+    interval: Range<Time>,
     highest_time: Time,
     fence: Period,
     membership: Membership,
@@ -51,8 +54,11 @@ pub struct Replica {
     /// The executor's setpoints may be signed.
     has_output: bool,
     retransmission: Retransmission,
-    checkpoints: Checkpoints,
-    transfers: [Transfer; REPLICA_COUNT],
+    checkpoints: Box<Checkpoints>,
+    transfers: Box<[Transfer; REPLICA_COUNT]>,
+    /// The rules of checkpoints and epochs may be enabled. They rarely are, and their state is not in the cache.
+    needs_upkeep: bool,
+    has_new_chores: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     has_rejoined: bool,
@@ -81,6 +87,7 @@ impl Replica {
             checkpoint_phase,
             clock,
             period: settings.timing.get_period(clock.now),
+            interval: clock.now..settings.timing.get_next_boundary(clock.now),
             highest_time: clock.now,
             fence: 0,
             membership: Membership::new(settings.timing, index, clock),
@@ -91,8 +98,10 @@ impl Replica {
             executor: Executor::new(settings),
             has_output: false,
             retransmission: Retransmission::new(settings.timing),
-            checkpoints: Checkpoints::new(loop_id, initial_state),
-            transfers: std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max })),
+            checkpoints: Box::new(Checkpoints::new(loop_id, initial_state)),
+            transfers: Box::new(std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max }))),
+            needs_upkeep: true,
+            has_new_chores: false,
             origin: Default::default(),
             has_rejoined: false,
             alarm_at: 0,
@@ -103,16 +112,31 @@ impl Replica {
 
     #[inline]
     pub fn set_clock(&mut self, clock: Clock, effects: &mut impl Effects) {
-        if clock != self.clock {
-            // Time during which this process was stopped says nothing about the loop.
-            self.alarm_at += (clock.monotonic - self.clock.monotonic - 2 * self.settings.timing.period_ns).max(0);
-            (self.clock, self.period) = (clock, self.settings.timing.get_period(clock.now));
-            self.fence = self.membership.get_fence(clock);
-            self.highest_time = self.highest_time.max(clock.now);
-            if self.has_clock_stepped_back() {
-                self.restart(RestartCause::ClockSteppedBack, effects);
-            }
+        let last_clock = std::mem::replace(&mut self.clock, clock);
+        self.highest_time = self.highest_time.max(clock.now);
+        if !self.interval.contains(&clock.now) || clock.get_offset() != last_clock.get_offset() {
+            self.enter_interval(clock.monotonic - last_clock.monotonic, effects);
         }
+    }
+
+    fn enter_interval(&mut self, elapsed: Time, effects: &mut impl Effects) {
+        let (timing, clock) = (self.settings.timing, self.clock);
+        // Time during which this process was stopped says nothing about the loop.
+        self.alarm_at += (elapsed - 2 * timing.period_ns).max(0);
+        self.interval = clock.now..timing.get_next_boundary(clock.now);
+        self.fence = self.membership.get_fence(clock);
+        self.membership.expire_voters(clock);
+        let period = timing.get_period(clock.now);
+        self.needs_upkeep |= std::mem::replace(&mut self.period, period) != period;
+        if self.has_clock_stepped_back() {
+            self.restart(RestartCause::ClockSteppedBack, effects);
+        }
+    }
+
+    /// Returns true, once, if there may be a new request, certificate or checkpoint for the caller to take.
+    #[inline]
+    pub fn take_chore_notice(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_chores)
     }
 
     /// The last decided slot and its period.
@@ -129,7 +153,7 @@ impl Replica {
 
     #[inline]
     pub fn get_voters(&self) -> ReplicaSet {
-        self.membership.get_voters(self.is_voting(), self.clock)
+        self.membership.get_voters(self.is_voting())
     }
 
     /// True if this replica has voted in the open slot.
@@ -161,9 +185,11 @@ impl Replica {
             Body::Fetch(certified) => {
                 let request = Request { open_slot: position, certified: *certified };
                 self.retransmission.store_request(sender, request, self.clock);
+                self.has_new_chores = true;
                 return Ok(());
             }
             Body::Checkpoint(part) if position > self.checkpoints.certified.id => {
+                self.has_new_chores = true;
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
@@ -178,7 +204,9 @@ impl Replica {
 
     /// Applies every enabled rule.
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
-        self.apply_rejoin_rules(effects);
+        if std::mem::take(&mut self.needs_upkeep) || !self.has_rejoined {
+            self.apply_rejoin_rules(effects);
+        }
         while self.advance_agreement(effects) {}
         self.advance_execution(effects);
         if !self.is_unreplicated() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
@@ -204,13 +232,13 @@ impl Replica {
             can_propose: execution_lag < 2,
             local_frames: &self.local_frames,
         };
-        let decision = match self.settings.mode {
+        let is_decided = match self.settings.mode {
             ExecutionMode::Unreplicated => self.window.slots[0].decide_local_value(&context),
             _ if execution_lag < Log::CAPACITY => self.window.slots[0].decide_value(&context),
-            _ => None,
+            _ => false,
         };
-        if let Some(value) = decision {
-            self.log_decision(&value);
+        if is_decided {
+            self.log_decision();
             return true;
         }
         if self.settings.mode == ExecutionMode::Unreplicated {
@@ -234,19 +262,21 @@ impl Replica {
         })
     }
 
-    fn log_decision(&mut self, value: &Value) {
+    fn log_decision(&mut self) {
         // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
-        let timing = self.settings.timing;
-        let joinable_period = timing.get_period(self.clock.now + timing.delay_bound_ns - 1) + 1;
-        let earliest_period = if self.window.get_open_slot().is_contested { joinable_period } else { 0 };
-        self.window.advance_head(value.period, earliest_period);
+        let is_late = self.clock.now > self.settings.timing.get_hop_time(self.period + 1, -1);
+        let joinable_period = self.period + 1 + Period::from(is_late);
+        let slot = self.window.get_open_slot();
+        let period = slot.find_decision().expect("the slot is decided").period;
+        self.window.advance_head(period, if slot.is_contested { joinable_period } else { 0 });
 
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
+        let value = slot.find_decision().expect("the slot is decided");
         let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
         let milestones = Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) };
         self.log.push_entry(value, &input, self.is_voting(), milestones);
-        self.retransmission.note_decision(value.period, self.clock);
-        self.postpone_alarm(self.period - value.period);
+        self.retransmission.note_decision(period, self.clock);
+        self.postpone_alarm(self.period - period);
     }
 
     /// Returns the time on the shared clock at which [`Self::apply_rules`] is due if no input arrives.
@@ -257,8 +287,7 @@ impl Replica {
             && !self.local_frames.is_complete(self.period + 1)
             && self.window.previous.as_ref().is_none_or(|slot| self.is_unreplicated() || slot.is_finished(self.index))
             && self.has_rejoined;
-        let timing = self.settings.timing;
-        if is_idle { timing.get_hop_time(self.period + 1, 1) } else { timing.get_next_boundary(self.clock.now) }
+        if is_idle { self.settings.timing.get_hop_time(self.period + 1, 1) } else { self.interval.end }
     }
 
     fn get_peers(&self) -> ReplicaSet {

@@ -17,11 +17,13 @@ impl Replica {
         if checkpoint.is_reset() && (checkpoint.period > self.period + 1 || checkpoint.period != checkpoint.id.epoch) {
             return Err(Rejection::OutOfRange);
         }
+        self.needs_upkeep = true;
         self.checkpoints.store_signature(signer, checkpoint, proof)
     }
 
     /// Stores an encoded certificate whose signatures the caller has verified.
     pub fn store_certificate(&mut self, certificate: &[u8]) -> Result<(), Rejection> {
+        self.needs_upkeep = true;
         self.checkpoints.store_certificate(certificate)
     }
 
@@ -86,7 +88,6 @@ impl Replica {
         }
     }
 
-    #[inline]
     pub(super) fn apply_rejoin_rules(&mut self, effects: &mut impl Effects) {
         if self.checkpoints.has_diverged {
             self.restart(RestartCause::StateDiverged, effects);
@@ -101,6 +102,7 @@ impl Replica {
             }
         }
         self.apply_reset_rules();
+        self.has_new_chores |= self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
     }
 
     fn install_checkpoint(&mut self, effects: &mut impl Effects) {

@@ -100,6 +100,7 @@ impl Participant {
 
     /// Rule D.
     pub fn decide_value(&mut self, now: Time) -> Option<Proposal> {
-        self.slot.decide_value(&create_context(self.index, now, &self.frames)).map(|value| Proposal::from_value(&value))
+        self.slot.decide_value(&create_context(self.index, now, &self.frames));
+        self.slot.find_decision().map(Proposal::from_value)
     }
 }
