@@ -55,6 +55,7 @@ pub fn create_actuator_workers(
     let cluster = &node.cluster;
     let create_budget = || Budget::new(ROOT_RATE * 3 / 2, cluster.settings.timing.period_ns, ROOT_BURST * 3 / 2);
     let create_lane = |shard: &Shard| {
+        shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
         let loops = shard.loops.clone().map(|loop_id| Loop {
             actuator: Actuator::new(&cluster.settings, clock),
             device: create_device(loop_id),

@@ -1,8 +1,8 @@
 //! Node identities. One 32-byte secret yields a signing key and, with each peer's public key, a MAC key per direction.
 
-use crate::NodeId;
+use crate::{NodeId, VerifyingKey};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, ParsedPublicKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use aws_lc_rs::{agreement, hkdf};
 
 /// Random per cluster. Signatures and MAC keys cover it, so nothing is valid in another cluster.
@@ -53,36 +53,6 @@ impl SecretKey {
             signing: self.derive_signing_key().public_key().as_ref().try_into().expect("Ed25519 keys have 32 bytes"),
             exchange: exchange.as_ref().try_into().expect("X25519 keys have 32 bytes"),
         }
-    }
-}
-
-/// True for the points of order 1, 2, 4 and 8, in any encoding. Anyone can sign for such a key.
-fn has_small_order(mut point: [u8; 32]) -> bool {
-    const Y_COORDINATES: [&str; 7] = [
-        "0000000000000000000000000000000000000000000000000000000000000000",
-        "0100000000000000000000000000000000000000000000000000000000000000",
-        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
-        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
-        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-    ];
-    // The top bit is the sign of x.
-    point[31] &= 0x7f;
-    Y_COORDINATES.contains(&hex::encode(point).as_str())
-}
-
-/// An Ed25519 public key. Every verifier in the system uses this one, so all reach the same verdict.
-pub struct VerifyingKey(ParsedPublicKey);
-
-impl VerifyingKey {
-    pub fn new(node_id: NodeId, key: &PublicKey) -> Result<Self, KeyError> {
-        let parsed = ParsedPublicKey::new(&ED25519, key.signing).ok().filter(|_| !has_small_order(key.signing));
-        parsed.map(Self).ok_or(KeyError::InvalidPublicKey(node_id))
-    }
-
-    pub fn verify_signature(&self, bytes: &[u8], signature: &[u8; 64]) -> bool {
-        self.0.verify_sig(bytes, signature).is_ok()
     }
 }
 

@@ -14,6 +14,7 @@ mod replica_set;
 mod sample;
 mod status;
 mod value;
+mod verifying_key;
 
 pub use batch::{BATCH_SIZE_MAX, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
 pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
@@ -23,13 +24,14 @@ pub use datagram::{
     parse_datagram,
 };
 pub use digest::Digest;
-pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey, VerifyingKey};
+pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey};
 pub use merkle::MerkleTree;
 pub use message::{Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message};
 pub use replica_set::ReplicaSet;
 pub use sample::Sample;
 pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
 pub use value::{Frames, Input, Value};
+pub use verifying_key::VerifyingKey;
 
 /// Nanoseconds on the shared clock or on the monotonic clock.
 pub type Time = i64;
