@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Two readings further apart than this were interrupted, and say nothing about the offset between the clocks.
 const CLOCK_PAIR_TOLERANCE: Time = 2_000;
+/// In between, one reading of the monotonic clock gives both times.
+const STEP_CHECK_INTERVAL: Time = 10_000;
 
 #[inline]
 fn read_time(clock: ClockId) -> Time {
@@ -50,7 +52,7 @@ struct Resources {
 pub struct SystemHost {
     resources: Arc<Resources>,
     worker_index: usize,
-    /// The last reading, whose offset holds until the shared clock steps.
+    /// The last reading of both clocks, whose offset holds until the shared clock steps.
     clock: Clock,
 }
 
@@ -119,11 +121,17 @@ impl SystemHost {
 impl Host for SystemHost {
     #[inline]
     fn read_clock(&mut self) -> Clock {
-        let (monotonic, now) = (read_time(ClockId::Monotonic), read_time(ClockId::Realtime));
-        let expected = Clock { now: monotonic + self.clock.get_offset(), monotonic };
-        self.clock =
-            if (now - expected.now).abs() <= 2 * CLOCK_PAIR_TOLERANCE { expected } else { read_system_clock() };
-        self.clock
+        let monotonic = read_time(ClockId::Monotonic);
+        if monotonic - self.clock.monotonic > STEP_CHECK_INTERVAL {
+            let offset = self.clock.get_offset();
+            let has_stepped = (read_time(ClockId::Realtime) - monotonic - offset).abs() > 2 * CLOCK_PAIR_TOLERANCE;
+            // An interrupted reading looks like a step. The offset must stay exactly the same unless there was one.
+            let clock = if has_stepped { read_system_clock() } else { Clock { now: monotonic + offset, monotonic } };
+            let is_same = (clock.get_offset() - offset).abs() <= 2 * CLOCK_PAIR_TOLERANCE;
+            self.clock = if is_same { Clock { now: clock.monotonic + offset, ..clock } } else { clock };
+            return self.clock;
+        }
+        Clock { now: monotonic + self.clock.get_offset(), monotonic }
     }
 
     #[inline]
