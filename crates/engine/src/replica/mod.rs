@@ -11,7 +11,7 @@ use crate::lane::Lane;
 use crate::schedule::{Board, Service, Station, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use outbox::{Outbox, VisitEffects};
-use quorumloop_protocol::{Clock, Priority};
+use quorumloop_protocol::Priority;
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
@@ -116,70 +116,74 @@ impl ReplicaService {
         purpose: Purpose,
         host: &mut dyn Host,
     ) {
-        let Station { board, inbox, sender, block, duty } = station;
-        let (node, lane) = (&board.node, &board.lanes[lane_index]);
-        self.verifier.verify_signature_batches(node, lane, inbox, host);
         self.unfinished_lane = None;
-        let Some((mut state, clock)) = lane.lock_state(host) else {
+        let Some((task, caused_at)) = self.advance_lane(station, lane_index, purpose, host) else {
             self.steps.clear();
             return self.verifier.clear();
         };
-        block.start_block(clock);
-        inbox.record_late_hops(node, lane, clock, block);
-        let caused_at = state.get_cause_time(clock);
-        let is_repeat = lane.take_repeat(block);
-        let effects = &mut VisitEffects::new(&mut self.outbox, block, &lane.shard);
-
-        state.store_results(&mut self.steps, &mut self.verifier, clock, effects);
-        state.store_datagrams(lane, inbox, clock, effects, host);
-        state.advance_loops(is_repeat, clock, effects, host);
-        let task = match purpose {
-            Purpose::Urgent => (state.take_outputs(&mut self.batch, clock).map(Task::SignOutputs))
-                .or_else(|| state.take_quick_steps(&mut self.steps, Priority::Observed).then_some(Task::ExecuteSteps)),
-            Purpose::SlowStep(priority) => {
-                state.take_slow_step(&mut self.steps, priority).then_some(Task::ExecuteSteps)
-            }
-            Purpose::Background => take_background_task(
-                &mut state,
-                lane,
-                &mut self.steps,
-                &mut self.verifier,
-                &mut self.batch,
-                clock,
-                effects,
-            ),
-        }
-        .unwrap_or(Task::None);
-        state.publish_status(lane, &self.shared.backlogs[lane_index]);
-        lane.record_block(block, host);
-        drop(state);
-
-        let expected_duration = self.steps.get_expected_duration();
-        let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * expected_duration;
-        duty.announce_work(board, lane_index, host.read_clock().monotonic + timeout);
+        let Station { board, sender, duty, .. } = station;
+        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        let clock = host.read_clock();
+        let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
+        duty.announce_work(board, lane_index, clock.monotonic + timeout);
         if self.steps.is_slow() {
             duty.leave_lanes(board, host);
         }
-        for (replica, buffer) in self.outbox.buffers.iter_mut().enumerate() {
-            sender.send_buffer(node, lane, buffer, caused_at, host, |role| role == Role::Replica(replica));
+        if self.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {
+            self.outbox.send_messages(node, lane, sender, caused_at, host);
         }
         match task {
             Task::None => return,
             Task::SignOutputs(ready_at) => {
                 self.sign_batch(node, Kind::Outputs, host);
-                return sender.send_buffer(node, lane, &mut self.signed, ready_at, host, |role| role == Role::Actuator);
+                sender.send_buffer(node, lane, &mut self.signed, ready_at, host, |role| role == Role::Actuator);
+                return self.outbox.send_messages(node, lane, sender, caused_at, host);
             }
             Task::SignCheckpoints => {
                 self.sign_batch(node, Kind::Checkpoints, host);
                 self.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
-                sender.send_buffer(node, lane, &mut self.signed, clock.now, host, |role| {
-                    matches!(role, Role::Replica(_))
-                });
+                let is_replica = |role| matches!(role, Role::Replica(_));
+                sender.send_buffer(node, lane, &mut self.signed, clock.now, host, is_replica);
             }
             Task::VerifyCertificates(link_index) => self.verifier.verify_certificates(node, lane, link_index, host),
             Task::ExecuteSteps => self.steps.execute_steps(node, host),
         }
         self.unfinished_lane = Some(lane_index);
+    }
+
+    /// The part of a visit that needs the lock. Returns the task taken and the cause time of the new messages.
+    fn advance_lane(
+        &mut self,
+        station: &mut Station<ReplicaShard>,
+        lane_index: usize,
+        purpose: Purpose,
+        host: &mut dyn Host,
+    ) -> Option<(Task, Time)> {
+        let Self { outbox, steps, verifier, batch, .. } = self;
+        let Station { board, inbox, block, .. } = station;
+        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        verifier.verify_signature_batches(node, lane, inbox, host);
+
+        let (mut state, clock) = lane.lock_state(host)?;
+        block.start_block(clock);
+        inbox.record_late_hops(node, lane, clock, block);
+        let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
+        let effects = &mut VisitEffects::new(outbox, block, &lane.shard);
+        state.store_results(steps, verifier, clock, effects);
+        state.store_datagrams(lane, inbox, clock, effects, host);
+        state.advance_loops(is_repeat, clock, effects, host);
+        let task = match purpose {
+            Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
+                .or_else(|| state.take_quick_steps(steps, Priority::Observed).then_some(Task::ExecuteSteps)),
+            Purpose::SlowStep(priority) => state.take_slow_step(steps, priority).then_some(Task::ExecuteSteps),
+            Purpose::Background if state.answer_requests(clock, effects) => None,
+            Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
+                .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
+                .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
+        };
+        state.publish_status(lane, &self.shared.backlogs[lane_index]);
+        lane.record_block(block, host);
+        Some((task.unwrap_or(Task::None), caused_at))
     }
 
     fn sign_batch(&mut self, node: &Node, kind: Kind, host: &mut dyn Host) {
@@ -224,23 +228,6 @@ impl ReplicaService {
             next => Err(next.map_or(Time::MAX, |(background_at, _)| background_at)),
         }
     }
-}
-
-fn take_background_task(
-    state: &mut ReplicaShard,
-    lane: &Lane<ReplicaShard>,
-    steps: &mut StepBatch,
-    verifier: &mut Verifier,
-    batch: &mut BatchBuilder,
-    clock: Clock,
-    effects: &mut VisitEffects,
-) -> Option<Task> {
-    if state.answer_requests(clock, effects) {
-        return None;
-    }
-    (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
-        .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
-        .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps))
 }
 
 impl Service for ReplicaService {

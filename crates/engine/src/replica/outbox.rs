@@ -1,16 +1,20 @@
 //! Turns the effects of a visit into datagrams and records.
 
 use super::shard::LoopSet;
-use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
+use crate::lane::Lane;
+use crate::link::Sender;
+use crate::{BlockWriter, Decision, Host, Node, Record, Role, Shard, hash_state, truncate_digest};
 use quorumloop_protocol::{Effects, Event, Execution, Settings, allocate_vector};
 use quorumloop_wire::{
-    DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, encode_floats,
+    Body, DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time, encode_floats,
 };
 
 /// A worker's unsent messages.
 pub struct Outbox {
     /// By replica index of the recipient.
     pub buffers: [DatagramBuffer; REPLICA_COUNT],
+    /// The buffers hold a vote that a peer's decision may be waiting for.
+    pub is_urgent: bool,
     scratch: Vec<u8>,
 }
 
@@ -21,7 +25,22 @@ impl Outbox {
             32 + shard_size * (1 + (2 * settings.frame_layout.get_total_size()).div_ceil(PAYLOAD_SIZE_MAX));
         Self {
             buffers: std::array::from_fn(|_| DatagramBuffer::new(datagram_count)),
+            is_urgent: false,
             scratch: allocate_vector(PAYLOAD_SIZE_MAX),
+        }
+    }
+
+    pub fn send_messages<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        sender: &mut Sender,
+        caused_at: Time,
+        host: &mut dyn Host,
+    ) {
+        self.is_urgent = false;
+        for (replica, buffer) in self.buffers.iter_mut().enumerate() {
+            sender.send_buffer(node, lane, buffer, caused_at, host, |role| role == Role::Replica(replica));
         }
     }
 }
@@ -43,7 +62,8 @@ impl<'a> VisitEffects<'a> {
 impl Effects for VisitEffects<'_> {
     #[inline]
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        let Outbox { buffers, scratch } = self.outbox;
+        let Outbox { buffers, is_urgent, scratch } = self.outbox;
+        *is_urgent |= !matches!(message.body, Body::Decided(_) | Body::Contested | Body::Fetch(_));
         scratch.clear();
         message.encode(scratch);
         recipients.iter().for_each(|replica| buffers[replica].push_message(Kind::Messages, scratch));
