@@ -34,6 +34,8 @@ pub struct LivenessChecker<'a> {
     advanced_at: [Time; REPLICA_COUNT],
     /// The remaining fields count from the end of the faults.
     has_alarm: bool,
+    /// The period in which the Byzantine replica was removed, after it had stalled the loop and caused the alarm.
+    pub removed_in: Option<Period>,
     miss_count: i64,
     healthy_count: i64,
 }
@@ -47,6 +49,7 @@ impl<'a> LivenessChecker<'a> {
             rejoining_since: [None; _],
             advanced_at: [schedule.started_at; _],
             has_alarm: false,
+            removed_in: None,
             miss_count: 0,
             healthy_count: 0,
         }
@@ -113,7 +116,7 @@ impl<'a> LivenessChecker<'a> {
                 self.check_rejoin(now)?;
                 self.check_bounds(period, &record, correct)?;
                 check_property!(
-                    has_timely_frames(period, correct, safety),
+                    has_timely_frames(schedule, period, correct, safety),
                     "timely frames included",
                     "period={period}"
                 );
@@ -125,7 +128,7 @@ impl<'a> LivenessChecker<'a> {
             _ if elapsed <= 0 => Ok(None),
             Expectation::SafetyOnly | Expectation::Unsafe => Ok((elapsed >= 4).then_some(Ending::Completed)),
             Expectation::Recovers(_) | Expectation::RecoversOrAlarms => {
-                let is_served = record.applied_at.is_some() && has_timely_frames(period, running, safety);
+                let is_served = record.applied_at.is_some() && has_timely_frames(schedule, period, running, safety);
                 let is_current = |replica: usize| now - self.advanced_at[replica] < 6 * schedule.get_period_ns();
                 self.check_recovery(elapsed, is_served, are_all_voting && running.iter().all(is_current))
             }
@@ -178,15 +181,21 @@ impl<'a> LivenessChecker<'a> {
     ) -> Result<Option<Ending>, Violation> {
         self.miss_count += i64::from(!is_served);
         self.healthy_count = if is_served && is_whole { self.healthy_count + 1 } else { 0 };
-        let (miss_count, recovery_periods) = (self.miss_count, elapsed - self.healthy_count);
+        let (miss_count, recovery_periods) =
+            (self.miss_count, elapsed - self.healthy_count - self.removed_in.unwrap_or(0));
         if let Expectation::Recovers(miss_count_max) = self.schedule.scenario.expectation {
             check_property!(miss_count <= miss_count_max, "bounded misses", "miss_count={miss_count}");
-        } else if self.has_alarm && recovery_periods > RECOVERY_PERIODS_MAX {
-            return Ok(Some(Ending::Alarmed));
+        } else if self.has_alarm && self.removed_in.is_none() && recovery_periods > RECOVERY_PERIODS_MAX {
+            self.removed_in = Some(elapsed);
+            return Ok(None);
         }
         check_property!(recovery_periods <= RECOVERY_PERIODS_MAX, "recovery", "miss_count={miss_count}");
         if self.healthy_count < HEALTHY_PERIODS {
             return Ok(None);
+        }
+        if self.removed_in.is_some() {
+            self.maxima.record_value("recovery_periods_after_removal", recovery_periods);
+            return Ok(Some(Ending::Alarmed));
         }
         self.maxima.record_value("missed_periods", miss_count);
         self.maxima.record_value("recovery_periods", recovery_periods);
@@ -194,10 +203,10 @@ impl<'a> LivenessChecker<'a> {
     }
 }
 
-/// True if the period's result includes every frame that all of `replicas` received in time.
-fn has_timely_frames(period: Period, replicas: ReplicaSet, safety: &SafetyChecker) -> bool {
+/// True if the period's result includes every sensor frame that all of `replicas` received in time.
+fn has_timely_frames(schedule: &Schedule, period: Period, replicas: ReplicaSet, safety: &SafetyChecker) -> bool {
     let (Some(result), Some(frames)) = (safety.results.get(&period), safety.frames.get(&period)) else { return false };
-    frames.iter().zip(result.proposal.variants).all(|(frames, decided)| {
+    frames[..schedule.sensor_count].iter().zip(result.proposal.variants).all(|(frames, decided)| {
         let mut received = replicas.iter().map(|i| if frames[i].lateness == 0 { frames[i].variant } else { ABSENT });
         let first = received.next().unwrap_or(ABSENT);
         first == ABSENT || first == decided || received.any(|variant| variant != first)

@@ -35,7 +35,8 @@ impl Maxima {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ending {
     Completed,
-    /// A Byzantine replica stalled the loop after another's restart, and a correct replica raised the alarm.
+    /// A Byzantine replica stalled the loop after another's restart, a correct replica raised the alarm, and the loop
+    /// recovered once the Byzantine replica was removed.
     Alarmed,
     /// The faults reached unsafe combination 2, for which nothing is promised.
     Excluded,

@@ -60,7 +60,7 @@ pub enum Expectation {
     Masked,
     /// After the faults: at most this many misses, and recovery within 250 periods.
     Recovers(Period),
-    /// Recovery within 250 periods, or the stall alarm.
+    /// Recovery within 250 periods; or the stall alarm, and that recovery once the Byzantine replica is removed.
     RecoversOrAlarms,
     SafetyOnly,
     /// The faults are an unsafe combination. Some schedule must violate safety, or the adversary is too weak.

@@ -43,6 +43,8 @@ pub struct Schedule<'a> {
     pub seed: u64,
     pub settings: Settings,
     pub source_count: usize,
+    /// The sources that a period waits for. The last source may instead be the operator's command.
+    pub sensor_count: usize,
     pub checkpoint_phase: Period,
     /// Short enough that a step after a decision at 7Δ still meets the deadline.
     pub step_duration_max: Time,
@@ -60,12 +62,12 @@ pub struct Schedule<'a> {
     exemptions: Vec<(Time, usize)>,
 }
 
-fn draw_settings(source_count: usize, random: &mut Random) -> Settings {
+fn draw_settings(source_count: usize, sensor_count: usize, random: &mut Random) -> Settings {
     Settings {
         timing: Timing { period_ns: random.draw_item(&[8 * HOP + 2, 10 * HOP]), delay_bound_ns: HOP },
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
-        frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], source_count),
+        frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], sensor_count),
         // A certificate of the larger state takes 2 messages.
         state_size: random.draw_item(&[8, 8, 8, 1600]),
         setpoint_count: 2,
@@ -76,10 +78,14 @@ impl<'a> Schedule<'a> {
     pub fn draw(scenario: &'a Scenario, seed: u64) -> Self {
         let random = &mut Random::new(seed);
         let source_count = 1 + random.draw_index(SOURCE_COUNT);
-        let settings = draw_settings(source_count, random);
+        let has_command = source_count > 1 && !scenario.has_consistent_sources && random.draw_chance(25);
+        let sensor_count = source_count - usize::from(has_command);
+        let settings = draw_settings(source_count, sensor_count, random);
         let timing = settings.timing;
         let offset_max = match scenario.node_fault {
             NodeFault::ClockSkew => random.draw_item(&[2, 8, 24]) * HOP,
+            // Queueing takes the whole of Δ.
+            _ if scenario.network_fault == NetworkFault::Congestion => 0,
             _ => random.draw_item(&[0, 0, HOP / 4, HOP - 1]),
         };
         let mut roles = [0, 1, 2, 3];
@@ -92,6 +98,7 @@ impl<'a> Schedule<'a> {
             seed: random.draw_seed(),
             settings,
             source_count,
+            sensor_count,
             checkpoint_phase: random.draw_number(0..=15),
             step_duration_max: random.draw_item(&[1, timing.period_ns - 8 * HOP - 1]),
             clock_offsets: std::array::from_fn(|_| random.draw_number(0..=offset_max)),

@@ -176,6 +176,7 @@ impl<'a> Simulation<'a> {
         let is_healthy = |process: &Process| process.replica.is_voting() && !process.outbox.corrupts_steps;
         let are_all_voting = self.processes.iter().flatten().all(is_healthy);
         self.ending = self.liveness.check_period(self.now, period - 2, running, are_all_voting, &self.safety)?;
+        self.adversary.take_if(|_| self.liveness.removed_in.is_some());
         Ok(())
     }
 
