@@ -28,7 +28,16 @@ pub fn parse_times(table: &Table, columns: &[usize], format: Option<&str>) -> Re
     let describe_row = |index: usize| format!("line {}: time {:?}", table.rows[index].line, cells[index]);
 
     let times_s = if format.is_none() && table.parse_number(&cells[0]).is_some() {
-        let seconds_per_unit = find_seconds_per_unit(&table.names[columns[0]], table.parse_number(&cells[0]));
+        let seconds_per_unit = find_seconds_per_unit(
+            &table.names[columns[0]],
+            [&cells[0], &cells[1]].map(|cell| table.parse_number(cell)),
+        )
+        .ok_or_else(|| {
+            format!(
+                "{} could be a spreadsheet date or seconds; end the column name with (days) or (s)",
+                describe_row(0)
+            )
+        })?;
         let parse_cell = |cell: &str| table.parse_number(cell).filter(|number| number.is_finite());
         parse_offsets(&cells, parse_cell, |time, first| (time - first) * seconds_per_unit)
             .map_err(|index| format!("{} is not a number", describe_row(index)))?
@@ -41,9 +50,11 @@ pub fn parse_times(table: &Table, columns: &[usize], format: Option<&str>) -> Re
     }
 }
 
-/// Takes the unit from the column name, or from the magnitude of a Unix time; the default is seconds.
-fn find_seconds_per_unit(column_name: &str, first_time: Option<f64>) -> f64 {
+/// Takes the unit from the column name, or from the magnitude of a Unix time; the default is seconds. Returns
+/// `None` for times that look like the day numbers of a spreadsheet.
+fn find_seconds_per_unit(column_name: &str, first_times: [Option<f64>; 2]) -> Option<f64> {
     let named_unit = split_words(column_name).iter().find_map(|word| match word.as_str() {
+        "days" => Some(86_400.0),
         "h" | "hours" => Some(3600.0),
         "min" | "minutes" => Some(60.0),
         "s" | "sec" | "seconds" => Some(1.0),
@@ -52,11 +63,12 @@ fn find_seconds_per_unit(column_name: &str, first_time: Option<f64>) -> f64 {
         "ns" | "nanoseconds" => Some(1e-9),
         _ => None,
     });
-    named_unit.unwrap_or(match first_time {
-        Some(1e17..) => 1e-9,
-        Some(1e14..) => 1e-6,
-        Some(1e11..) => 1e-3,
-        _ => 1.0,
+    named_unit.or(match first_times {
+        [Some(1e17..), _] => Some(1e-9),
+        [Some(1e14..), _] => Some(1e-6),
+        [Some(1e11..), _] => Some(1e-3),
+        [Some(first @ 2e4..8e4), Some(second)] if second - first < 0.005 => None,
+        _ => Some(1.0),
     })
 }
 

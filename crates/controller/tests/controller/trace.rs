@@ -77,6 +77,7 @@ fn an_ambiguous_or_defective_file_is_rejected_with_its_cause() {
         ("t,f\r\n0,50\r\n\r\n1,5O\r\n", "line 4: \"5O\" in column \"f\" is not a number"),
         ("t,f\n0,NaN\n1,50\n", "column \"f\" has 1 numbers"),
         ("t,f\n0,50\n2,50\n2,50\n", "line 4: time \"2\" is not after"),
+        ("dtm,f\n43686.66111,50\n43686.66112,50\n", "could be a spreadsheet date or seconds"),
         ("t,f\n0,35\n1,36\n", "the frequency starts at 35"),
         ("t,v\n0,0\n1,0\n", "set nominal_voltage"),
         ("t,f\n01/02/2024 23:59,50\n02/02/2024 00:00,50\n", "line 3: time \"02/02/2024 00:00\" fits both"),
