@@ -1,0 +1,103 @@
+//! A C controller and a recorded trace, through the `quorumloop` binary.
+
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+
+const EXAMPLE: &str = include_str!("../examples/c/pressure.c");
+const LYING_REPLICA: &str = r#"
+    [[fault]]
+    kind = "equivocate"
+    node = "replica1"
+    [[fault]]
+    kind = "false_output"
+    node = "replica1"
+"#;
+
+/// Runs the binary in `directory`, checks its exit status, and returns its output and error streams.
+#[track_caller]
+fn run_binary(directory: &Path, arguments: &str, expected_status: i32) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
+    let output = command.args(arguments.split(' ')).current_dir(directory).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.code(), Some(expected_status), "{text}");
+    text
+}
+
+fn compile_library(directory: &Path, source: &str) {
+    std::fs::write(directory.join("pressure.c"), source).unwrap();
+    let status = Command::new("cc")
+        .args(["-O2", "-ffp-contract=off", "-shared", "-fPIC", "pressure.c", "-o", "libpressure.so", "-I"])
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("include"))
+        .current_dir(directory)
+        .status();
+    assert!(status.expect("this test needs a C compiler named cc").success());
+}
+
+/// Returns loop 0's applied setpoints by period.
+fn export_setpoints(directory: &Path, recording: &str) -> BTreeMap<i64, Vec<f64>> {
+    let export = run_binary(directory, &format!("export {recording} --loops 0"), 0);
+    let records = export.lines().filter(|line| line.contains("\"applied\"")).map(serde_json::from_str::<Value>);
+    let read_record = |mut record: Value| {
+        (record["period"].as_i64().unwrap(), serde_json::from_value(record["setpoints"].take()).unwrap())
+    };
+    records.map(Result::unwrap).map(read_record).collect()
+}
+
+#[test]
+fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, site) = (temporary.path(), &temporary.path().join("site"));
+    std::fs::create_dir(site).unwrap();
+    compile_library(site, EXAMPLE);
+    let scenario = "controller_library = 'libpressure.so'\nloop_count = 1\nduration_ms = 3000\nperiod_us = 20000\n\
+                    delay_bound_us = 2500\nworker_count = 1\n";
+    std::fs::write(site.join("scenario.toml"), format!("{scenario}{LYING_REPLICA}")).unwrap();
+
+    run_binary(directory, "run site/scenario.toml --output-directory output", 0);
+    let setpoints = export_setpoints(directory, "output");
+    assert!(!setpoints.is_empty() && setpoints.values().all(|speeds| (0.0..=1.0).contains(&speeds[0])));
+    assert!(setpoints.values().any(|speeds| speeds[0] > 0.3), "{setpoints:?}");
+    run_binary(site, "check ../output", 0);
+
+    compile_library(site, &EXAMPLE.replace("= 0.2f;", "= 0.3f;"));
+    assert!(run_binary(directory, "check output", 2).contains("has changed since the recording was made"));
+}
+
+#[test]
+fn check_controller_passes_the_inverter_and_fails_a_global_variable() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(run_binary(directory.path(), "check-controller inverter", 0).contains("PASS"));
+    compile_library(
+        directory.path(),
+        &EXAMPLE.replace("controller_state *state = state_bytes;", "static controller_state state[1];"),
+    );
+    assert!(run_binary(directory.path(), "check-controller libpressure.so", 1).contains("hidden global state"));
+    assert!(run_binary(directory.path(), "check-controller absent.so", 2).contains("absent.so"));
+}
+
+#[test]
+fn a_50_hz_trace_gives_dynamic_containment_and_the_same_setpoints_with_a_lying_replica() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let frequencies_hz = [50.0, 50.0, 49.8, 49.8, 49.65, 49.65, 48.8, 48.8];
+    let rows =
+        frequencies_hz.iter().enumerate().map(|(row, hz)| format!("2019-08-09 15:52:{:04.1},{hz}\n", row as f64 / 2.0));
+    std::fs::write(directory.join("trace.csv"), format!("dtm,f\n{}", rows.collect::<String>())).unwrap();
+
+    let [without_fault, with_fault] = [("correct", ""), ("lying", LYING_REPLICA)].map(|(name, faults)| {
+        let scenario = "loop_count = 1\nduration_ms = 3500\n[[event]]\nkind = 'trace'\nfile = 'trace.csv'\n";
+        std::fs::write(directory.join("scenario.toml"), format!("{scenario}{faults}")).unwrap();
+        run_binary(directory, &format!("simulate scenario.toml --output-directory {name}"), 0);
+        export_setpoints(directory, name)
+    });
+    assert_eq!(with_fault.len(), 1750);
+    assert!(with_fault == without_fault, "a lying replica changed the setpoints");
+
+    // Loop 0's dispatch is 750 kW. The response is 5 %, 52.5 % and 100 % of 2500 kW, and the sum is limited to that.
+    for (end_period, expected_kw) in [(250, 750.0), (750, 875.0), (1250, 2062.5), (1750, 2500.0)] {
+        let mean_kw = (end_period - 100..end_period).map(|period| with_fault[&period][0]).sum::<f64>() / 100.0;
+        assert!((mean_kw - expected_kw).abs() < 5.0, "{mean_kw} kW before period {end_period}, expected {expected_kw}");
+    }
+}
