@@ -14,7 +14,8 @@ inverter gets a step of up to 2.5 MW. After lost state, the controller may also 
 | The feedback, when it shows a held value or none of the last 4 outputs (chosen) | No step with prompt feedback; with late feedback, one excursion and then a single ramp. 32 bytes of state |
 
 No controller can correct an output that it computed before the miss was reported. An actuator that must never pass a step
-has to limit the ramp itself.
+has to limit the ramp itself. In the simulator, cutting the links to the actuator for 2 or 10 periods gave 750, 0, ..., 25,
+50 kW, but for 1 period it gave 750, 0, 751 kW.
 
 ## What to output before the feedback is known
 
