@@ -1,7 +1,7 @@
 //! Rules D, K, O, C and S at one replica.
 
 use crate::fixture::{EPOCH, Node, TIMING, create_input};
-use quorumloop_wire::{Body, Status};
+use quorumloop_wire::{Body, History, Status};
 
 fn start_observing() -> Node {
     let mut node = Node::start_voting(0);
@@ -111,6 +111,34 @@ fn a_decision_waits_for_its_readings() {
     node.receive_message(&[3], 1, Body::Readings(input));
     node.apply_rules();
     assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
+}
+
+/// Otherwise a value could be decided whose readings no correct replica holds.
+#[test]
+fn a_prepare_waits_for_its_readings() {
+    let (mut node, ballot) = (start_observing(), EPOCH + 1);
+    let (input, mut status) = (create_input(ballot, b"else"), Vec::new());
+    History { observation: input.compute_value(), ..History::default() }.encode(&mut status);
+    let status = Status::parse(&status).unwrap();
+    node.set_time(ballot, 3);
+    node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, status));
+    (1..4).for_each(|origin| node.receive_message(&[1, 2, 3], 1, Body::Relay { ballot, origin, status: Some(status) }));
+    node.apply_rules();
+    assert!(!node.has_sent(1, |body| matches!(body, Body::Prepare(..))));
+    node.receive_message(&[1], 1, Body::Readings(input));
+    node.apply_rules();
+    assert!(node.has_sent(1, |body| body == Body::Prepare(ballot, input.compute_value())));
+}
+
+/// The false one is never replaced, so only a recovery ballot can collect its sender's true vote.
+#[test]
+fn conflicting_decisions_contest_the_slot() {
+    let mut node = start_observing();
+    for (readings, is_contested) in [(b"fake", false), (b"true", true)] {
+        node.receive_message(&[3], 1, Body::Logged(create_input(EPOCH + 1, readings)));
+        node.apply_rules();
+        assert_eq!(node.has_sent(1, |body| body == Body::Contested), is_contested);
+    }
 }
 
 /// Ten million distinct slots, ballots and values from one peer.

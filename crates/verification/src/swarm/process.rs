@@ -213,12 +213,14 @@ impl<'a> Process<'a> {
         while let Some(packet) = self.packets.pop_front() {
             self.store_packet(&packet);
         }
+        let mut has_chores = false;
         for job in std::mem::take(&mut self.finished_jobs) {
-            has_input |= !matches!(job, Job::Answer(_));
+            *(if matches!(job, Job::Answer(_)) { &mut has_chores } else { &mut has_input }) = true;
             self.finish_job(job);
         }
         if has_input || now >= self.wake_at {
             self.replica.apply_rules(&mut self.outbox);
+            has_chores |= self.replica.take_chore_notice();
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
                 self.replica.repeat_steps();
@@ -226,7 +228,9 @@ impl<'a> Process<'a> {
         }
         self.send_vote();
         self.start_steps(now);
-        self.start_background_jobs();
+        if has_chores {
+            self.start_background_jobs();
+        }
     }
 
     /// A rejection has no effect but a counter in the engine.
