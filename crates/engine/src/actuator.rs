@@ -118,7 +118,6 @@ impl ActuatorService {
             let link = &lane.links[datagram.link_index];
             let result = self.find_useful_batch(board, lane_index, datagram, period).and_then(|batch| {
                 let Some(batch) = batch else { return Ok(()) };
-                station.duty.leave_lanes(board, host);
                 let root = batch.compute_root(&mut self.tree)?;
                 self.roots.verify_root(&board.node, link.peer, &root, Some(link), host)?;
                 self.verified.push(index);
@@ -200,6 +199,7 @@ fn store_votes(
 
 impl Service for ActuatorService {
     type State = Vec<Loop>;
+    const TAKEOVER_PERCENT: Time = 100;
 
     fn serve_lane(
         &mut self,

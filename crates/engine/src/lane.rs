@@ -25,8 +25,6 @@ pub struct Lane<State> {
     pub shard: Shard,
     pub links: Vec<Link>,
     state: CachePadded<SpinMutex<State>>,
-    /// Until this time the usual worker is expected to look at the lane again, so others leave it alone.
-    pub attended_until: CachePadded<AtomicI64>,
     /// The next timer; [`Time::MIN`] if work is ready. This and the other times here are monotonic.
     pub wake_at: AtomicI64,
     pub visited_at: AtomicI64,
@@ -58,7 +56,6 @@ impl<State> Lane<State> {
             shard: shard.clone(),
             links: links.collect(),
             state: SpinMutex::new(state).into(),
-            attended_until: Default::default(),
             wake_at: AtomicI64::new(Time::MIN),
             visited_at: AtomicI64::new(Time::MAX),
             needs_repeat: AtomicBool::new(false),

@@ -8,17 +8,19 @@ use quorumloop_wire::Time;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
-/// How long a lane is left to its usual worker after that worker last looked at it.
-const TAKEOVER_DELAY: Time = 50_000;
-/// The usual worker renews its claim no more often, to spare the other cores' caches.
-const ATTENDANCE_INTERVAL: Time = 10_000;
+/// A worker renews its attendance no more often, to spare the other cores' caches.
+const ATTENDANCE_INTERVAL: Time = 20_000;
 /// How soon to look again at a lane that another worker has locked.
 const LOCK_RETRY_DELAY: Time = 20_000;
 
-/// Work that a worker has taken out of a lane and not yet finished.
-struct Assignment {
+/// What a worker tells the others about itself. Times are monotonic.
+struct Attendance {
+    /// Until this time its usual lanes are left to it. Taking one over moves its state to a cold cache, so that
+    /// happens only if the worker has stalled or asks for it.
+    attended_until: AtomicI64,
+    /// The lane from which it holds unfinished work.
     lane_index: AtomicUsize,
-    /// Monotonic; [`Time::MAX`] if the worker holds nothing.
+    /// [`Time::MAX`] if it holds nothing.
     overdue_at: AtomicI64,
 }
 
@@ -26,7 +28,14 @@ struct Assignment {
 pub struct Board<State> {
     pub node: Node,
     pub lanes: Vec<Lane<State>>,
-    assignments: Vec<CachePadded<Assignment>>,
+    attendances: Vec<CachePadded<Attendance>>,
+}
+
+impl<State> Board<State> {
+    #[inline]
+    fn get_attended_time(&self, lane_index: usize) -> Time {
+        self.attendances[self.node.get_usual_worker(lane_index)].attended_until.load(Relaxed)
+    }
 }
 
 /// The part of a worker that is the same in every role.
@@ -51,21 +60,21 @@ impl Duty {
     /// Asks the other workers to repeat the lane's work unless this worker is done by `overdue_at`.
     #[inline]
     pub fn announce_work<State>(&mut self, board: &Board<State>, lane_index: usize, overdue_at: Time) {
-        let assignment = &board.assignments[self.index];
-        assignment.lane_index.store(lane_index, Relaxed);
-        assignment.overdue_at.store(overdue_at, Relaxed);
+        let attendance = &board.attendances[self.index];
+        attendance.lane_index.store(lane_index, Relaxed);
+        attendance.overdue_at.store(overdue_at, Relaxed);
         self.has_assignment = true;
     }
 
     /// Hands this worker's lanes to the others at once, because it is starting something long.
     pub fn leave_lanes<State>(&self, board: &Board<State>, host: &mut dyn Host) {
-        self.usual_lanes.iter().for_each(|&index| board.lanes[index].attended_until.store(0, Relaxed));
+        board.attendances[self.index].attended_until.store(0, Relaxed);
         host.wake_workers();
     }
 
     /// The usual lanes, then those that their usual worker is not attending.
     pub fn get_open_lanes<State>(&self, board: &Board<State>, now: Time) -> impl Iterator<Item = usize> {
-        let is_unattended = move |index: &&usize| now >= board.lanes[**index].attended_until.load(Relaxed);
+        let is_unattended = move |index: &&usize| now >= board.get_attended_time(**index);
         self.usual_lanes.iter().chain(self.other_lanes.iter().filter(is_unattended)).copied()
     }
 }
@@ -73,6 +82,8 @@ impl Duty {
 /// What a role does with its lanes.
 pub trait Service: Send + 'static {
     type State: Send;
+    /// How long a worker may go without polling before others take over its lanes, in percent of the delay bound.
+    const TAKEOVER_PERCENT: Time;
 
     /// Reads the lane's links, runs its timers and does its most urgent work. Returns false if there was none.
     fn serve_lane(
@@ -108,8 +119,9 @@ pub fn create_workers<S: Service>(
 ) -> Vec<Box<dyn Worker>> {
     // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
     let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
-    let create_assignment = |_| Assignment { lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
-    let board = Arc::new(Board { assignments: (0..node.worker_count).map(create_assignment).collect(), node, lanes });
+    let create_attendance =
+        |_| Attendance { attended_until: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
+    let board = Arc::new(Board { attendances: (0..node.worker_count).map(create_attendance).collect(), node, lanes });
     let create_worker = |index| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
             (0..board.lanes.len()).partition(|&lane| board.node.get_usual_worker(lane) == index);
@@ -137,33 +149,21 @@ impl<S: Service> ScheduledWorker<S> {
             service.serve_lane(station, lane_index, now, host);
             return Ok(());
         }
-        let mut wake_at = Time::MAX;
+        let mut wake_at = request_overdue_work(board, now);
         for position in 0..board.lanes.len() {
-            let usual_count = station.duty.usual_lanes.len();
-            if position == usual_count {
-                wake_at = wake_at.min(request_overdue_work(board, now));
-            }
-            let usual_index = station.duty.usual_lanes.get(position).copied();
-            let lane_index = usual_index.unwrap_or_else(|| station.duty.other_lanes[position - usual_count]);
-            let lane = &board.lanes[lane_index];
-            let attended_until = lane.attended_until.load(Relaxed);
-            if usual_index.is_none() && now < attended_until {
-                wake_at = wake_at.min(lane.wake_at.load(Relaxed).max(attended_until));
-                continue;
-            }
-            if usual_index.is_some() && attended_until < now + TAKEOVER_DELAY - ATTENDANCE_INTERVAL {
-                lane.attended_until.store(now + TAKEOVER_DELAY, Relaxed);
-            }
-            if lane.is_locked() {
+            let Duty { usual_lanes, other_lanes, .. } = &station.duty;
+            let lane_index =
+                usual_lanes.get(position).copied().unwrap_or_else(|| other_lanes[position - usual_lanes.len()]);
+            let (lane, attended_until) = (&board.lanes[lane_index], board.get_attended_time(lane_index));
+            if position >= usual_lanes.len() && now < attended_until {
+                wake_at = wake_at.min(attended_until);
+            } else if lane.is_locked() {
                 station.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
             } else if service.serve_lane(station, lane_index, now, host) {
                 return Ok(());
             } else {
                 wake_at = wake_at.min(lane.wake_at.load(Relaxed));
             }
-        }
-        if station.duty.other_lanes.is_empty() {
-            wake_at = wake_at.min(request_overdue_work(board, now));
         }
         service.serve_background(station, now, host).map_err(|background_at| background_at.min(wake_at))
     }
@@ -172,11 +172,11 @@ impl<S: Service> ScheduledWorker<S> {
 /// Marks the lanes whose work another worker has held for too long. Returns when to look again.
 fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
     let mut wake_at = Time::MAX;
-    for assignment in &board.assignments {
-        let overdue_at = assignment.overdue_at.load(Relaxed);
-        if now >= overdue_at && assignment.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
+    for attendance in &board.attendances {
+        let overdue_at = attendance.overdue_at.load(Relaxed);
+        if now >= overdue_at && attendance.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
         {
-            let lane = &board.lanes[assignment.lane_index.load(Relaxed)];
+            let lane = &board.lanes[attendance.lane_index.load(Relaxed)];
             lane.needs_repeat.fetch_or(lane.repeat_budget.try_spend_token(now), Relaxed);
         }
         wake_at = wake_at.min(overdue_at);
@@ -187,11 +187,16 @@ fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
+        let attended_until = &self.board.attendances[self.station.duty.index].attended_until;
+        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
+        if renewed_until > attended_until.load(Relaxed) + ATTENDANCE_INTERVAL {
+            attended_until.store(renewed_until, Relaxed);
+        }
         let result = self.serve_next(now, host);
         let duty = &mut self.station.duty;
         if duty.has_assignment && self.service.find_unfinished_lane().is_none() {
             duty.has_assignment = false;
-            self.board.assignments[duty.index].overdue_at.store(Time::MAX, Relaxed);
+            self.board.attendances[duty.index].overdue_at.store(Time::MAX, Relaxed);
         }
         let throttled_until = self.station.inbox.throttled_until.take();
         match result {

@@ -125,6 +125,8 @@ impl SensorService {
 
 impl Service for SensorService {
     type State = SensorShard;
+    /// Frames that are later than the delay bound count as absent.
+    const TAKEOVER_PERCENT: Time = 50;
 
     fn serve_lane(
         &mut self,

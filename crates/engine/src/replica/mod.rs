@@ -232,6 +232,7 @@ impl ReplicaService {
 
 impl Service for ReplicaService {
     type State = ReplicaShard;
+    const TAKEOVER_PERCENT: Time = 125;
 
     fn serve_lane(
         &mut self,
