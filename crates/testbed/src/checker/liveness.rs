@@ -152,7 +152,9 @@ impl Liveness {
                 context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
             }
             Some(_) => {}
-            None if state.recovery.suspects.is_empty() || is_long_stall => {
+            None if state.recovery.suspects.is_empty()
+                || state.consecutive_miss_count >= RECOVERY_PERIODS_MAX as u64 =>
+            {
                 let detail =
                     format_args!("still missed {RECOVERY_PERIODS_MAX} periods after 3 replicas were available");
                 context.report_absence(Check::RecoveryTime, period, detail)

@@ -45,7 +45,7 @@ fn promise_1_rejects_an_invalid_signature() {
             *payload = flip_bit(payload, payload.len() - 1);
         }
     });
-    let violation = &trace.expect_violations(&[VoteSignature, VoteQuorum]).violations[0];
+    let violation = &trace.expect_violations(&[VoteSignature]).violations[0];
     assert_eq!((violation.promise, violation.loop_id, violation.period), (1, 0, PERIOD));
 }
 
@@ -57,7 +57,7 @@ fn promise_1_rejects_one_signature_under_two_names() {
             *payload = *first_payload.get_or_insert(&*payload.to_vec().leak());
         }
     });
-    trace.expect_violations(&[VoteSignature, VoteQuorum]);
+    trace.expect_violations(&[VoteSignature]);
 }
 
 #[test]

@@ -35,10 +35,11 @@ impl ShardChecker {
     }
 
     fn check_votes(&mut self, visit: &Visit, replica: usize, batch: SignedBatch, statistics: &mut Statistics) {
-        if !self.verifier.verify_statements(replica, &batch.proof, batch.get_statements()) {
-            let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
-            let detail = format_args!("the actuator accepted votes that replica {replica} did not sign");
-            return context.report_violation(Check::VoteSignature, visit.period, detail);
+        if !self.verifier.queue_votes(replica, visit.period, &batch) {
+            return self.report_false_votes(replica, visit.period, statistics);
+        }
+        if self.verifier.is_queue_full() {
+            self.verify_queued_votes(statistics);
         }
         let current_period = self.timing.get_period(visit.clock.now.max(visit.time));
         // A faulty replica can sign statements that the actuator cannot use.
@@ -53,6 +54,19 @@ impl ShardChecker {
                 state.history.check_vote(replica, vote, &mut self.reporter.open_context(statement.loop_id, statistics));
             }
         }
+    }
+
+    pub(super) fn verify_queued_votes(&mut self, statistics: &mut Statistics) {
+        for invalid in self.verifier.take_invalid_roots() {
+            self.report_false_votes(invalid.replica, invalid.period, statistics);
+        }
+    }
+
+    /// A batch concerns the whole shard, so the violation names the first loop.
+    fn report_false_votes(&mut self, replica: usize, period: Period, statistics: &mut Statistics) {
+        let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
+        let detail = format_args!("the actuator accepted votes that replica {replica} did not sign");
+        context.report_violation(Check::VoteSignature, period, detail);
     }
 
     #[inline]

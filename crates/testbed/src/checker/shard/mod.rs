@@ -198,6 +198,7 @@ impl ShardChecker {
     }
 
     pub fn finish(mut self, coverage: &Coverage, statistics: &mut Statistics) {
+        self.verify_queued_votes(statistics);
         self.check_periods(coverage.get_checked_periods().end, statistics);
         for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
             state.history.finish(&mut self.reporter.open_context(loop_id, statistics));
