@@ -6,8 +6,9 @@ use super::votes::hash_output;
 use crate::report::Check;
 use quorumloop_controller::StepContext;
 use quorumloop_engine::{Decision, hash_state};
-use quorumloop_wire::{Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, encode_floats};
+use quorumloop_wire::{Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats};
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
 /// Slots that re-execution waits for a missing one once blocks are known to be lost.
 const GAP_SLOT_COUNT: SlotIndex = 32;
@@ -55,8 +56,16 @@ pub struct Slot {
     pub index: SlotIndex,
     pub outcome: Outcome,
     /// By replica: nanoseconds from the tick until it had setpoints to sign.
-    pub output_delays: [Option<std::num::NonZeroU32>; REPLICA_COUNT],
+    pub output_delays: [Option<NonZeroU32>; REPLICA_COUNT],
     pub needed_recovery: bool,
+}
+
+impl Slot {
+    #[inline]
+    pub fn note_output(&mut self, replica: usize, delay: Time) {
+        let delay = NonZeroU32::new(delay.clamp(1, u32::MAX.into()) as u32);
+        self.output_delays[replica] = self.output_delays[replica].or(delay);
+    }
 }
 
 /// A state and the slot after which the loop had it.

@@ -51,7 +51,8 @@ impl Findings {
         self.generation < self.intact_generation
     }
 
-    pub fn note_lost_blocks(&mut self) {
+    /// Records of the present time are missing or cannot be related to each other.
+    pub fn note_gap(&mut self) {
         // Deadlines are checked one generation late, and the loss may be at the end of this one.
         self.intact_generation = self.intact_generation.max(self.generation + 3);
         self.unverified_count += std::mem::take(&mut self.provisional).iter().map(|list| list.count).sum::<u64>();

@@ -47,7 +47,8 @@ pub struct History {
 
 impl History {
     pub fn new(cluster: &Cluster, loop_id: LoopId, loop_count: usize, has_healthy_sensors: bool) -> Self {
-        let capacity = (TOTAL_SLOT_COUNT / loop_count).clamp(512, 4096).next_power_of_two() - 1;
+        // One below a power of two, so that a full queue does not double its allocation.
+        let capacity = (1 << (TOTAL_SLOT_COUNT / loop_count).clamp(512, 4096).ilog2()) - 1;
         let mut initial_state = vec![0; cluster.settings.state_size];
         cluster.program.write_initial_state(loop_id, &mut initial_state);
         Self {

@@ -16,32 +16,48 @@ const MISSED_PERIOD_COUNT_MAX: usize = 2000;
 const MISS_INTERVAL_MS: i64 = 100;
 
 /// In microseconds.
-pub struct Durations(Histogram<u64>);
+pub struct Durations {
+    histogram: Histogram<u64>,
+    /// The last value and how often it has repeated, not yet in `histogram`. The loops of a block share their times.
+    run: (Time, u64),
+}
 
 impl Default for Durations {
     fn default() -> Self {
-        Self(Histogram::new(3).expect("3 significant digits are supported"))
+        Self { histogram: Histogram::new(3).expect("3 significant digits are supported"), run: (0, 0) }
     }
 }
 
 impl Durations {
     #[inline]
     pub fn add_sample(&mut self, duration: Time) {
-        self.0.record(duration.clamp(0, 1 << 50) as u64 / 1000).expect("the histogram resizes itself");
+        if duration != self.run.0 {
+            self.flush_run();
+        }
+        self.run = (duration, self.run.1 + 1);
     }
 
-    fn merge(&mut self, other: &Self) {
-        self.0.add(&other.0).expect("the histogram resizes itself");
+    fn flush_run(&mut self) {
+        if let (duration, count @ 1..) = std::mem::take(&mut self.run) {
+            let duration_us = duration.clamp(0, 1 << 50) as u64 / 1000;
+            self.histogram.record_n(duration_us, count).expect("the histogram resizes itself");
+        }
+    }
+
+    fn merge(&mut self, mut other: Self) {
+        other.flush_run();
+        self.histogram.add(other.histogram).expect("the histogram resizes itself");
     }
 
     fn get_latency(&self) -> Latency {
-        let [p50, p99, p999, p9999] = [0.5, 0.99, 0.999, 0.9999].map(|quantile| self.0.value_at_quantile(quantile));
-        Latency { p50, p99, p999, p9999, max: self.0.max() }
+        let [p50, p99, p999, p9999] =
+            [0.5, 0.99, 0.999, 0.9999].map(|quantile| self.histogram.value_at_quantile(quantile));
+        Latency { p50, p99, p999, p9999, max: self.histogram.max() }
     }
 
     fn get_buckets(&self, width_us: u64) -> BTreeMap<u64, u64> {
         let mut buckets = BTreeMap::new();
-        let values = self.0.iter_recorded();
+        let values = self.histogram.iter_recorded();
         add_counts(&mut buckets, values.map(|x| (x.value_iterated_to() / width_us * width_us, x.count_at_value())));
         buckets
     }
@@ -109,8 +125,8 @@ impl Statistics {
     }
 
     pub fn merge(mut self, other: Self) -> Self {
-        self.latency.merge(&other.latency);
-        self.stage_latencies.iter_mut().zip(&other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
+        self.latency.merge(other.latency);
+        self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
         self.applied_count += other.applied_count;
         self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
         add_counts(&mut self.miss_causes, other.miss_causes);
@@ -138,6 +154,7 @@ impl Statistics {
     }
 
     pub fn create_report(mut self, setup: &Setup, coverage: &Coverage) -> Report {
+        self.stage_latencies.iter_mut().chain([&mut self.latency]).for_each(Durations::flush_run);
         let (periods, usage) = (coverage.get_checked_periods(), coverage.usage.unwrap_or_default());
         let (loop_count, period_count) = (setup.scenario.loop_count, periods.end - periods.start);
         let loop_period_count = loop_count as u64 * period_count as u64;

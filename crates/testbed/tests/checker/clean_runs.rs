@@ -132,6 +132,17 @@ fn missing_blocks_are_unverified_only_if_their_loss_is_reported() {
 }
 
 #[test]
+fn a_step_of_the_machines_own_clock_gives_no_violation() {
+    let nodes = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
+    for offset_us in [-30_000, 1_000_000] {
+        let faults = nodes.map(|x| format!("at_ms = 20, kind = 'clock_offset', node = '{x}', offset_us = {offset_us}"));
+        let trace = Trace::simulate(500, &faults.each_ref().map(String::as_str));
+        trace.expect_violations(&[]);
+        trace.edit_manifest(|manifest| manifest.scenario = format_scenario(500, 1, &[])).expect_violations(&[]);
+    }
+}
+
+#[test]
 fn a_loop_recovers_when_a_liar_that_it_depends_on_stops_lying() {
     let faults = [
         "at_ms = 0, kind = 'crash', node = 'replica0'",

@@ -6,3 +6,4 @@ mod fixture;
 mod miss_causes;
 mod planted_violations;
 mod recording;
+mod wire_format;

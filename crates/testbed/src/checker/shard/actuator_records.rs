@@ -90,9 +90,7 @@ impl ShardChecker {
             facts.applied |= 1 << index;
             statistics.progress.applied_count += 1;
         }
-        if let Some(liveness) = self.liveness.as_mut().filter(|_| period > visit.period + 1) {
-            liveness.note_early_period(visit.period, period);
-        }
+        self.note_used_period(visit, period);
         Ok(())
     }
 

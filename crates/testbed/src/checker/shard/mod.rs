@@ -117,7 +117,7 @@ impl ShardChecker {
     }
 
     pub fn note_lost_blocks(&mut self) {
-        self.reporter.findings.note_lost_blocks();
+        self.reporter.findings.note_gap();
     }
 
     pub fn get_violation_count(&self) -> u64 {

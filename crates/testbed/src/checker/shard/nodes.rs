@@ -23,7 +23,9 @@ pub struct NodeState {
     created_at: Option<Time>,
     /// The scenario's faults at the time of the last block.
     faults: FaultCursor,
-    pub has_clock_fault: bool,
+    has_clock_fault: bool,
+    /// Neither the scenario nor the machine has stepped the clock.
+    pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
     pub is_always_correct: bool,
     pub lying_loops: LoopMask,
@@ -42,7 +44,7 @@ impl NodeState {
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
-        Self { has_clock_fault, is_always_correct, ..Self::default() }
+        Self { has_clock_fault, has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
     }
 }
 
@@ -108,6 +110,11 @@ impl ShardChecker {
         let previous_time = std::mem::replace(&mut state.last_block_at, time);
         let (period, previous_period) = (self.timing.get_period(time), self.timing.get_period(previous_time));
         let clock_offset = if state.has_clock_fault { clock.now - time } else { 0 };
+        if (clock.now - clock_offset - time).abs() > self.timing.delay_bound_ns {
+            // The machine's own clock was stepped, so periods no longer match true time.
+            state.has_true_clock = false;
+            self.reporter.findings.note_gap();
+        }
         let visit = Visit { role, clock, time, period, previous_period, clock_offset };
         let created_at = state.created_at.take_if(|created_at| *created_at <= time);
         if let Some(created_at) = created_at {
@@ -176,6 +183,14 @@ impl ShardChecker {
         }
         if role < REPLICA_COUNT {
             self.note_corruption(role, new_flips);
+        }
+    }
+
+    /// The node has signed or applied `period`. If its clock is ahead, that period is lost to the loop later.
+    #[inline]
+    pub(super) fn note_used_period(&mut self, visit: &Visit, period: Period) {
+        if let Some(liveness) = self.liveness.as_mut().filter(|_| period > visit.period + 1) {
+            liveness.note_early_period(visit.period, period);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The records of a replica node.
 
-use super::{ShardChecker, Visit};
+use super::{LoopState, ShardChecker, Visit};
 use crate::checker::attribution::{get_stage_durations, is_slow_step};
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
@@ -8,8 +8,7 @@ use crate::checker::{LoopMask, Statistics};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, Record, RestartCause};
-use quorumloop_wire::{Certificate, LoopId, REPLICA_COUNT};
-use std::num::NonZeroU32;
+use quorumloop_wire::{Certificate, LoopId};
 
 fn get_loop_indexes(mask: LoopMask) -> impl Iterator<Item = usize> {
     (0..(LoopMask::BITS - mask.leading_zeros()) as usize).filter(move |index| mask >> index & 1 == 1)
@@ -27,13 +26,9 @@ impl ShardChecker {
             Record::Decision(decision) => self.check_decision(visit, &decision, statistics)?,
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
             Record::Rejoined { loop_id, checkpoint_period, signers } => {
-                let (index, context) =
-                    (self.get_loop_index(loop_id)?, &mut self.reporter.open_context(loop_id, statistics));
-                self.loops[index].replicas[visit.role].check_rejoin(
-                    (checkpoint_period, signers),
-                    visit.period,
-                    context,
-                );
+                let (index, origin) = (self.get_loop_index(loop_id)?, (checkpoint_period, signers));
+                let context = &mut self.reporter.open_context(loop_id, statistics);
+                self.loops[index].replicas[visit.role].check_rejoin(origin, visit.period, context);
             }
             Record::Restarted { loop_id, cause } => self.note_restart(visit, loop_id, cause, statistics)?,
             Record::Stalled { loop_id, .. } => {
@@ -50,34 +45,22 @@ impl ShardChecker {
 
     #[inline]
     fn check_decision(&mut self, visit: &Visit, decision: &Decision, statistics: &mut Statistics) -> Result<()> {
-        let (index, replica, position) = (self.get_loop_index(decision.loop_id)?, visit.role, decision.position);
-        let (state, node, outcome) = (&mut self.loops[index], &self.nodes[replica], Outcome::new(decision));
-        let context = &mut self.reporter.open_context(decision.loop_id, statistics);
-        let previous = std::mem::replace(&mut state.history.positions[replica], position);
-        if state.replicas[replica].check_sequence(replica, previous, decision, !node.has_clock_fault, context) {
+        let (index, replica, outcome) = (self.get_loop_index(decision.loop_id)?, visit.role, Outcome::new(decision));
+        let is_trusted = self.update_trust(visit, index, decision, outcome);
+        let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(decision.loop_id, statistics));
+        let previous = std::mem::replace(&mut state.history.positions[replica], decision.position);
+        let has_true_clock = self.nodes[replica].has_true_clock;
+        if state.replicas[replica].check_sequence(replica, previous, decision, has_true_clock, context) {
             self.early_outputs |= 1 << index;
         }
-        let may_be_corrupt = state.replicas[replica].may_be_corrupt() || node.corrupted_loops >> index & 1 == 1;
-        if let Some(facts) = self.timeline.find_facts(visit.period) {
-            facts.outputs[replica] |= LoopMask::from(decision.is_output) << index;
-            facts.corruptions[replica] |= LoopMask::from(may_be_corrupt) << index;
-        }
-        // The unreplicated baseline has no other replica to define the history.
-        if self.shard.replicas.len() == REPLICA_COUNT {
-            if node.corrupted_loops >> index & 1 == 1 {
-                state.replicas[replica].note_corruption();
-            } else if may_be_corrupt && decision.is_output {
-                state.replicas[replica].compare_untrusted_decision(position, outcome, &mut state.history);
-            }
-            if may_be_corrupt || node.lying_loops >> index & 1 == 1 {
-                return Ok(());
-            }
+        if !is_trusted {
+            return Ok(());
         }
         let is_counted = context.periods.contains(&decision.period);
-        if let Some(slot) = state.history.check_decision(replica, position, outcome, context) {
-            let delay = (visit.time - self.timing.get_tick(decision.period)).clamp(1, u32::MAX.into());
-            slot.output_delays[replica] =
-                slot.output_delays[replica].or(NonZeroU32::new(delay as u32).filter(|_| decision.is_output));
+        if let Some(slot) = state.history.check_decision(replica, decision.position, outcome, context) {
+            if decision.is_output {
+                slot.note_output(replica, visit.time - self.timing.get_tick(decision.period));
+            }
             if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) {
                 statistics.recovery_ballot_count += u64::from(is_counted);
             }
@@ -85,12 +68,30 @@ impl ShardChecker {
         if is_counted && visit.clock_offset.abs() < self.timing.delay_bound_ns {
             self.measure_decision(visit, index, decision, statistics);
         }
-        if let Some(liveness) =
-            self.liveness.as_mut().filter(|_| decision.is_output && decision.period > visit.period + 1)
-        {
-            liveness.note_early_period(visit.period, decision.period);
+        if decision.is_output {
+            self.note_used_period(visit, decision.period);
         }
         Ok(())
+    }
+
+    /// Returns true if the replica is neither lying about the loop nor has a corrupt state for it.
+    #[inline]
+    fn update_trust(&mut self, visit: &Visit, index: usize, decision: &Decision, outcome: Outcome) -> bool {
+        let (LoopState { history, replicas, .. }, node) = (&mut self.loops[index], &self.nodes[visit.role]);
+        let state = &mut replicas[visit.role];
+        if node.corrupted_loops >> index & 1 == 1 {
+            state.note_corruption();
+        }
+        let may_be_corrupt = state.may_be_corrupt();
+        if may_be_corrupt && decision.is_output {
+            state.compare_untrusted_decision(decision.position, outcome, history);
+        }
+        if let Some(facts) = self.timeline.find_facts(visit.period) {
+            facts.outputs[visit.role] |= LoopMask::from(decision.is_output) << index;
+            facts.corruptions[visit.role] |= LoopMask::from(may_be_corrupt) << index;
+        }
+        // The unreplicated baseline has no other replica to define the history.
+        self.shard.replicas.len() == 1 || !may_be_corrupt && node.lying_loops >> index & 1 == 0
     }
 
     #[inline]
