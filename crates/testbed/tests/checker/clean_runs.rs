@@ -2,7 +2,7 @@
 
 use crate::fixture::{Trace, format_scenario};
 use quorumloop_testbed::entry::Entry;
-use quorumloop_testbed::report::{Report, Stage};
+use quorumloop_testbed::report::{MissCause, Report, Stage};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
 
 #[test]
@@ -40,6 +40,13 @@ fn no_fault_of_a_sensor_or_an_actuator_node_gives_a_violation() {
         assert_eq!(report.stale_input_count > 0, node == "sensors", "{fault}\n{report}");
         assert_eq!(report.healthy_stale_input_count, 0);
     }
+}
+
+#[test]
+fn an_actuator_that_is_killed_while_it_starts_is_down_throughout() {
+    let report =
+        Trace::simulate(60, &["at_ms = 20, repeat_ms = 4.9, kind = 'restart', node = 'actuators'"]).expect_clean();
+    assert_eq!(report.miss_causes, [(MissCause::ActuatorDown, report.missed_count)].into());
 }
 
 #[test]

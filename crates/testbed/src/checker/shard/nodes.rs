@@ -61,7 +61,7 @@ impl ShardChecker {
         match change {
             ProcessChange::Killed | ProcessChange::Paused => {
                 // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
-                let at = if is_simulated { at } else { at.min(state.created_at.unwrap_or(state.last_block_at)) };
+                let at = at.min(state.created_at.unwrap_or(if is_simulated { at } else { state.last_block_at }));
                 state.down_since.get_or_insert(if role == ACTUATOR_ROLE { at - self.timing.period_ns } else { at });
             }
             ProcessChange::Created | ProcessChange::Resumed => {
