@@ -32,7 +32,7 @@ loaded, so the figures vary by 30% from run to run.
 | Version | Time | Where it went |
 |---|---|---|
 | Each root verified alone with `aws-lc-rs` | 2.55 s | Ed25519 49%, SHA-256 12% |
-| 64 roots per multiscalar multiplication, with the terms of one key merged | 1.27 to 1.67 s | Ed25519 about 20%, SHA-256 20% |
+| 64 roots per multiscalar multiplication, with the terms of one key merged | 1.23 to 1.67 s | Ed25519 about 20%, SHA-256 20% |
 
 The batch uses `curve25519-dalek` directly, so that the terms of the 4 keys can be merged. A failed batch is verified
 root by root with the actuators' own verifier. The price is that an invalid signature is reported up to 64 roots later,
