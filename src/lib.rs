@@ -6,3 +6,5 @@ mod cli;
 
 pub use cli::run_cli;
 pub use quorumloop_controller::*;
+pub use quorumloop_engine::{ActuatorDevice, SensorDevice};
+pub use quorumloop_operations as operations;

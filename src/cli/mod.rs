@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod check_controller;
+mod deployment;
 mod progress;
 mod testbed;
 
@@ -34,6 +35,14 @@ enum Command {
     Benchmark(benchmark::BenchmarkArguments),
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
     CheckController(check_controller::CheckControllerArguments),
+    /// Write a configuration file and a secret key for each node
+    Init(deployment::InitArguments),
+    /// Run a replica node until SIGTERM
+    Replica(deployment::NodeArguments),
+    /// Run a sensor node until SIGTERM
+    Sensor(deployment::NodeArguments),
+    /// Run an actuator node until SIGTERM
+    Actuator(deployment::NodeArguments),
     /// The node's name is an argument only so that process listings show it
     #[command(name = CHILD_COMMAND, hide = true)]
     Child { name: String },
@@ -48,6 +57,10 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
         Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
+        Command::Init(arguments) => deployment::create_deployment(arguments, registry),
+        Command::Replica(arguments) => deployment::run_replica(arguments, registry),
+        Command::Sensor(arguments) => deployment::run_sensor(arguments, registry),
+        Command::Actuator(arguments) => deployment::run_actuator(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
     result.unwrap_or_else(|error| {

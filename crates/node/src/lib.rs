@@ -4,6 +4,8 @@ mod host;
 mod network;
 mod ring;
 mod runtime;
+mod simulated_devices;
+mod startup;
 mod storage;
 #[allow(unsafe_code)]
 mod system;
@@ -12,4 +14,6 @@ pub use host::{SystemHost, read_system_clock};
 pub use network::{Network, NetworkError};
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, draw_random_bytes};
+pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
+pub use startup::{NodeSettings, OpenNode, StartupError};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};

@@ -4,28 +4,26 @@ use crate::faults::Injector;
 use crate::manifest::Setup;
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
 use crate::timeline::Origin;
-use quorumloop_controller::{Plant, PlantSettings};
+use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
-    ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
-    create_sensor_workers,
+    Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers, create_sensor_workers,
 };
-use quorumloop_node::CheckpointFile;
+use quorumloop_node::{CheckpointFile, SimulatedActuator, SimulatedSensors};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;
 
-/// A loop's plant, driven by the setpoints that the actuator reports.
-struct SimulatedSensors {
-    plant: Box<dyn Plant>,
+/// Starts the scenario's events in a loop's plant.
+struct ScenarioSensors {
+    sensors: SimulatedSensors,
     loop_id: LoopId,
     scenario: Arc<Scenario>,
     origin: Origin,
     /// The shared clock minus the monotonic clock.
     clock_offset: Time,
-    last_period: Option<Period>,
     next_event_index: usize,
 }
 
-impl SensorDevice for SimulatedSensors {
+impl SensorDevice for ScenarioSensors {
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool {
         let timing = self.scenario.timing;
         while let Some(event) = self.scenario.events.get(self.next_event_index)
@@ -36,24 +34,13 @@ impl SensorDevice for SimulatedSensors {
             self.next_event_index += 1;
             if event.loops.contains(self.loop_id) {
                 match &event.trace {
-                    Some(trace) => self.plant.follow_trace(trace.clone()),
-                    None => self.plant.start_event(&event.kind),
+                    Some(trace) => self.sensors.plant.follow_trace(trace.clone()),
+                    None => self.sensors.plant.start_event(&event.kind),
                 }
             }
         }
-        let period_count = self.last_period.replace(period).map_or(1, |last| (period - last).max(1));
-        self.plant.advance(timing.get_tick(period_count) as f64 / 1e9, applied);
-        self.plant.sample(channels);
-        true
+        self.sensors.read_channels(period, applied, channels)
     }
-}
-
-/// The engine itself reports what was applied or held to the sensor node, where the plant is.
-struct SimulatedActuator;
-
-impl ActuatorDevice for SimulatedActuator {
-    fn apply_setpoints(&mut self, _period: Period, _setpoints: &[f32]) {}
-    fn signal_miss(&mut self, _period: Period, _safe_setpoints: &[f32]) {}
 }
 
 pub fn assemble_workers(
@@ -69,15 +56,8 @@ pub fn assemble_workers(
         let noise_scale = scenario.find_load(loop_id).map_or(1.0, |load| load.noise_scale);
         let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed: scenario.seed, noise_scale });
         let (scenario, origin) = (scenario.clone(), origin.clone());
-        Box::new(SimulatedSensors {
-            plant,
-            loop_id,
-            scenario,
-            origin,
-            clock_offset,
-            last_period: None,
-            next_event_index: 0,
-        })
+        let sensors = SimulatedSensors::new(plant, scenario.timing);
+        Box::new(ScenarioSensors { sensors, loop_id, scenario, origin, clock_offset, next_event_index: 0 })
     };
     injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
         SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),

@@ -8,11 +8,7 @@ use crate::scenario::FaultKind;
 use crate::timeline::{Origin, find_disk_fault};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
-use quorumloop_engine::Node;
-use quorumloop_node::{
-    CheckpointFile, Network, RecordRings, Runtime, Scheduling, SystemHost, draw_random_bytes, read_system_clock,
-    write_atomically,
-};
+use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Scheduling, read_system_clock};
 use quorumloop_wire::{NodeId, SecretKey, Time};
 use rustix::process::{Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -53,33 +49,36 @@ pub fn run_child(registry: &Registry) -> Result<()> {
 
     let setup = Setup::new(Manifest::read_from(&launch.output_directory)?, registry)?;
     let (cluster, node_id) = (&setup.cluster, launch.node_id);
-    let (worker_count, nonce_seed) = (launch.plan.get_worker_count(node_id), u128::from_le_bytes(draw_random_bytes()?));
-    let node = Node::new(cluster.clone(), node_id, &SecretKey(launch.secret_key), worker_count, nonce_seed)?;
     let rings = RecordRings::open(io::stdin().as_fd().try_clone_to_owned()?.into(), cluster, node_id)?;
-    let mut host = SystemHost::new(&node, Network::open(&node, &launch.addresses)?, rings)?;
+    let settings = NodeSettings {
+        cluster,
+        node_id,
+        secret_key: &SecretKey(launch.secret_key),
+        worker_count: launch.plan.get_worker_count(node_id),
+        addresses: &launch.addresses,
+        data_directory: &launch.data_directory,
+    };
+    let mut open_node = OpenNode::open(settings, rings)?;
+    let host = open_node.host.clone();
 
     let mailbox_host = host.clone();
     let origin: Origin = Arc::new(move || {
         Some(mailbox_host.get_rings().get_mailbox()[ORIGIN_WORD].load(Relaxed) as Time).filter(|&x| x != 0)
     });
-    let checkpoints = CheckpointFile::read_from(&launch.data_directory, &cluster.id)?;
-    let injector = Injector::new(&node, &setup.scenario, origin.clone(), false);
-    let workers = assemble_workers(&setup, &node, &origin, &injector, &checkpoints, &mut host);
-    let polling = launch.plan.polling;
-    let mut runtime =
-        Runtime::start_workers(&host, workers, &Scheduling { polling, cores: Vec::new(), is_real_time: false })?;
-
-    let path = CheckpointFile::get_path(&launch.data_directory);
-    let write_file = move |bytes: &[u8]| {
+    let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
+    let workers =
+        assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
+    let scheduling = Scheduling { polling: launch.plan.polling, cores: Vec::new(), is_real_time: false };
+    let inject_disk_fault = move || {
         let time = origin().map_or(-1, |origin| read_system_clock().monotonic - origin);
         match find_disk_fault(&setup.scenario, node_id, time) {
             Some(FaultKind::SlowDisk(delay)) => std::thread::sleep(Duration::from_nanos(*delay as u64)),
             Some(_) => return Err(io::ErrorKind::StorageFull.into()),
             None => {}
         }
-        write_atomically(&path, bytes)
+        Ok(())
     };
-    runtime.start_saving(checkpoints, write_file, move |alarm| {
+    let _runtime = open_node.start_threads(workers, &scheduling, inject_disk_fault, move |alarm| {
         host.get_rings().get_mailbox()[DISK_ALARM_WORD].fetch_add(alarm.is_some().into(), Relaxed);
     })?;
     loop {

@@ -1,0 +1,54 @@
+//! A node's address as the configuration gives it: a host name or an IP address, and a port.
+
+use anyhow::{Context, Result, ensure};
+use std::fmt;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address {
+    /// In canonical form, so that equal hosts compare equal.
+    pub host: String,
+    pub port: u16,
+}
+
+/// Parses `HOST` or `HOST:PORT`. An IPv6 address needs brackets only before a port.
+pub(crate) fn split_address(text: &str) -> Result<(String, Option<u16>)> {
+    let parse_ip = |host: &str| host.trim_matches(['[', ']']).parse::<IpAddr>().ok();
+    let (host, port) = match text.rsplit_once(':').filter(|_| parse_ip(text).is_none()) {
+        Some((host, port)) => {
+            let port = port.parse().ok().filter(|&port| port > 0);
+            (host, Some(port.with_context(|| format!("the port of address {text:?} is not from 1 to 65535"))?))
+        }
+        None => (text, None),
+    };
+    let is_name = !host.is_empty() && host.chars().all(|x| x.is_ascii_alphanumeric() || "-._".contains(x));
+    let is_valid = parse_ip(host).map_or(is_name, |ip| !ip.is_unspecified() && !ip.is_multicast());
+    ensure!(is_valid, "address {text:?} does not name one host");
+    Ok((parse_ip(host).map_or_else(|| host.to_lowercase(), |ip| ip.to_string()), port))
+}
+
+impl TryFrom<String> for Address {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        let (host, port) = split_address(&text)?;
+        let port = port.with_context(|| format!("address {text:?} has no port, expected HOST:PORT or [IPV6]:PORT"))?;
+        Ok(Self { host, port })
+    }
+}
+
+impl Address {
+    /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
+    pub fn resolve_host(&self) -> Result<SocketAddr> {
+        let addresses = (&*self.host, self.port).to_socket_addrs().with_context(|| format!("cannot resolve {self}"))?;
+        addresses.min_by_key(|x| (x.ip().is_loopback(), x.ip())).with_context(|| format!("{self} has no IP address"))
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { host, port } = self;
+        if host.contains(':') { write!(formatter, "[{host}]:{port}") } else { write!(formatter, "{host}:{port}") }
+    }
+}

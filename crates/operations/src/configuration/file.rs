@@ -1,0 +1,70 @@
+//! The tables of the configuration file, as TOML gives them. `docs/configuration.md` describes each key.
+
+use crate::Address;
+use crate::keys::parse_public_key;
+use anyhow::{Result, anyhow};
+use quorumloop_node::Polling;
+use quorumloop_wire::{ClusterId, PublicKey};
+use serde::{Deserialize, Deserializer, de};
+use std::path::PathBuf;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RootTable {
+    #[serde(with = "hex")]
+    pub cluster_id: ClusterId,
+    pub controller: String,
+    pub period_us: f64,
+    pub delay_bound_us: f64,
+    pub candidate_limit: Option<usize>,
+    #[serde(deserialize_with = "deserialize_public_key")]
+    pub operator_public_key: PublicKey,
+    pub data_directory: Option<PathBuf>,
+    pub recording_budget_mib: Option<u64>,
+    #[serde(default)]
+    pub replica: Vec<NodeTable>,
+    #[serde(default)]
+    pub site: Vec<SiteTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteTable {
+    pub name: String,
+    pub loop_count: usize,
+    pub shard_count: Option<usize>,
+    pub sensor: Vec<NodeTable>,
+    pub actuator: NodeTable,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeTable {
+    pub name: String,
+    pub address: Address,
+    #[serde(deserialize_with = "deserialize_public_key")]
+    pub public_key: PublicKey,
+    pub sources: Option<Vec<String>>,
+    pub metrics_address: Option<Address>,
+    pub worker_count: Option<usize>,
+    pub polling: Option<Polling>,
+    #[serde(default)]
+    pub cores: Vec<usize>,
+}
+
+fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
+    parse_public_key(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+}
+
+impl RootTable {
+    /// An error is one line, which quotes the start of the offending line of `text`.
+    pub fn parse(text: &str) -> Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let message = error.message().trim_end().replace('\n', ", ");
+            let Some(span) = error.span().filter(|span| span.end > 0) else { return anyhow!(message) };
+            let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+            let excerpt: String = text.lines().nth(line_index).unwrap_or("").trim().chars().take(48).collect();
+            anyhow!("line {} ({excerpt}): {message}", line_index + 1)
+        })
+    }
+}

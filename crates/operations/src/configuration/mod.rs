@@ -1,0 +1,177 @@
+//! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
+
+mod file;
+mod placement;
+mod validation;
+
+use crate::Address;
+use anyhow::{Context, Result, ensure};
+use file::{NodeTable, RootTable};
+use quorumloop_controller::{Registration, Registry};
+use quorumloop_engine::{Cluster, ExecutionMode, Timing};
+use quorumloop_node::Polling;
+use quorumloop_wire::{LoopId, NodeId, PublicKey, REPLICA_COUNT, Time};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use validation::check_range;
+
+const DEFAULT_CANDIDATE_LIMIT: usize = 8;
+pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
+pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeKind {
+    Replica,
+    Sensor,
+    Actuator,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeConfiguration {
+    pub id: NodeId,
+    pub name: String,
+    pub kind: NodeKind,
+    /// The node uses UDP ports from this one up, one per shard, and this TCP port for management.
+    pub address: Address,
+    pub public_key: PublicKey,
+    pub metrics_address: Option<Address>,
+    pub worker_count: Option<usize>,
+    pub polling: Option<Polling>,
+    pub cores: Vec<usize>,
+}
+
+/// Loops that share their sensor and actuator nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Site {
+    pub name: String,
+    pub loops: Range<LoopId>,
+    /// The sensor node of each source.
+    pub sources: Vec<NodeId>,
+    pub actuator: NodeId,
+}
+
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    pub path: PathBuf,
+    pub cluster: Arc<Cluster>,
+    pub registration: Registration,
+    /// By node id.
+    pub nodes: Vec<NodeConfiguration>,
+    /// In loop order.
+    pub sites: Vec<Site>,
+    pub operator_public_key: PublicKey,
+    /// Holds one directory per node.
+    pub data_directory: PathBuf,
+    /// Per node; 0 turns recording off.
+    pub recording_budget_mib: u64,
+}
+
+impl fmt::Display for NodeKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Replica => "replica",
+            Self::Sensor => "sensor",
+            Self::Actuator => "actuator",
+        })
+    }
+}
+
+impl Configuration {
+    pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text, path, registry)
+    }
+
+    /// `path` names the text in errors, and relative paths in the text start at its directory.
+    pub fn parse(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
+        let result = RootTable::parse(text).and_then(|table| Self::convert_table(table, path, registry));
+        result.with_context(|| path.display().to_string())
+    }
+
+    fn convert_table(table: RootTable, path: &Path, registry: &Registry) -> Result<Self> {
+        let registration = registry.get(&table.controller)?.clone();
+        let timing = convert_timing(&table)?;
+        let candidate_limit = table.candidate_limit.unwrap_or(DEFAULT_CANDIDATE_LIMIT);
+        check_range("candidate_limit", candidate_limit, 1..=64)?;
+        let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
+        check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
+        check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=4096)?;
+        check_range("the number of [[site]] tables", table.site.len(), 1..=8192)?;
+
+        let nodes = list_nodes(&table)?;
+        validation::check_identities(&nodes, &table.operator_public_key)?;
+        let (sites, shards) = placement::place_sites(&table.site, &nodes, registration.program.get_description())?;
+        let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|x| x.public_key).collect());
+        let mode = ExecutionMode::Eager;
+        let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
+        validation::check_ports(&nodes, &cluster)?;
+        Ok(Self {
+            path: path.into(),
+            cluster: Arc::new(cluster),
+            registration,
+            nodes,
+            sites,
+            operator_public_key: table.operator_public_key,
+            data_directory: path.with_file_name("").join(table.data_directory.unwrap_or(DEFAULT_DATA_DIRECTORY.into())),
+            recording_budget_mib,
+        })
+    }
+
+    /// The directory of the configuration file.
+    pub fn get_directory(&self) -> PathBuf {
+        self.path.with_file_name("")
+    }
+
+    pub fn get_node(&self, node_id: NodeId) -> &NodeConfiguration {
+        &self.nodes[usize::from(node_id)]
+    }
+
+    pub fn get_node_by_name(&self, name: &str) -> Result<&NodeConfiguration> {
+        self.nodes.iter().find(|node| node.name == name).with_context(|| {
+            let names: Vec<_> = self.nodes.iter().take(12).map(|node| &*node.name).collect();
+            let ellipsis = if names.len() < self.nodes.len() { ", ..." } else { "" };
+            format!("{} has no node {name:?}, expected one of: {}{ellipsis}", self.path.display(), names.join(", "))
+        })
+    }
+
+    /// The nodes with which `node_id` exchanges datagrams, in order of id.
+    pub fn get_peers(&self, node_id: NodeId) -> impl Iterator<Item = &NodeConfiguration> {
+        let peers = self.cluster.get_shards_of(node_id).flat_map(|shard| shard.get_peers(node_id));
+        peers.collect::<std::collections::BTreeSet<_>>().into_iter().map(|peer| self.get_node(peer))
+    }
+}
+
+fn convert_timing(table: &RootTable) -> Result<Timing> {
+    let RootTable { period_us, delay_bound_us, .. } = *table;
+    check_range("period_us", period_us, 100.0..=1e6)?;
+    check_range("delay_bound_us", delay_bound_us, 10.0..=1e6)?;
+    ensure!(
+        8.0 * delay_bound_us <= period_us,
+        "delay_bound_us = {delay_bound_us} does not fit period_us = {period_us}: a period must last 8 delay bounds, so \
+         set delay_bound_us to at most {} or period_us to at least {}",
+        period_us / 8.0,
+        8.0 * delay_bound_us
+    );
+    Ok(Timing { period_ns: (period_us * 1e3) as Time, delay_bound_ns: (delay_bound_us * 1e3) as Time })
+}
+
+/// Numbers the nodes. The first site comes before the replicas, so that one site has the ids of a scenario.
+fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
+    let mut tables: Vec<(NodeKind, &NodeTable)> = Vec::new();
+    for site in &table.site {
+        check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)?;
+        let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
+        tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
+    }
+    tables.splice(2..2, table.replica.iter().map(|replica| (NodeKind::Replica, replica)));
+    let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
+        validation::check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
+        let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
+        Ok(NodeConfiguration { id, name, kind, address, public_key, metrics_address, worker_count, polling, cores })
+    };
+    (0..).zip(tables).map(convert_node).collect()
+}

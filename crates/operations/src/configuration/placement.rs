@@ -1,0 +1,73 @@
+//! Spreads the sites' loops over the replica nodes.
+
+use super::file::SiteTable;
+use super::validation::check_range;
+use super::{NodeConfiguration, NodeKind, Site};
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::Description;
+use quorumloop_engine::{Shard, place_loops};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
+use std::collections::{HashMap, HashSet};
+
+const LOOP_COUNT_MAX: usize = 1_000_000;
+
+/// Each site continues the round robin over the replica nodes where the previous site left it.
+pub fn place_sites(
+    tables: &[SiteTable],
+    nodes: &[NodeConfiguration],
+    description: &Description,
+) -> Result<(Vec<Site>, Vec<Shard>)> {
+    let node_ids: HashMap<&str, NodeId> = nodes.iter().map(|node| (&*node.name, node.id)).collect();
+    let mut replicas: Vec<_> = nodes.iter().filter(|x| x.kind == NodeKind::Replica).map(|x| x.id).collect();
+    // After this many shards, every replica node holds the same number of them.
+    let cycle_length = (1..).find(|count| (count * REPLICA_COUNT).is_multiple_of(replicas.len())).unwrap_or(1);
+    let (mut sites, mut shards, mut names) = (Vec::<Site>::new(), Vec::new(), HashSet::new());
+    for table in tables {
+        let name = &table.name;
+        ensure!(names.insert(name), "the site name {name:?} is used twice");
+        let first_loop = sites.last().map_or(0, |site| site.loops.end);
+        check_range(&format!("loop_count of site {name}"), table.loop_count, 1..=LOOP_COUNT_MAX - first_loop as usize)?;
+        let shard_count = table.shard_count.unwrap_or(cycle_length.div_ceil(tables.len()));
+        check_range(&format!("shard_count of site {name}"), shard_count, 1..=ShardId::MAX.into())?;
+        let sources = assign_sources(table, description).with_context(|| format!("site {name}"))?;
+        let sources: Vec<_> = sources.into_iter().map(|name| node_ids[name]).collect();
+        let actuator = node_ids[&*table.actuator.name];
+
+        let placed = place_loops(table.loop_count, shard_count, &replicas, &sources, actuator);
+        check_range("the number of shards", shards.len() + placed.len(), 1..=ShardId::MAX.into())?;
+        let (rotation, first_shard) = (placed.len() * REPLICA_COUNT % replicas.len(), shards.len() as ShardId);
+        replicas.rotate_left(rotation);
+        shards.extend(placed.into_iter().map(|shard| Shard {
+            id: first_shard + shard.id,
+            loops: first_loop + shard.loops.start..first_loop + shard.loops.end,
+            ..shard
+        }));
+        let loops = first_loop..first_loop + table.loop_count as LoopId;
+        sites.push(Site { name: name.clone(), loops, sources, actuator });
+    }
+    ensure!(
+        shards.len() * REPLICA_COUNT >= replicas.len(),
+        "{} replica nodes are too many: the loops occupy only {}",
+        replicas.len(),
+        shards.len() * REPLICA_COUNT
+    );
+    Ok((sites, shards))
+}
+
+/// Returns the name of the sensor node of each source. A node without `sources` supplies all of them.
+fn assign_sources<'a>(site: &'a SiteTable, description: &Description) -> Result<Vec<&'a str>> {
+    let known_names: Vec<_> = description.sources.iter().map(|source| source.name.clone()).collect();
+    for (sensor, name) in site.sensor.iter().flat_map(|x| x.sources.iter().flatten().map(move |name| (x, name))) {
+        let (sensor, expected) = (&sensor.name, known_names.join(", "));
+        ensure!(known_names.contains(name), "{sensor} lists the source {name:?}, expected one of: {expected}");
+    }
+    let find_sensor = |name: &String| {
+        let mut sensors = site.sensor.iter().filter(|x| x.sources.as_ref().is_none_or(|names| names.contains(name)));
+        match (sensors.next(), sensors.next()) {
+            (Some(sensor), None) => Ok(&*sensor.name),
+            (Some(first), Some(second)) => bail!("{} and {} both supply the source {name:?}", first.name, second.name),
+            _ => bail!("no sensor node supplies the source {name:?}"),
+        }
+    };
+    known_names.iter().map(find_sensor).collect()
+}

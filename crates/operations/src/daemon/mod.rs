@@ -1,0 +1,148 @@
+//! A deployed node: the engine's threads, and the normal-priority threads that observe and manage them.
+
+mod scheduling;
+
+use crate::keys::{get_key_path, read_key_file};
+use crate::management::Handlers;
+use crate::server::bind_listener;
+use crate::{Configuration, NodeConfiguration, NodeKind};
+use anyhow::{Context, Result, ensure};
+use quorumloop_controller::{PlantSettings, Registry};
+use quorumloop_engine::{
+    ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
+    create_sensor_workers,
+};
+use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors};
+use quorumloop_wire::LoopId;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct DaemonOptions {
+    pub configuration_path: PathBuf,
+    pub name: String,
+    /// By default `keys/NAME.key` beside the configuration file.
+    pub key_path: Option<PathBuf>,
+    /// By default `NAME` in the configuration's `data_directory`.
+    pub data_directory: Option<PathBuf>,
+}
+
+/// A node that holds its key and its ports. One of the `run_` methods then runs it until SIGTERM or SIGINT.
+pub struct Daemon {
+    pub configuration: Arc<Configuration>,
+    pub node: NodeConfiguration,
+    /// Add to these before running the node.
+    pub handlers: Handlers,
+    open_node: OpenNode,
+    scheduling: Scheduling,
+    management_listener: TcpListener,
+}
+
+impl Daemon {
+    pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
+        let configuration = Arc::new(Configuration::read_file(&options.configuration_path, registry)?);
+        let node = configuration.get_node_by_name(&options.name)?.clone();
+        ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
+        let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
+        let secret_key = &read_key_file(&key_path, &node.name, &node.public_key)?;
+        let addresses = configuration.nodes.iter().map(|x| x.address.resolve_host()).collect::<Result<Vec<_>>>()?;
+        let management_listener = bind_listener(addresses[usize::from(node.id)], "management")?;
+        let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
+        std::fs::create_dir_all(data_directory)
+            .with_context(|| format!("cannot create {}", data_directory.display()))?;
+
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let (worker_count, scheduling) = scheduling::plan_workers(&configuration, &node, core_count);
+        let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &addresses);
+        let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
+        let open_node = OpenNode::open(settings, RecordRings::create(cluster, node_id)?)?;
+        Ok(Self { configuration, node, handlers: Handlers::default(), open_node, scheduling, management_listener })
+    }
+
+    pub fn get_engine_node(&self) -> &Node {
+        self.open_node.host.get_node()
+    }
+
+    /// The node's loops, in the order in which their devices are created.
+    pub fn get_loops(&self) -> impl Iterator<Item = LoopId> {
+        self.get_engine_node().get_shards().flat_map(|shard| shard.loops.clone())
+    }
+
+    pub fn run_replica(mut self) -> Result<()> {
+        self.check_kind(NodeKind::Replica)?;
+        let OpenNode { host, checkpoints, .. } = &mut self.open_node;
+        let workers = create_replica_workers(host.get_node().clone(), host, |id| checkpoints.find_certificate(id));
+        self.run_workers(workers)
+    }
+
+    /// `create_device` is called once for each of the node's loops.
+    pub fn run_sensor(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
+        self.check_kind(NodeKind::Sensor)?;
+        let take_device = self.create_devices(create_device)?;
+        let started_at = self.open_node.host.read_clock().now;
+        let workers = create_sensor_workers(self.get_engine_node().clone(), started_at, take_device);
+        self.run_workers(workers)
+    }
+
+    /// `create_device` is called once for each of the node's loops.
+    pub fn run_actuator(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn ActuatorDevice>>) -> Result<()> {
+        self.check_kind(NodeKind::Actuator)?;
+        let take_device = self.create_devices(create_device)?;
+        let clock = self.open_node.host.read_clock();
+        let workers = create_actuator_workers(self.get_engine_node().clone(), clock, take_device);
+        self.run_workers(workers)
+    }
+
+    /// Runs a sensor node on the controller's simulated plant.
+    pub fn run_simulated_sensor(self) -> Result<()> {
+        let configuration = self.configuration.clone();
+        self.run_sensor(|loop_id| {
+            let plant = configuration.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
+            Ok(Box::new(SimulatedSensors::new(plant, configuration.cluster.settings.timing)))
+        })
+    }
+
+    /// Runs an actuator node that drives only the simulated plant.
+    pub fn run_simulated_actuator(self) -> Result<()> {
+        self.run_actuator(|_| Ok(Box::new(SimulatedActuator)))
+    }
+
+    fn check_kind(&self, kind: NodeKind) -> Result<()> {
+        ensure!(self.node.kind == kind, "the kind of {} is {}, expected {kind}", self.node.name, self.node.kind);
+        Ok(())
+    }
+
+    /// Creates every device first, because that can fail, and returns a function that hands them out.
+    fn create_devices<Device, Create: FnMut(LoopId) -> Result<Device>>(
+        &self,
+        mut create_device: Create,
+    ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
+        let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
+        let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
+        Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))
+    }
+
+    fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, is_stopping.clone())?;
+        }
+        self.handlers.start_serving(self.management_listener, self.open_node.host.get_node().keyring.clone())?;
+        let report_disk = |alarm| match alarm {
+            Some(error) => tracing::error!("cannot save checkpoints: {error}"),
+            None => tracing::info!("checkpoints are saved again"),
+        };
+        let runtime = self.open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
+        tracing::info!("{} is running at {}: {}", self.node.name, self.node.address, runtime.policy);
+        while !is_stopping.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        drop(runtime);
+        tracing::info!("{} has stopped", self.node.name);
+        Ok(())
+    }
+}

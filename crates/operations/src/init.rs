@@ -1,0 +1,106 @@
+//! Creates a deployment: one commented configuration file, and a secret key for each node and for the operator.
+
+use crate::address::split_address;
+use crate::configuration::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
+use crate::keys::{OPERATOR_NAME, draw_secret_key, format_public_key, get_key_path, write_key_file};
+use crate::{Address, Configuration};
+use anyhow::{Context, Result, ensure};
+use quorumloop_controller::Registry;
+use quorumloop_node::draw_random_bytes;
+use quorumloop_wire::SecretKey;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+pub const FILE_NAME: &str = "quorumloop.toml";
+const FIRST_PORT: usize = 7400;
+/// Default ports of nodes on one host are a multiple of this apart.
+const PORT_SPACING: usize = 100;
+
+/// Addresses are `HOST` or `HOST:PORT`.
+pub struct Blueprint {
+    pub controller: String,
+    pub period_us: f64,
+    pub delay_bound_us: f64,
+    /// Per site.
+    pub loop_count: usize,
+    pub replicas: Vec<String>,
+    /// The sensor node and the actuator node of each site.
+    pub sites: Vec<[String; 2]>,
+}
+
+#[derive(Default)]
+struct Draft {
+    secret_keys: Vec<(String, SecretKey)>,
+    /// By host.
+    node_counts: HashMap<String, usize>,
+    port_spacing: usize,
+}
+
+impl Draft {
+    /// Returns the public key.
+    fn add_key(&mut self, name: &str) -> Result<String> {
+        let key = draw_secret_key()?;
+        self.secret_keys.push((name.into(), key.clone()));
+        Ok(format_public_key(&key.derive_public_key()))
+    }
+
+    /// Returns the node's TOML table.
+    fn add_node(&mut self, header: &str, name: &str, address: &str) -> Result<String> {
+        let (host, port) = split_address(address)?;
+        let node_count = self.node_counts.entry(host.clone()).or_default();
+        let port = port.or(u16::try_from(FIRST_PORT + *node_count * self.port_spacing).ok());
+        *node_count += 1;
+        let address = Address { port: port.with_context(|| format!("no default port is left on {host}"))?, host };
+        Ok(format!(
+            "\n{header}\nname = \"{name}\"\naddress = \"{address}\"\npublic_key = \"{}\"\n",
+            self.add_key(name)?
+        ))
+    }
+
+    fn format_file(&mut self, blueprint: &Blueprint) -> Result<String> {
+        let Blueprint { controller, period_us, delay_bound_us, loop_count, .. } = blueprint;
+        let mut text = format!(
+            include_str!("template.toml"),
+            cluster_id = hex::encode(draw_random_bytes::<16>()?),
+            controller = toml::Value::from(controller.as_str()),
+            period_us = period_us,
+            delay_bound_us = delay_bound_us,
+            operator_public_key = self.add_key(OPERATOR_NAME)?,
+            data_directory = DEFAULT_DATA_DIRECTORY,
+            recording_budget_mib = DEFAULT_RECORDING_BUDGET_MIB,
+        );
+        for (index, address) in blueprint.replicas.iter().enumerate() {
+            text += &self.add_node("[[replica]]", &format!("replica{index}"), address)?;
+        }
+        text +=
+            "\n# A site's loops share its sensor and actuator nodes. Loops are numbered through the sites in order.";
+        for (index, [sensor, actuator]) in blueprint.sites.iter().enumerate() {
+            text += &format!("\n[[site]]\nname = \"site{index}\"\nloop_count = {loop_count}\n");
+            text += &self.add_node("[[site.sensor]]", &format!("sensor{index}"), sensor)?;
+            text += &self.add_node("[site.actuator]", &format!("actuator{index}"), actuator)?;
+        }
+        Ok(text)
+    }
+}
+
+/// Writes nothing unless the configuration is valid and none of its files exists.
+pub fn create_deployment(directory: &Path, blueprint: &Blueprint, registry: &Registry) -> Result<Configuration> {
+    let shard_count_max = blueprint.sites.len() * blueprint.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX);
+    let port_spacing = shard_count_max.clamp(1, u16::MAX.into()).next_multiple_of(PORT_SPACING);
+    let mut draft = Draft { port_spacing, ..Draft::default() };
+    let (text, path) = (draft.format_file(blueprint)?, directory.join(FILE_NAME));
+    let configuration = Configuration::parse(&text, &path, registry)?;
+    let key_paths: Vec<_> = draft.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
+    for path in std::iter::once(&path).chain(&key_paths) {
+        ensure!(path.symlink_metadata().is_err(), "{} exists, and init never overwrites a file", path.display());
+    }
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    for (path, (_, key)) in key_paths.iter().zip(&draft.secret_keys) {
+        write_key_file(path, key)?;
+    }
+    let result = File::create_new(&path).and_then(|mut file| file.write_all(text.as_bytes()));
+    result.with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(configuration)
+}

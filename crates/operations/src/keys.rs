@@ -1,0 +1,64 @@
+//! Key files, and the text form of public keys.
+
+use anyhow::{Context, Result, ensure};
+use quorumloop_node::draw_random_bytes;
+use quorumloop_wire::{PublicKey, SecretKey, VerifyingKey};
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+/// The name of the key that signs operator commands. No node may have it.
+pub const OPERATOR_NAME: &str = "operator";
+
+/// Where `init` puts the key of `name`, given the directory of the configuration file.
+pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {
+    directory.join("keys").join(format!("{name}.key"))
+}
+
+pub fn draw_secret_key() -> Result<SecretKey> {
+    Ok(SecretKey(draw_random_bytes()?))
+}
+
+/// Creates a file that only its owner can read. An existing file is an error.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
+    let write_file = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(Path::new("")))?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", hex::encode(key.0))?;
+        file.sync_all()
+    };
+    write_file().with_context(|| format!("cannot create the key file {}", path.display()))
+}
+
+/// Reads the secret key of `name`, and checks that it belongs to `public_key`.
+pub fn read_key_file(path: &Path, name: &str, public_key: &PublicKey) -> Result<SecretKey> {
+    let shown_path = path.display();
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read the key file {shown_path}"))?;
+    let mut key = SecretKey([0; 32]);
+    let digits = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
+    ensure!(
+        hex::decode_to_slice(digits, &mut key.0).is_ok(),
+        "{shown_path} is not a key file: expected 64 hexadecimal digits"
+    );
+    let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
+    ensure!(mode & 0o007 == 0, "{shown_path} has mode {mode:o}, which exposes it to all users: run chmod 600 on it");
+    ensure!(
+        key.derive_public_key() == *public_key,
+        "{shown_path} is not the key of {name}: it does not match the public key in the configuration"
+    );
+    Ok(key)
+}
+
+pub fn format_public_key(key: &PublicKey) -> String {
+    hex::encode([key.signing, key.exchange].as_flattened())
+}
+
+pub fn parse_public_key(text: &str) -> Result<PublicKey> {
+    let mut parts = [[0; 32]; 2];
+    let is_decoded = hex::decode_to_slice(text, parts.as_flattened_mut()).is_ok();
+    ensure!(is_decoded, "the public key has {} characters, expected 128 hexadecimal digits", text.chars().count());
+    let key = PublicKey { signing: parts[0], exchange: parts[1] };
+    ensure!(VerifyingKey::new(0, &key).is_ok(), "the public key is not a valid Ed25519 key");
+    Ok(key)
+}

@@ -1,0 +1,129 @@
+//! The management channel: one request and one signed response per TCP connection, served off the real-time path.
+//!
+//! The TCP handshake rules out amplification with a forged source address. A request is a random nonce and JSON. The
+//! response's signature covers both, so a response cannot be forged, replayed or attributed to another node.
+//!
+//! Anyone who can connect may send a request. A handler that changes anything must itself verify that the request
+//! carries the operator's signature.
+
+use crate::server::{Connection, start_server};
+use crate::{Configuration, NodeConfiguration};
+use anyhow::{Context, Result, anyhow, ensure};
+use quorumloop_node::draw_random_bytes;
+use quorumloop_wire::{ClusterId, Keyring, VerifyingKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
+pub const REQUEST_SIZE_MAX: usize = 256 << 10;
+pub const RESPONSE_SIZE_MAX: usize = 4 << 20;
+/// Requests that [`send_requests`] has in flight.
+const CLIENT_THREAD_COUNT: usize = 64;
+
+/// A type of request. To add one, implement this and pass its handler to [`Handlers::add_handler`].
+pub trait Request: Serialize + DeserializeOwned {
+    const NAME: &'static str;
+    type Response: Serialize + DeserializeOwned;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    name: String,
+    #[serde(with = "hex")]
+    nonce: [u8; 16],
+    arguments: Value,
+}
+
+type Handler = Box<dyn Fn(Value) -> Result<Value> + Send + Sync>;
+
+/// The requests that a node answers.
+#[derive(Default)]
+pub struct Handlers(HashMap<&'static str, Handler>);
+
+impl Handlers {
+    /// `handle` runs on a normal-priority thread. Its error goes to the client as text.
+    pub fn add_handler<R: Request>(&mut self, handle: impl Fn(R) -> Result<R::Response> + Send + Sync + 'static) {
+        let handler = move |arguments| Ok(serde_json::to_value(handle(serde_json::from_value(arguments)?)?)?);
+        self.0.insert(R::NAME, Box::new(handler));
+    }
+
+    fn answer_request(&self, request: &[u8]) -> Result<Value> {
+        let Envelope { name, arguments, .. } = serde_json::from_slice(request)?;
+        self.0.get(&*name).with_context(|| format!("this node does not answer the request {name:?}"))?(arguments)
+    }
+
+    /// Serves until the process exits.
+    pub fn start_serving(self, listener: TcpListener, keyring: Arc<Keyring>) -> io::Result<()> {
+        start_server("management", listener, move |connection| {
+            let request = read_message(connection, REQUEST_SIZE_MAX)?;
+            let response = serde_json::to_vec(&self.answer_request(&request).map_err(|error| format!("{error:#}")))?;
+            let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
+            Ok(write_message(connection, &[&signature[..], &response].concat())?)
+        })
+    }
+}
+
+fn get_signed_bytes(cluster_id: &ClusterId, request: &[u8], response: &[u8]) -> Vec<u8> {
+    [SIGNATURE_CONTEXT, cluster_id, &(request.len() as u32).to_le_bytes(), request, response].concat()
+}
+
+fn write_message(connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
+    connection.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())
+}
+
+fn read_message(connection: &mut Connection, size_max: usize) -> Result<Vec<u8>> {
+    let mut header = [0; 4];
+    connection.read_exact(&mut header)?;
+    let size = u32::from_le_bytes(header) as usize;
+    ensure!(size <= size_max, "the message has {size} bytes, expected at most {size_max}");
+    let mut bytes = vec![0; size];
+    connection.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Returns the response of `node`, with its signature verified. A faulty node can still sign a false response.
+pub fn send_request<R: Request>(
+    configuration: &Configuration,
+    node: &NodeConfiguration,
+    request: &R,
+    timeout: Duration,
+) -> Result<R::Response> {
+    let (nonce, arguments) = (draw_random_bytes()?, serde_json::to_value(request)?);
+    let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
+    let size = request.len();
+    ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
+    let connection = &mut Connection::connect(node.address.resolve_host()?, timeout)?;
+    write_message(connection, &request)?;
+    let message = read_message(connection, RESPONSE_SIZE_MAX)?;
+    let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
+    let signed_bytes = get_signed_bytes(&configuration.cluster.id, &request, response);
+    ensure!(
+        VerifyingKey::new(node.id, &node.public_key)?.verify_signature(&signed_bytes, signature),
+        "the response is not signed with the key that the configuration gives for {}",
+        node.name
+    );
+    serde_json::from_slice::<Result<R::Response, String>>(response)?.map_err(|reason| anyhow!(reason))
+}
+
+/// Sends `request` to `nodes` concurrently, and returns their responses in the same order.
+pub fn send_requests<R: Request<Response: Send> + Sync>(
+    configuration: &Configuration,
+    nodes: &[&NodeConfiguration],
+    request: &R,
+    timeout: Duration,
+) -> Vec<Result<R::Response>> {
+    let send_chunk = |nodes: &[&NodeConfiguration]| -> Vec<_> {
+        nodes.iter().map(|node| send_request(configuration, node, request, timeout)).collect()
+    };
+    std::thread::scope(|scope| {
+        let chunks = nodes.chunks(nodes.len().div_ceil(CLIENT_THREAD_COUNT).max(1));
+        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || send_chunk(chunk))).collect();
+        threads.into_iter().flat_map(|x| x.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    })
+}

@@ -1,0 +1,120 @@
+//! The commands `init`, `replica`, `sensor` and `actuator`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_operations::init::{self, Blueprint};
+use quorumloop_operations::{Daemon, DaemonOptions, NodeKind};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(Args)]
+pub struct ConfigurationArguments {
+    /// The configuration file
+    #[arg(
+        short = 'c',
+        long = "config",
+        value_name = "FILE",
+        env = "QUORUMLOOP_CONFIG",
+        default_value = "/etc/quorumloop/quorumloop.toml"
+    )]
+    pub path: PathBuf,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    /// Where to write quorumloop.toml and keys/
+    #[arg(value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+    /// 4 or more addresses, each HOST or HOST:PORT
+    #[arg(
+        long,
+        value_name = "ADDRESSES",
+        value_delimiter = ',',
+        default_value = "127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1"
+    )]
+    replicas: Vec<String>,
+    /// The addresses of a site's sensor node and actuator node; repeat for more sites
+    #[arg(long = "site", value_name = "SENSOR,ACTUATOR", default_value = "127.0.0.1,127.0.0.1", value_parser = parse_site)]
+    sites: Vec<[String; 2]>,
+    /// Loops per site
+    #[arg(long, default_value_t = 1)]
+    loop_count: usize,
+    /// [default: inverter, or else the first registered controller]
+    #[arg(long)]
+    controller: Option<String>,
+    /// The time between ticks, which is also the deadline
+    #[arg(long, default_value_t = 2000.0)]
+    period_us: f64,
+    /// The most that one hop may take [default: a tenth of the period]
+    #[arg(long)]
+    delay_bound_us: Option<f64>,
+}
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// The node's name in the configuration
+    name: String,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+    /// The node's secret key [default: keys/NAME.key beside the configuration file]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// For checkpoints and the recording [default: NAME in the configuration's data_directory]
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+fn parse_site(text: &str) -> Result<[String; 2]> {
+    let (sensor, actuator) = text.split_once(',').context("expected two addresses, separated by a comma")?;
+    Ok([sensor.into(), actuator.into()])
+}
+
+pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Result<ExitCode> {
+    let InitArguments { directory, replicas, sites, loop_count, controller, period_us, delay_bound_us } = arguments;
+    let default_controller = registry.get_names().min_by_key(|&name| name != "inverter").map(String::from);
+    let controller = controller.or(default_controller).context("no controller is registered")?;
+    let delay_bound_us = delay_bound_us.unwrap_or(period_us / 10.0);
+    let blueprint = Blueprint { controller, period_us, delay_bound_us, loop_count, replicas, sites };
+    let configuration = init::create_deployment(&directory, &blueprint, registry)?;
+    let path = configuration.path.display();
+    println!("Wrote {path} and the secret keys in {}.", directory.join("keys").display());
+    println!("Give each host the configuration and only its own key, then start its node:");
+    for node in &configuration.nodes {
+        println!("  on {}: quorumloop {} {} --config {path}", node.address.host, node.kind, node.name);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl NodeArguments {
+    /// Also sends the log to standard error, unless the program has set its own subscriber.
+    pub fn open_daemon(self, kind: NodeKind, registry: &Registry) -> Result<Daemon> {
+        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_target(false)
+            .with_writer(std::io::stderr)
+            .try_init();
+        let Self { name, configuration, key_file, data_directory } = self;
+        let options =
+            DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
+        Daemon::open(&options, kind, registry)
+    }
+}
+
+pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
+    arguments.open_daemon(NodeKind::Replica, registry)?.run_replica()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_sensor(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
+    arguments.open_daemon(NodeKind::Sensor, registry)?.run_simulated_sensor()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_actuator(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
+    arguments.open_daemon(NodeKind::Actuator, registry)?.run_simulated_actuator()?;
+    Ok(ExitCode::SUCCESS)
+}
