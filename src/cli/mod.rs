@@ -4,6 +4,7 @@ mod benchmark;
 mod check_controller;
 mod deployment;
 mod progress;
+mod replay;
 mod testbed;
 
 use clap::{Parser, Subcommand};
@@ -31,6 +32,8 @@ enum Command {
     Check(testbed::CheckArguments),
     /// Print a recording as JSON Lines
     Export(testbed::ExportArguments),
+    /// Re-execute one loop's recorded inputs, explain a period, and export CSV
+    Replay(replay::ReplayArguments),
     /// Measure missed deadlines and latency under each fault, and print a table
     Benchmark(benchmark::BenchmarkArguments),
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
@@ -55,6 +58,7 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::Simulate(arguments) => testbed::run_simulation(arguments, registry),
         Command::Check(arguments) => testbed::check_recording(arguments, registry),
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
+        Command::Replay(arguments) => replay::run_replay(arguments, registry),
         Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Init(arguments) => deployment::create_deployment(arguments, registry),

@@ -41,6 +41,10 @@ pub enum Record<'a> {
     Installed {
         certificate: &'a [u8],
     },
+    /// A replica's newest certificate, about once a second. Re-execution starts there if earlier records are missing.
+    Certified {
+        certificate: &'a [u8],
+    },
     Rejoined {
         loop_id: LoopId,
         checkpoint_period: Period,
@@ -221,6 +225,7 @@ impl BlockWriter {
                 self.put([11]).put(peer.to_le_bytes()).put([reason as u8]).put(count.to_le_bytes())
             }
             Record::Repeated => self.put([12]),
+            Record::Certified { certificate } => self.put([13]).put_sized(certificate),
         };
     }
 
@@ -307,6 +312,7 @@ impl<'a> Block<'a> {
                 count: reader.read_u32()?,
             },
             12 => Record::Repeated,
+            13 => Record::Certified { certificate: reader.read_sized_bytes()? },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         })
     }

@@ -2,6 +2,7 @@
 
 use crate::checker::{Checker, Coverage, Statistics};
 use crate::entry::Entry;
+use crate::html::{self, Timeline};
 use crate::manifest::{Manifest, Setup};
 use crate::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use crate::report::{self, Report};
@@ -83,7 +84,13 @@ pub struct Monitor {
     setup: Setup,
     coverage: Coverage,
     checkers: Checkers,
-    output: Option<(PathBuf, RecordingWriter)>,
+    output: Option<Output>,
+}
+
+struct Output {
+    directory: PathBuf,
+    writer: RecordingWriter,
+    timeline: Timeline,
 }
 
 impl Monitor {
@@ -103,8 +110,9 @@ impl Monitor {
 
     pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.coverage.note_entry(&entry)?;
-        if let Some((_, writer)) = &mut self.output {
+        if let Some(Output { writer, timeline, .. }) = &mut self.output {
             writer.push_entry(&entry)?;
+            timeline.note_entry(&entry);
         }
         match (&mut self.checkers, entry) {
             (Checkers::Inline(checker), _) => checker.check_entry(entry),
@@ -130,9 +138,9 @@ impl Monitor {
         }
     }
 
-    /// Completes the checks, and writes `report.json` if there is an output directory.
+    /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
     pub fn finish(mut self) -> Result<Report> {
-        if let Some((_, writer)) = &mut self.output {
+        if let Some(Output { writer, .. }) = &mut self.output {
             writer.flush_chunk()?;
         }
         let checkers = match self.checkers {
@@ -142,20 +150,24 @@ impl Monitor {
         let parts = checkers.into_iter().map(|checker| checker.finish(&self.coverage));
         let statistics = parts.reduce(Statistics::merge).expect("there is at least one checker");
         let mut report = statistics.create_report(&self.setup, &self.coverage);
-        if let Some((directory, writer)) = &self.output {
+        if let Some(Output { directory, writer, timeline }) = &mut self.output {
             report.is_recording_over_budget = writer.is_over_budget();
             report.write_to(directory)?;
+            html::write_page(&self.setup, &report, timeline, directory)?;
         }
         Ok(report)
     }
 }
 
-fn create_output(setup: &Setup, directory: &Path) -> Result<(PathBuf, RecordingWriter)> {
+fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     // If this run is killed, the report of an earlier one must not remain beside its recording. Usually there is none.
-    _ = std::fs::remove_file(directory.join(report::FILE_NAME));
+    for file_name in [report::FILE_NAME, html::FILE_NAME] {
+        _ = std::fs::remove_file(directory.join(file_name));
+    }
     setup.manifest.write_to(directory)?;
-    Ok((directory.into(), RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?))
+    let writer = RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?;
+    Ok(Output { directory: directory.into(), writer, timeline: Timeline::new(setup) })
 }
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.

@@ -109,6 +109,26 @@ pub enum MissCause {
     Unexplained,
 }
 
+impl MissCause {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::ActuatorDown => "the actuator node was stopped or starting",
+            Self::ActuatorClock => "the actuator's clock was off by the delay bound or more",
+            Self::FaultLimit => "more replicas were faulty than the loop tolerates",
+            Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",
+            Self::Recovery => "the loop was recovering from more faults than it tolerates",
+            Self::NodeStall => "a correct node was stalled or starting",
+            Self::Dropped => "a correct node dropped datagrams",
+            Self::SlowStep => "the control step took too long",
+            Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
+            Self::SensorDown => "the sensor node was stopped",
+            Self::LiarAndRestart => "a faulty replica withheld its votes while another was rejoining",
+            Self::Unverified => "no recorded cause applies, and records may be missing",
+            Self::Unexplained => "no recorded cause applies, which violates a promise",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attribution {
     pub stage: Stage,
@@ -193,7 +213,7 @@ impl Report {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    fn get_warnings(&self) -> Vec<String> {
+    pub(crate) fn get_warnings(&self) -> Vec<String> {
         let Alarms { stalled_loops, disk } = &self.alarms;
         let first_stalled = &stalled_loops[..stalled_loops.len().min(8)];
         let warnings = [
@@ -208,6 +228,11 @@ impl Report {
         ];
         warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
     }
+}
+
+/// Returns the name that `report.json` uses for a variant.
+pub(crate) fn get_variant_name(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(String::from)).unwrap_or_default()
 }
 
 /// Lists counts under their JSON keys.

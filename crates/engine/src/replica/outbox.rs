@@ -4,10 +4,14 @@ use super::shard::LoopSet;
 use crate::lane::Lane;
 use crate::link::Sender;
 use crate::{BlockWriter, Decision, Host, Node, Record, Role, Shard, hash_state, truncate_digest};
-use quorumloop_protocol::{Effects, Event, Execution, Settings, allocate_vector};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, Settings, allocate_vector};
 use quorumloop_wire::{
-    Body, DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time, encode_floats,
+    Body, Checkpoint, DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time,
+    encode_floats,
 };
+
+/// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
+const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
 
 /// A worker's unsent messages.
 pub struct Outbox {
@@ -56,6 +60,16 @@ pub struct VisitEffects<'a> {
 impl<'a> VisitEffects<'a> {
     pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard) -> Self {
         Self { outbox, block, shard, outputs: LoopSet::EMPTY }
+    }
+
+    /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
+    pub fn record_certificate(&mut self, certificate: &[u8]) {
+        let checkpoint = certificate.get(..Checkpoint::ENCODED_SIZE).and_then(|bytes| Checkpoint::parse(bytes).ok());
+        let get_phase =
+            |x: Checkpoint| (x.period / CHECKPOINT_PERIODS + i64::from(x.loop_id)) % RECORDED_CHECKPOINT_STRIDE;
+        if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0) {
+            self.block.push_record(&Record::Certified { certificate });
+        }
     }
 }
 

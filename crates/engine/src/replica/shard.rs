@@ -228,7 +228,10 @@ impl ReplicaShard {
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.pending.undecided.set_member(index, replica.is_agreeing());
             if replica.take_chore_notice() {
-                replica.save_certificate(|bytes| host.save_certificate(self.first_loop_id + index as LoopId, bytes));
+                replica.save_certificate(|bytes| {
+                    effects.record_certificate(bytes);
+                    host.save_certificate(self.first_loop_id + index as LoopId, bytes)
+                });
                 self.update_pending_chores(index);
             }
             self.update_pending_step(index);

@@ -2,11 +2,12 @@
 
 use super::findings::Context;
 use super::frames::FrameStore;
+use super::probe::{Reexecution, Step};
 use super::votes::hash_output;
 use crate::report::Check;
 use quorumloop_controller::StepContext;
 use quorumloop_engine::{Decision, hash_state};
-use quorumloop_wire::{Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats};
+use quorumloop_wire::{CheckpointId, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
@@ -113,6 +114,10 @@ impl EpochLog {
         self.retained.iter().chain(&self.slots)
     }
 
+    pub fn is_state_unknown(&self) -> bool {
+        self.executed.state.is_none()
+    }
+
     pub fn is_evicted(&self, index: SlotIndex) -> bool {
         index <= self.evicted_slot
     }
@@ -207,6 +212,7 @@ impl EpochLog {
             context.report_violation(Check::SlotOrder, period, detail);
         }
         let readings = find_input(&outcome, frames, context);
+        let mut reexecution = Reexecution::Skipped;
         if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
             let (program, period_ns) = (&context.cluster.program, context.cluster.settings.timing.period_ns);
             let step =
@@ -217,7 +223,9 @@ impl EpochLog {
             encode_floats(&self.setpoints, &mut self.setpoint_bytes);
             let expected =
                 Outcome { output_hash: hash_output(&self.setpoint_bytes), state_hash: hash_state(state), ..outcome };
+            reexecution = Reexecution::Reproduced;
             if result.is_err() || expected != outcome {
+                reexecution = Reexecution::Differs;
                 let field = if result.is_err() { "output" } else { expected.name_difference(&outcome) };
                 let detail = format_args!("re-executing slot {index} does not reproduce the recorded {field}");
                 context.report_violation(Check::Reexecution, period, detail);
@@ -227,6 +235,13 @@ impl EpochLog {
             self.executed.state = None;
             context.count_unverified();
         }
+        context.statistics.probe.note_step(context.loop_id, || Step {
+            position: CheckpointId { epoch: self.epoch, slot: index },
+            outcome: self.slots[position].outcome,
+            readings: readings.unwrap_or_default().map(<[u8]>::to_vec),
+            setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { self.setpoint_bytes.clone() },
+            reexecution,
+        });
         frames.note_decided_period(period);
     }
 }

@@ -157,6 +157,10 @@ impl History {
         }
     }
 
+    pub fn is_state_unknown(&self, epoch: Epoch) -> bool {
+        self.epochs.iter().any(|log| log.epoch == epoch && log.is_state_unknown())
+    }
+
     /// The signatures of `certificate` must have been verified.
     pub fn store_certificate(&mut self, certificate: &Certificate, context: &mut Context) {
         let (checkpoint, state) = (certificate.checkpoint, certificate.state);

@@ -6,7 +6,7 @@ use super::findings::Context;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow};
-use super::{ACTUATOR_ROLE, LoopMask, ROLE_COUNT, SENSOR_ROLE};
+use super::{ACTUATOR_ROLE, LoopMask, Miss, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
 use quorumloop_engine::Shard;
@@ -115,12 +115,12 @@ impl Liveness {
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
             state.recovery.advance(shard, &loop_period, context);
-            if loop_period.is_missed {
-                self.check_miss(shard, index, &facts, &loop_period, context);
-            } else {
+            if !loop_period.is_missed {
                 state.consecutive_miss_count = 0;
                 state.attributor.note_application(loop_period.outputs);
             }
+            let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, &facts, &loop_period, context));
+            context.statistics.probe.note_verdict(loop_id, period, miss);
         }
         let applied_count = u64::from(facts.applied.count_ones());
         context.statistics.applied_count += applied_count;
@@ -137,7 +137,7 @@ impl Liveness {
         facts: &PeriodFacts,
         loop_period: &LoopPeriod,
         context: &mut Context,
-    ) {
+    ) -> Miss {
         let LoopPeriod { period, condition, .. } = *loop_period;
         let cause = self.find_cause(shard, &self.loops[index].recovery, loop_period);
         let state = &mut self.loops[index];
@@ -172,6 +172,7 @@ impl Liveness {
         *statistics.miss_causes.entry(cause.unwrap_or(fallback)).or_default() += 1;
         *statistics.miss_attribution.entry(attribution).or_default() += 1;
         statistics.consecutive_miss_max = statistics.consecutive_miss_max.max(state.consecutive_miss_count);
+        Miss { cause: cause.unwrap_or(fallback), stage: attribution.0, node: attribution.1 }
     }
 
     fn find_cause(&self, shard: &Shard, recovery: &Recovery, loop_period: &LoopPeriod) -> Option<MissCause> {

@@ -12,6 +12,7 @@ mod findings;
 mod frames;
 mod history;
 mod liveness;
+mod probe;
 mod recovery;
 mod replica;
 mod shard;
@@ -22,8 +23,10 @@ mod timing_evidence;
 mod votes;
 
 pub(crate) use coverage::{Coverage, get_true_time};
+pub(crate) use probe::{Miss, Probe, Reexecution, Step};
 pub(crate) use statistics::Statistics;
-pub(crate) use votes::{Vote, VoteStore};
+pub(crate) use timing_evidence::ASYNCHRONY_PERIODS;
+pub(crate) use votes::{Vote, VoteStore, hash_output};
 
 use crate::entry::Entry;
 use crate::manifest::Setup;
@@ -71,6 +74,10 @@ impl Checker {
             Entry::End(_) => {}
         }
         Ok(())
+    }
+
+    pub fn get_probe(&mut self) -> &mut Probe {
+        &mut self.statistics.probe
     }
 
     pub fn get_progress(&self) -> Progress {

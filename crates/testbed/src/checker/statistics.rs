@@ -1,6 +1,6 @@
 //! The figures of a report. Merging is commutative, so they do not depend on how shards are spread over threads.
 
-use super::Coverage;
+use super::{Coverage, Probe};
 use crate::manifest::Setup;
 use crate::monitor::Progress;
 use crate::report::{
@@ -67,6 +67,7 @@ impl Durations {
 #[derive(Default)]
 pub struct Statistics {
     pub progress: Progress,
+    pub probe: Probe,
     pub latency: Durations,
     pub stage_latencies: [Durations; Stage::ALL.len()],
     pub applied_count: u64,

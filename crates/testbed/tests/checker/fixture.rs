@@ -128,6 +128,12 @@ impl Trace {
         monitor.finish()
     }
 
+    /// Returns the output directory of a run with these entries.
+    pub fn write_directory(&self) -> tempfile::TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        self.run_monitor(Some(directory.path()), 0).map(|_| directory).unwrap()
+    }
+
     pub fn create_report(&self) -> Report {
         let report = self.run_monitor(None, 0).unwrap();
         assert_eq!(report.applied_count + report.missed_count, report.loop_period_count);

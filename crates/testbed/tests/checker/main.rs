@@ -3,7 +3,9 @@
 mod clean_runs;
 mod export;
 mod fixture;
+mod html;
 mod miss_causes;
 mod planted_violations;
 mod recording;
+mod replay;
 mod wire_format;

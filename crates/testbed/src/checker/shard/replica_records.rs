@@ -25,6 +25,7 @@ impl ShardChecker {
         match record {
             Record::Decision(decision) => self.check_decision(visit, &decision, statistics)?,
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
+            Record::Certified { certificate } => self.resume_execution(certificate, statistics)?,
             Record::Rejoined { loop_id, checkpoint_period, signers } => {
                 let (index, origin) = (self.get_loop_index(loop_id)?, (checkpoint_period, signers));
                 let context = &mut self.reporter.open_context(loop_id, statistics);
@@ -118,9 +119,13 @@ impl ShardChecker {
         }
     }
 
-    fn check_installation(&mut self, visit: &Visit, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
+    fn parse_certificate<'a>(&self, bytes: &'a [u8]) -> Option<Certificate<'a>> {
         let state_size = self.reporter.setup.cluster.settings.state_size;
-        let certificate = Certificate::parse(bytes).ok().filter(|certificate| certificate.state.len() == state_size);
+        Certificate::parse(bytes).ok().filter(|certificate| certificate.state.len() == state_size)
+    }
+
+    fn check_installation(&mut self, visit: &Visit, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
+        let certificate = self.parse_certificate(bytes);
         let loop_id = certificate.map_or(self.shard.loops.start, |certificate| certificate.checkpoint.loop_id);
         let (index, replica) = (self.get_loop_index(loop_id)?, visit.role);
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(loop_id, statistics));
@@ -134,6 +139,18 @@ impl ShardChecker {
                 let detail = format_args!("replica {replica} installed a checkpoint without a valid certificate");
                 context.report_violation(Check::Certificate, visit.period, detail);
             }
+        }
+        Ok(())
+    }
+
+    /// Gives re-execution a state if it has none. An invalid certificate is ignored, since no replica acted on it.
+    fn resume_execution(&mut self, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
+        let Some(certificate) = self.parse_certificate(bytes) else { return Ok(()) };
+        let loop_id = certificate.checkpoint.loop_id;
+        let index = self.get_loop_index(loop_id)?;
+        let history = &mut self.loops[index].history;
+        if history.is_state_unknown(certificate.checkpoint.id.epoch) && self.verifier.verify_certificate(&certificate) {
+            history.store_certificate(&certificate, &mut self.reporter.open_context(loop_id, statistics));
         }
         Ok(())
     }

@@ -1,0 +1,60 @@
+//! Hands the checker's results for one loop to `replay`, so that both commands always reach the same verdict.
+
+use super::epoch_log::Outcome;
+use crate::report::{MissCause, Stage};
+use quorumloop_wire::{CheckpointId, LoopId, NodeId, Period, SOURCE_COUNT_MAX};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reexecution {
+    /// The setpoints and the state are those that the replicas recorded.
+    Reproduced,
+    Differs,
+    /// The previous state or a decided frame is not in the recording.
+    Skipped,
+}
+
+/// A decided slot.
+pub struct Step {
+    pub position: CheckpointId,
+    /// As re-executed or, if that was skipped, as recorded.
+    pub outcome: Outcome,
+    /// By source; empty for an absent frame. These and the setpoints are little-endian `f32`.
+    pub readings: [Vec<u8>; SOURCE_COUNT_MAX],
+    /// Empty if re-execution was skipped.
+    pub setpoints: Vec<u8>,
+    pub reexecution: Reexecution,
+}
+
+/// Why a period was missed, and the stage and the node that were last or absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Miss {
+    pub cause: MissCause,
+    pub stage: Stage,
+    pub node: NodeId,
+}
+
+/// Collects nothing until `loop_id` is set. The caller drains the lists.
+#[derive(Default)]
+pub struct Probe {
+    pub loop_id: Option<LoopId>,
+    /// A skipped slot occurs again if a checkpoint makes its state known.
+    pub steps: Vec<Step>,
+    /// One for each checked period, in order, and later than the period's step.
+    pub verdicts: Vec<(Period, Option<Miss>)>,
+}
+
+impl Probe {
+    #[inline]
+    pub(super) fn note_step(&mut self, loop_id: LoopId, create_step: impl FnOnce() -> Step) {
+        if self.loop_id == Some(loop_id) {
+            self.steps.push(create_step());
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_verdict(&mut self, loop_id: LoopId, period: Period, miss: Option<Miss>) {
+        if self.loop_id == Some(loop_id) {
+            self.verdicts.push((period, miss));
+        }
+    }
+}

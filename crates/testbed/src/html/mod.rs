@@ -1,0 +1,172 @@
+//! `report.html`: one file with inline SVG and no script. `maud` escapes every value, so a user's text stays text.
+
+mod chart;
+mod latency;
+mod panels;
+mod timeline;
+
+pub use timeline::Timeline;
+
+use crate::manifest::{Driver, Setup};
+use crate::report::{Latency, Report, Stage, get_variant_name};
+use anyhow::{Context, Result};
+use chart::{convert_to_seconds, format_count};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use std::path::Path;
+
+pub const FILE_NAME: &str = "report.html";
+const LEGEND: [(&str, &str); 5] = [
+    ("byzantine", "lying or corrupt"),
+    ("stop", "stopped"),
+    ("environment", "network, clock or disk"),
+    ("rejoin", "rejoined from a checkpoint"),
+    ("missed", "missed"),
+];
+
+pub fn write_page(setup: &Setup, report: &Report, timeline: &mut Timeline, directory: &Path) -> Result<()> {
+    // The last periods have no bucket yet if nothing was recorded in them.
+    timeline.cover_period(report.period_count - 1);
+    let path = directory.join(FILE_NAME);
+    std::fs::write(&path, render_page(setup, report, timeline).into_string())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn render_page(setup: &Setup, report: &Report, timeline: &Timeline) -> Markup {
+    let period_us = setup.scenario.timing.period_ns as u64 / 1000;
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "quorumloop: " (format_verdict(report)) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                (render_header(setup, report))
+                (render_figures(report, period_us))
+                (render_violations(report))
+                section {
+                    h2 { "Latency from tick to actuation" small { "applied setpoints, logarithmic scale" } }
+                    (latency::draw_histogram(report, period_us))
+                }
+                section {
+                    h2 { "Timeline" small { @for (class, text) in LEGEND { i.(class) {} (text) } } }
+                    (panels::draw_panels(setup, report, timeline))
+                }
+                div.columns { (render_stages(report)) (render_counts(report)) }
+                (render_misses(report))
+                section { details { summary { "Scenario" } pre { (setup.scenario.text) } } }
+            }
+        }
+    }
+}
+
+fn format_verdict(report: &Report) -> String {
+    match (report.violation_count, report.period_count) {
+        (0, 0) => "No period was checked".into(),
+        (0, _) => "No promise was violated".into(),
+        (1, _) => "1 violation".into(),
+        (count, _) => format!("{} violations", format_count(count)),
+    }
+}
+
+fn render_header(setup: &Setup, report: &Report) -> Markup {
+    let (scenario, timing) = (&setup.scenario, setup.scenario.timing);
+    let driver =
+        if setup.manifest.driver == Driver::Simulate { "simulated in virtual time" } else { "on real processes" };
+    html! {
+        header {
+            h1.alert[report.violation_count > 0] { (format_verdict(report)) }
+            p {
+                "quorumloop · " (report.loop_count) " × " (scenario.controller) " at "
+                (format!("{:.0}", 1e9 / timing.period_ns as f64)) " Hz for "
+                (convert_to_seconds(timing.get_tick(report.period_count))) " s · "
+                (format!("{:?}", scenario.mode).to_lowercase()) " execution · " (driver) " · seed " (scenario.seed)
+            }
+            @for warning in report.get_warnings() { p.alert { "Warning: " (warning) } }
+        }
+    }
+}
+
+fn render_figures(report: &Report, period_us: u64) -> Markup {
+    let Latency { p50, p999, max, .. } = report.latency_us;
+    let format_latency =
+        |us: u64| if report.applied_count > 0 { format!("{} µs", format_count(us)) } else { "–".into() };
+    let (missed, total) = (format_count(report.missed_count), format_count(report.loop_period_count));
+    let figures = [
+        ("Missed deadlines", format!("{:.1} ppm", report.missed_ppm), format!("{missed} of {total}")),
+        ("Median latency", format_latency(p50), format!("p99.9 is {}", format_latency(p999))),
+        ("Smallest margin", format_latency(period_us.saturating_sub(max)), "of the applied setpoints".into()),
+        ("Longest rejoin", format!("{} periods", report.rejoin_periods_max), "until a timely output".into()),
+        (
+            "Eager hits",
+            format!("{:.2}%", report.eager_hit_ratio * 100.0),
+            format!("most candidates in a slot: {}", report.candidate_count_max),
+        ),
+    ];
+    html! { div.figures { @for (name, value, detail) in figures { section { small { (name) } b { (value) } small { (detail) } } } } }
+}
+
+fn render_violations(report: &Report) -> Markup {
+    html! {
+        @if !report.violations.is_empty() {
+            section {
+                h2.alert { "Violations" small { "the first " (report.violations.len()) } }
+                ul { @for violation in &report.violations { li { (violation) } } }
+            }
+        }
+    }
+}
+
+fn render_stages(report: &Report) -> Markup {
+    let stages = Stage::ALL.iter().filter_map(|x| Some((get_variant_name(x), *report.stage_latency_us.get(x)?)));
+    html! {
+        section {
+            h2 { "Latency by stage" small { "µs from the end of the previous stage" } }
+            table {
+                tr { th {} @for name in ["p50", "p99", "p99.9", "p99.99", "max"] { th.number { (name) } } }
+                @for (name, x) in stages.chain([("tick to actuation".into(), report.latency_us)]) {
+                    tr { td { (name) } @for us in [x.p50, x.p99, x.p999, x.p9999, x.max] { td.number { (format_count(us)) } } }
+                }
+            }
+        }
+    }
+}
+
+fn render_counts(report: &Report) -> Markup {
+    let counts = [
+        ("Longest run of misses", report.consecutive_miss_max),
+        ("Inputs that lacked a source", report.stale_input_count),
+        ("Recovery ballots", report.recovery_ballot_count),
+        ("New epochs", report.epoch_change_count),
+        ("Self-repairs", report.self_repair_count),
+        ("Checks that lacked their records", report.unverified_count),
+    ];
+    html! {
+        section {
+            h2 { "Counts" }
+            table {
+                @for (name, count) in counts { tr { td { (name) } td.number { (format_count(count)) } } }
+                @for (reason, &count) in &report.dropped { tr { td { "Dropped as " code { (reason) } } td.number { (format_count(count)) } } }
+                tr { td { "Mean cores in use" } td.number { (format!("{:.1}", report.cpu_core_count)) } }
+            }
+        }
+    }
+}
+
+fn render_misses(report: &Report) -> Markup {
+    html! {
+        @if let Some(first) = report.missed_periods.first() {
+            section {
+                h2 { "Causes of misses" small { "the first is in period " (first.period) } }
+                table {
+                    @for (cause, &count) in &report.miss_causes {
+                        tr { td { code { (get_variant_name(cause)) } } td { (cause.get_description()) } td.number { (format_count(count)) } }
+                    }
+                }
+                p { "To see what each node recorded: " code { "quorumloop replay DIR --loop N --period " (first.period) } }
+            }
+        }
+    }
+}

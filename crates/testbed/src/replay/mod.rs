@@ -1,0 +1,165 @@
+//! Re-executes one loop of a recording, explains one of its periods, and writes it as CSV. `docs/replay.md` has examples.
+//!
+//! The checker re-executes the steps and finds the causes of misses. This module joins its results by period.
+
+mod csv_file;
+mod evidence;
+mod explanation;
+mod rows;
+mod summary;
+
+pub use summary::Summary;
+
+use crate::checker::{Checker, Coverage, Probe, get_true_time};
+use crate::entry::Entry;
+use crate::manifest::{Manifest, Setup};
+use crate::recording::RecordingReader;
+use crate::scenario::get_node_name;
+use anyhow::{Context, Result};
+use csv_file::CsvFile;
+use evidence::Evidence;
+use explanation::Explanation;
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, Shard};
+use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet};
+use rows::{Row, RowQueue};
+use std::path::Path;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Request<'a> {
+    pub loop_id: LoopId,
+    /// The period to explain, counted from time 0.
+    pub period: Option<Period>,
+    pub csv_path: Option<&'a Path>,
+}
+
+#[derive(Debug)]
+pub struct Replay {
+    pub summary: Summary,
+    /// The text for [`Request::period`].
+    pub explanation: Option<String>,
+}
+
+/// Reads the recording in `directory` once, in bounded memory.
+pub fn replay_directory(directory: &Path, registry: &Registry, request: Request) -> Result<Replay> {
+    let setup = Setup::new(Manifest::read_from(directory)?, registry)?;
+    let mut reader = RecordingReader::open(directory)?;
+    let mut replayer = Replayer::new(&setup, request)?;
+    while reader.read_chunk(|entry| replayer.push_entry(entry))? {}
+    replayer.finish()
+}
+
+/// The replayed loop.
+#[derive(Clone, Copy)]
+struct Subject<'a> {
+    setup: &'a Setup,
+    shard: &'a Shard,
+    loop_id: LoopId,
+}
+
+impl Subject<'_> {
+    fn get_name(&self, node: NodeId) -> String {
+        get_node_name(node)
+    }
+
+    /// Lists the names of the nodes that hold `replicas`.
+    fn format_replicas(&self, replicas: ReplicaSet) -> String {
+        let nodes = replicas.iter().filter_map(|replica| self.shard.replicas.get(replica));
+        nodes.map(|&node| self.get_name(node)).collect::<Vec<_>>().join(" ")
+    }
+}
+
+struct Replayer<'a> {
+    subject: Subject<'a>,
+    coverage: Coverage,
+    checker: Checker,
+    evidence: Option<Evidence<'a>>,
+    results: Results<'a>,
+}
+
+/// Everything that consumes complete rows.
+struct Results<'a> {
+    rows: RowQueue,
+    summary: Summary,
+    csv_file: Option<CsvFile<'a>>,
+    requested_period: Option<Period>,
+    requested_row: Option<Row>,
+}
+
+impl Results<'_> {
+    fn drain_probe(&mut self, probe: &mut Probe) -> Result<()> {
+        for step in probe.steps.drain(..) {
+            self.summary.note_step(&step, self.rows.periods.start);
+            self.rows.store_step(step);
+        }
+        for (absolute_period, miss) in probe.verdicts.drain(..) {
+            let row = self.rows.take_row(absolute_period, miss);
+            self.summary.note_row(&row);
+            self.csv_file.as_mut().map_or(Ok(()), |file| file.write_row(&row))?;
+            if self.requested_period == Some(row.period) {
+                self.requested_row = Some(row);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Replayer<'a> {
+    fn new(setup: &'a Setup, Request { loop_id, period, csv_path }: Request<'a>) -> Result<Self> {
+        let shards = &setup.cluster.shards;
+        let shard = shards.iter().find(|shard| shard.loops.contains(&loop_id)).with_context(|| {
+            format!("loop {loop_id} is not in the recording: expected 0 to {}", setup.scenario.loop_count - 1)
+        })?;
+        let subject = Subject { setup, shard, loop_id };
+        let mut checker = Checker::new(setup, shard.id.into(), shards.len())?;
+        checker.get_probe().loop_id = Some(loop_id);
+        let results = Results {
+            rows: RowQueue::new(loop_id, setup.scenario.timing),
+            summary: Summary::new(loop_id),
+            csv_file: csv_path.map(|path| CsvFile::create(path, subject)).transpose()?,
+            requested_period: period,
+            requested_row: None,
+        };
+        let evidence = period.map(|period| Evidence::new(subject, period));
+        Ok(Self { subject, coverage: Coverage::new(setup)?, checker, evidence, results })
+    }
+
+    fn push_entry(&mut self, entry: Entry) -> Result<()> {
+        self.coverage.note_entry(&entry)?;
+        if let Entry::Block { shard, .. } | Entry::Lost { shard, .. } = entry
+            && shard != self.subject.shard.id
+        {
+            return Ok(());
+        }
+        self.checker.check_entry(entry)?;
+        self.results.rows.periods = self.coverage.scheduled_periods.clone();
+        if let Entry::Block { node, bytes, .. } = entry {
+            let block = Block::parse(bytes)?;
+            let time = get_true_time(&self.subject.setup.manifest, block.clock);
+            for record in block {
+                let record = record?;
+                self.results.rows.note_record(record, time);
+                if let Some(evidence) = &mut self.evidence {
+                    evidence.note_record(node, block.clock, time, record);
+                }
+            }
+        } else if let Some(evidence) = &mut self.evidence {
+            evidence.note_entry(entry, &self.coverage.scheduled_periods);
+        }
+        self.results.drain_probe(self.checker.get_probe())
+    }
+
+    fn finish(mut self) -> Result<Replay> {
+        self.results.drain_probe(&mut self.checker.finish(&self.coverage).probe)?;
+        let Results { mut summary, csv_file, requested_row, .. } = self.results;
+        csv_file.map_or(Ok(()), CsvFile::finish)?;
+        summary.is_complete = self.coverage.is_complete();
+        let Some(evidence) = self.evidence else { return Ok(Replay { summary, explanation: None }) };
+        let row = requested_row.with_context(|| {
+            let (period, period_count) = (evidence.period, summary.period_count);
+            format!("period {period} is not in the recording, which has {period_count} periods, counted from 0")
+        })?;
+        let explanation = Explanation { subject: self.subject, row: &row, evidence: &evidence }.to_string();
+        Ok(Replay { summary, explanation: Some(explanation) })
+    }
+}

@@ -1,0 +1,84 @@
+//! Holds a period's step and actuation until the checker's verdict on it, which is at most some thousand periods later.
+
+use crate::checker::{Miss, Step};
+use quorumloop_engine::{Record, Timing};
+use quorumloop_wire::{LoopId, Period, ReplicaSet, Time};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// What the actuator did in one period.
+#[derive(Clone)]
+pub struct Actuation {
+    /// Applied or held, as little-endian `f32`.
+    pub setpoints: Vec<u8>,
+    /// From the tick; `None` if the setpoints were held.
+    pub latency: Option<Time>,
+    pub voters: ReplicaSet,
+}
+
+/// Everything about one period of one loop.
+pub struct Row {
+    /// From time 0.
+    pub period: Period,
+    pub miss: Option<Miss>,
+    /// `None` if the replicas skipped the period.
+    pub step: Option<Step>,
+    /// `None` if the actuator recorded nothing.
+    pub actuation: Option<Actuation>,
+}
+
+pub struct RowQueue {
+    loop_id: LoopId,
+    timing: Timing,
+    /// The absolute periods that get a row. Empty until the start.
+    pub periods: Range<Period>,
+    steps: BTreeMap<Period, Step>,
+    /// By last period, each with its first period: one record can signal many misses.
+    actuations: BTreeMap<Period, (Period, Actuation)>,
+}
+
+impl RowQueue {
+    pub fn new(loop_id: LoopId, timing: Timing) -> Self {
+        Self { loop_id, timing, periods: 0..0, steps: BTreeMap::new(), actuations: BTreeMap::new() }
+    }
+
+    pub fn store_step(&mut self, step: Step) {
+        if self.periods.contains(&step.outcome.period) {
+            self.steps.insert(step.outcome.period, step);
+        }
+    }
+
+    /// `time` is the true time of the record's block.
+    pub fn note_record(&mut self, record: Record, time: Time) {
+        match record {
+            Record::Applied { loop_id, period, voters, delay, setpoints, .. }
+                if loop_id == self.loop_id && self.periods.contains(&period) =>
+            {
+                let latency = Some(time.saturating_add(delay) - self.timing.get_tick(period));
+                self.actuations.insert(period, (period, Actuation { setpoints: setpoints.into(), latency, voters }));
+            }
+            Record::Missed { loop_id, first_period, period_count, setpoints }
+                if loop_id == self.loop_id && first_period < self.periods.end =>
+            {
+                let actuation = Actuation { setpoints: setpoints.into(), latency: None, voters: ReplicaSet::EMPTY };
+                self.actuations.entry(first_period + period_count - 1).or_insert((first_period, actuation));
+            }
+            _ => {}
+        }
+    }
+
+    /// Call once for each absolute period, in order.
+    pub fn take_row(&mut self, period: Period, miss: Option<Miss>) -> Row {
+        discard_before(&mut self.steps, period);
+        discard_before(&mut self.actuations, period);
+        let actuation = self.actuations.values().next().filter(|(first_period, _)| *first_period <= period);
+        let actuation = actuation.map(|(_, actuation)| actuation.clone());
+        Row { period: period - self.periods.start, miss, step: self.steps.remove(&period), actuation }
+    }
+}
+
+fn discard_before<T>(items: &mut BTreeMap<Period, T>, period: Period) {
+    while let Some(first) = items.first_entry().filter(|first| *first.key() < period) {
+        first.remove();
+    }
+}

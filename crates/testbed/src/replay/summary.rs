@@ -1,0 +1,83 @@
+//! The totals of a replay, and its first runs of misses.
+
+use super::rows::Row;
+use crate::checker::{Reexecution, Step};
+use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
+use quorumloop_wire::{LoopId, Period};
+use std::fmt;
+use std::ops::Range;
+
+/// Periods count from 0 at time 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub loop_id: LoopId,
+    pub period_count: u64,
+    pub missed_count: u64,
+    /// The first runs of consecutive misses with one cause.
+    pub miss_runs: Vec<(Range<Period>, MissCause)>,
+    /// Steps whose setpoints and state are the recorded ones.
+    pub reproduced_count: u64,
+    /// Steps whose previous state or input is not in the recording.
+    pub skipped_count: u64,
+    /// Steps with another result than the recorded one, those before time 0 included.
+    pub difference_count: u64,
+    pub first_difference: Option<Period>,
+    pub is_complete: bool,
+}
+
+impl Summary {
+    pub(super) fn new(loop_id: LoopId) -> Self {
+        Self { loop_id, ..Self::default() }
+    }
+
+    /// `first_period` is the absolute period of time 0, or 0 if that is not known yet.
+    pub(super) fn note_step(&mut self, step: &Step, first_period: Period) {
+        if step.reexecution == Reexecution::Differs {
+            self.difference_count += 1;
+            let period = step.outcome.period - first_period;
+            self.first_difference = self.first_difference.or((first_period > 0).then_some(period));
+        }
+    }
+
+    pub(super) fn note_row(&mut self, row: &Row) {
+        let reexecution = row.step.as_ref().map(|step| step.reexecution);
+        self.period_count += 1;
+        self.reproduced_count += u64::from(reexecution == Some(Reexecution::Reproduced));
+        self.skipped_count += u64::from(reexecution == Some(Reexecution::Skipped));
+        let Some(miss) = row.miss else { return };
+        self.missed_count += 1;
+        if let Some((run, _)) = self.miss_runs.last_mut().filter(|(run, x)| run.end == row.period && *x == miss.cause) {
+            run.end += 1;
+        } else if self.miss_runs.len() < EXAMPLE_COUNT_MAX {
+            self.miss_runs.push((row.period..row.period + 1, miss.cause));
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { loop_id, period_count, missed_count, reproduced_count, skipped_count, difference_count, .. } = *self;
+        writeln!(formatter, "loop {loop_id}: {period_count} periods, {missed_count} missed")?;
+        let mut unlisted_count = missed_count;
+        for (Range { start, end }, cause) in &self.miss_runs {
+            let periods =
+                if end - start == 1 { format!("period {start}") } else { format!("periods {start} to {}", end - 1) };
+            writeln!(formatter, "  {periods}: {}", get_variant_name(cause))?;
+            unlisted_count -= (end - start) as u64;
+        }
+        if unlisted_count > 0 {
+            writeln!(formatter, "  and {unlisted_count} more, which --csv lists")?;
+        }
+        write!(formatter, "re-execution: {reproduced_count} steps reproduced bit for bit, {difference_count} differ")?;
+        if let Some(period) = self.first_difference {
+            write!(formatter, " (the first in period {period})")?;
+        }
+        if skipped_count > 0 {
+            write!(formatter, ", {skipped_count} skipped for lack of a recorded state or frame")?;
+        }
+        if !self.is_complete {
+            write!(formatter, "\nwarning: the recording ends early")?;
+        }
+        Ok(())
+    }
+}

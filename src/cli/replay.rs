@@ -1,0 +1,37 @@
+//! The command `replay`.
+
+use anyhow::Result;
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_testbed::replay::{Replay, Request, replay_directory};
+use quorumloop_wire::{LoopId, Period};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(Args)]
+pub struct ReplayArguments {
+    /// The directory of a recording
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The loop to re-execute
+    #[arg(long = "loop", value_name = "N")]
+    loop_id: LoopId,
+    /// Explain this period, counted from 0 at the start of the recording
+    #[arg(long, value_name = "K", allow_negative_numbers = true)]
+    period: Option<Period>,
+    /// Write each period's inputs, setpoints and outcome to this file
+    #[arg(long = "csv", value_name = "FILE")]
+    csv_path: Option<PathBuf>,
+}
+
+pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
+    let ReplayArguments { directory, loop_id, period, csv_path } = arguments;
+    let request = Request { loop_id, period, csv_path: csv_path.as_deref() };
+    let Replay { summary, explanation } = replay_directory(&directory, registry, request)?;
+    let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
+    match writeln!(io::stdout(), "{explanation}{summary}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::from(u8::from(summary.difference_count > 0))),
+    }
+}
