@@ -22,7 +22,7 @@ pub enum Priority {
 
 /// Offers the candidates of `slot`, best first, until `schedule` returns false.
 #[inline]
-pub fn select_candidates(slot: &Slot, index: usize, mut schedule: impl FnMut(&Value, Priority) -> bool) {
+pub fn select_candidates(slot: &Slot, index: usize, is_wide: bool, mut schedule: impl FnMut(&Value, Priority) -> bool) {
     let observation = slot.find_observation(index);
     let own = slot.votes.tallies.observations[index];
     if !slot.is_contested || (slot.recovery.is_none() && own.is_some() && own == slot.votes.tallies.observed_by_quorum)
@@ -50,17 +50,26 @@ pub fn select_candidates(slot: &Slot, index: usize, mut schedule: impl FnMut(&Va
         }
     }
     if let Some(observation) = observation {
-        select_alternatives(slot, observation, schedule);
+        select_alternatives(slot, observation, is_wide, schedule);
     }
 }
 
 /// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first.
-fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMut(&Value, Priority) -> bool) {
+fn select_alternatives(
+    slot: &Slot,
+    observation: &Value,
+    is_wide: bool,
+    mut schedule: impl FnMut(&Value, Priority) -> bool,
+) {
     let observations = slot.votes.get_observations().filter(|value| value.period == observation.period);
     if observations.clone().filter(|value| *value != observation).count() < 2 {
         return;
     }
     let expected = merge_observations(observations.clone(), slot.previous_period);
+    let mut offer = |value: &Value| slot.frames.find_input(value).is_none() || schedule(value, Priority::Alternative);
+    if !offer(&expected) || !is_wide {
+        return;
+    }
     let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {
         let (own, frames) = (observation.frames[source], observations.clone().map(|value| value.frames[source]));
         if frames.clone().filter(|frame| *frame != own).count() < 2 {
@@ -80,8 +89,7 @@ fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMu
             combination /= options.len();
             frame
         });
-        let value = Value { period: observation.period, frames };
-        if slot.frames.find_input(&value).is_some() && !schedule(&value, Priority::Alternative) {
+        if !offer(&Value { period: observation.period, frames }) {
             return;
         }
     }

@@ -1,7 +1,6 @@
 //! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
 
 use crate::quorum::filter_matching;
-use arrayvec::ArrayVec;
 use quorumloop_wire::{Ballot, Digest, History, Period, REPLICA_COUNT, ReplicaSet, Status, Value};
 
 type StatusVector<'a> = [Option<Status<'a>>; REPLICA_COUNT];
@@ -12,8 +11,11 @@ pub fn choose_value(vector: &StatusVector, previous_period: Period, voters: Repl
         && vector.contains(&Some(Status::UNKNOWN))
         && voters.iter().all(|voter| vector[voter].is_some_and(|status| status != Status::UNKNOWN));
     let (origins, quorum, support_min) = if is_degraded { (voters, 2, 1) } else { (ReplicaSet::ALL, 3, 2) };
-    let histories: ArrayVec<History, REPLICA_COUNT> =
-        origins.iter().filter_map(|origin| vector[origin]?.decode_history()).collect();
+    let (mut histories, mut history_count) = (<[History; REPLICA_COUNT]>::default(), 0);
+    for status in origins.iter().filter_map(|origin| vector[origin]) {
+        history_count += usize::from(status.decode_into(&mut histories[history_count]));
+    }
+    let histories = &histories[..history_count];
     let count_histories = |predicate: &dyn Fn(&History) -> bool| histories.iter().filter(|x| predicate(x)).count();
 
     if count_histories(&|history| history.commit.is_none()) >= quorum {

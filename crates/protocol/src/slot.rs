@@ -308,8 +308,7 @@ impl Slot {
     /// True if no timer can enable a rule of this decided slot.
     #[inline]
     pub(crate) fn is_finished(&self, index: usize) -> bool {
-        self.find_observation(index).is_some()
-            && (!self.is_contested || (self.recovery.is_none() && self.is_settled(index)))
+        self.find_observation(index).is_some() && (!self.is_contested || self.is_settled(index))
     }
 
     /// True if no message has been stored or is due.

@@ -95,22 +95,23 @@ impl History {
         }
     }
 
-    fn decode(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
+    /// Overwrites `self`, which is too large to return cheaply. Returns false for an unknown status.
+    #[inline]
+    fn decode_from(&mut self, bytes: &[u8]) -> Result<bool, DecodeError> {
         let reader = &mut Reader::new(bytes);
         let form = reader.read_index("status_form", 3)?;
         if form == 0 {
-            return reader.check_end().map(|()| None);
+            return reader.check_end().map(|()| false);
         }
-        let mut history = Self { observation: Value::decode(reader)?, ..Self::default() };
-        if form == 2 {
-            history.commit = Some((reader.read_number("ballot")?, Value::decode(reader)?));
-        }
+        self.observation = Value::decode(reader)?;
+        self.commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
+        self.prepared.clear();
         for _ in 0..reader.read_index("prepared_count", ENTRY_COUNT_MAX + 1)? {
             let index = reader.read_index("field", FIELD_COUNT)? as u8;
             let field = Field { index, content: Digest(reader.read_array()?) };
-            history.prepared.0.push((field, reader.read_number("ballot")?));
+            self.prepared.0.push((field, reader.read_number("ballot")?));
         }
-        reader.check_end().map(|()| Some(history))
+        reader.check_end().map(|()| true)
     }
 }
 
@@ -122,7 +123,7 @@ impl<'a> Status<'a> {
     pub const UNKNOWN: Self = Self(&[0]);
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        History::decode(bytes).map(|_| Self(bytes))
+        History::default().decode_from(bytes).map(|_| Self(bytes))
     }
 
     /// Wraps bytes that came from [`Self::as_bytes`] or [`History::encode`].
@@ -134,8 +135,14 @@ impl<'a> Status<'a> {
         self.0
     }
 
+    /// Returns false for an unknown status.
+    pub fn decode_into(self, history: &mut History) -> bool {
+        history.decode_from(self.0) == Ok(true)
+    }
+
     pub fn decode_history(self) -> Option<History> {
-        History::decode(self.0).ok().flatten()
+        let mut history = History::default();
+        self.decode_into(&mut history).then_some(history)
     }
 }
 

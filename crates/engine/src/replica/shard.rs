@@ -139,8 +139,11 @@ impl ReplicaShard {
     ) {
         for step in steps.get_steps() {
             self.estimates[step.loop_index].add_sample(step.duration);
-            self.slow_loops.set_member(step.loop_index, self.estimates[step.loop_index].is_slow());
-            self.open_replica(step.loop_index, clock, effects).complete_step(&mut step.job);
+            let estimate = self.estimates[step.loop_index];
+            self.slow_loops.set_member(step.loop_index, estimate.is_slow());
+            let replica = self.open_replica(step.loop_index, clock, effects);
+            replica.set_speculation(estimate.is_worth_wide_speculation());
+            replica.complete_step(&mut step.job);
         }
         // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
         for (signature, proof) in verifier.get_signatures() {

@@ -8,6 +8,8 @@ use quorumloop_wire::Time;
 /// A worker looks at its links again after about this much execution.
 const BATCH_DURATION: Time = 20_000;
 const BATCH_SIZE: usize = 32;
+/// Claiming a step and returning its result costs about this much.
+const SHORT_STEP_DURATION: Time = 1_200;
 /// A step that takes longer runs alone, and only on a worker that has nothing urgent to do.
 const SLOW_STEP_DURATION: Time = 30_000;
 
@@ -21,6 +23,10 @@ pub struct StepEstimate {
 impl StepEstimate {
     pub fn add_sample(&mut self, duration: Time) {
         self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
+    }
+
+    pub fn is_worth_wide_speculation(&self) -> bool {
+        self.duration > SHORT_STEP_DURATION
     }
 
     pub fn is_slow(&self) -> bool {

@@ -23,6 +23,13 @@ impl Replica {
         })
     }
 
+    /// With `is_wide` off, the only alternative candidate is the expected merge. That suits a step so short that
+    /// running it after the decision costs less than scheduling more candidates.
+    #[inline]
+    pub fn set_speculation(&mut self, is_wide: bool) {
+        self.speculates_widely = is_wide;
+    }
+
     /// Takes the result of a claimed step. `job` can then be reused.
     #[inline]
     pub fn complete_step(&mut self, job: &mut StepJob) {
@@ -52,6 +59,8 @@ impl Replica {
                 Outcome::Failed => return self.restart(RestartCause::StepFailed, effects),
                 Outcome::Applied { was_candidate, execution_count } => (was_candidate, execution_count),
             };
+            // Agreement waits while execution lags.
+            self.needs_agreement |= self.window.head.slot > self.executor.position.slot;
             self.has_output = entry.is_voted && self.is_voting();
             let (position, period, state) = (self.executor.position, entry.value.period, self.executor.get_state());
             effects.report_execution(&Execution {
@@ -74,7 +83,9 @@ impl Replica {
         let slot = &mut self.window.slots[0];
         if self.settings.mode == ExecutionMode::Eager && std::mem::take(&mut slot.has_new_prepare) {
             self.executor.drop_queued_candidates();
-            select_candidates(slot, self.index, |value, priority| self.executor.schedule_candidate(value, priority));
+            select_candidates(slot, self.index, self.speculates_widely, |value, priority| {
+                self.executor.schedule_candidate(value, priority)
+            });
         }
     }
 }

@@ -59,6 +59,9 @@ pub struct Replica {
     /// The rules of checkpoints and epochs may be enabled. They rarely are, and their state is not in the cache.
     needs_upkeep: bool,
     has_new_chores: bool,
+    /// A rule of agreement may be enabled. A finished step alone enables none.
+    needs_agreement: bool,
+    speculates_widely: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     has_rejoined: bool,
@@ -102,6 +105,8 @@ impl Replica {
             transfers: Box::new(std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max }))),
             needs_upkeep: true,
             has_new_chores: false,
+            needs_agreement: true,
+            speculates_widely: true,
             origin: Default::default(),
             has_rejoined: false,
             alarm_at: 0,
@@ -126,6 +131,7 @@ impl Replica {
         self.interval = clock.now..timing.get_next_boundary(clock.now);
         self.fence = self.membership.get_fence(clock);
         self.membership.expire_voters(clock);
+        self.needs_agreement = true;
         let period = timing.get_period(clock.now);
         self.needs_upkeep |= std::mem::replace(&mut self.period, period) != period;
         if self.has_clock_stepped_back() {
@@ -173,12 +179,14 @@ impl Replica {
             return Err(Rejection::OutOfRange);
         }
         self.local_frames.store_frame(period, source, readings);
+        self.needs_agreement = true;
         Ok(())
     }
 
     /// `sender` must be an authenticated peer.
     #[inline]
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
+        self.needs_agreement = true;
         self.membership.store_report(sender, message.voters, self.clock);
         let position = CheckpointId { epoch: message.epoch, slot: message.slot };
         match &message.body {
@@ -206,9 +214,17 @@ impl Replica {
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
         if std::mem::take(&mut self.needs_upkeep) || !self.has_rejoined {
             self.apply_rejoin_rules(effects);
+            self.needs_agreement = true;
         }
-        while self.advance_agreement(effects) {}
-        self.advance_execution(effects);
+        loop {
+            if std::mem::take(&mut self.needs_agreement) {
+                while self.advance_agreement(effects) {}
+            }
+            self.advance_execution(effects);
+            if !self.needs_agreement {
+                break;
+            }
+        }
         if !self.is_unreplicated() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
             let body = Body::Fetch(self.checkpoints.certified.id);
             effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, body));
