@@ -8,8 +8,8 @@ use crate::schedule::{Board, Service, Station, create_workers};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
 use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, MerkleTree, OutputStatement, Period, Sample, SignedBatch, Time,
-    decode_floats, encode_floats,
+    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, MerkleTree, OutputStatement, Period, REPLICA_COUNT, Sample,
+    SignedBatch, Time, decode_floats, encode_floats,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -18,10 +18,13 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 /// verifies half as many again, so a correct replica is never refused and a faulty one cannot use up its time.
 pub(crate) const ROOT_RATE: usize = 8;
 pub(crate) const ROOT_BURST: usize = 4;
+/// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
+pub(crate) const EARLY_ROOT_RATE: usize = 4;
+pub(crate) const EARLY_ROOT_BURST: usize = 2;
 
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
 pub trait ActuatorDevice: Send {
-    /// Called at most once per period, in increasing order and before the deadline, with setpoints that 2 replicas signed.
+    /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum signed.
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]);
     /// `period` has ended without setpoints. The device must hold `safe_setpoints`.
     fn signal_miss(&mut self, period: Period, safe_setpoints: &[f32]);
@@ -34,9 +37,16 @@ struct Loop {
     held: Vec<f32>,
 }
 
+/// What workers use of a lane without taking its lock.
+struct SharedLane {
+    /// By loop: the last period that was applied. Votes up to it are not verified.
+    applied_periods: Box<[AtomicI64]>,
+    /// By replica index, in signature verifications.
+    early_budgets: [Budget; REPLICA_COUNT],
+}
+
 struct ActuatorService {
-    /// Per lane and loop: the last period that was applied. Workers read it to skip votes without taking the lock.
-    applied_periods: Arc<[Box<[AtomicI64]>]>,
+    shared: Arc<[SharedLane]>,
     roots: RootCache,
     tree: MerkleTree,
     /// Indexes of the inbox's datagrams whose signature is valid.
@@ -53,7 +63,7 @@ pub fn create_actuator_workers(
     mut create_device: impl FnMut(LoopId) -> Box<dyn ActuatorDevice>,
 ) -> Vec<Box<dyn Worker>> {
     let cluster = &node.cluster;
-    let create_budget = || Budget::new(ROOT_RATE * 3 / 2, cluster.settings.timing.period_ns, ROOT_BURST * 3 / 2);
+    let create_budget = |rate, burst| Budget::new(rate * 3 / 2, cluster.settings.timing.period_ns, burst * 3 / 2);
     let create_lane = |shard: &Shard| {
         shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
         let loops = shard.loops.clone().map(|loop_id| Loop {
@@ -61,12 +71,16 @@ pub fn create_actuator_workers(
             device: create_device(loop_id),
             held: cluster.program.get_default_setpoints(),
         });
-        Lane::new(&node, shard, loops.collect(), create_budget)
+        Lane::new(&node, shard, loops.collect(), || create_budget(ROOT_RATE, ROOT_BURST))
     };
     let lanes = node.get_shards().map(create_lane).collect();
-    let applied_periods: Arc<[_]> = node.get_shards().map(|x| x.loops.clone().map(|_| 0.into()).collect()).collect();
+    let create_shared_lane = |shard: &Shard| SharedLane {
+        applied_periods: shard.loops.clone().map(|_| 0.into()).collect(),
+        early_budgets: std::array::from_fn(|_| create_budget(EARLY_ROOT_RATE, EARLY_ROOT_BURST)),
+    };
+    let shared: Arc<[_]> = node.get_shards().map(create_shared_lane).collect();
     create_workers(node, lanes, |_| ActuatorService {
-        applied_periods: applied_periods.clone(),
+        shared: shared.clone(),
         roots: RootCache::new(),
         tree: MerkleTree::default(),
         verified: Vec::with_capacity(256),
@@ -87,44 +101,50 @@ impl ActuatorService {
         links & links.wrapping_neg()
     }
 
-    /// Returns the batch if one of its votes is for a period that has not been applied and has not long ended.
-    fn find_useful_batch<'a>(
-        &self,
+    /// Returns false, without verifying it, if each vote of the batch is for a period that is applied or has ended.
+    fn verify_batch(
+        &mut self,
         board: &Board<Vec<Loop>>,
         lane_index: usize,
-        datagram: Datagram<'a>,
+        datagram: Datagram,
         period: Period,
-    ) -> Result<Option<SignedBatch<'a>>, DropReason> {
-        let lane = &board.lanes[lane_index];
-        if !matches!((datagram.kind, lane.links[datagram.link_index].role), (Kind::Outputs, Role::Replica(_))) {
-            return Err(DropReason::Malformed);
-        }
+        host: &mut dyn Host,
+    ) -> Result<bool, DropReason> {
+        let (node, lane, shared) = (&board.node, &board.lanes[lane_index], &self.shared[lane_index]);
+        let link = &lane.links[datagram.link_index];
+        let budget = match (datagram.kind, link.role) {
+            (Kind::Outputs, Role::Replica(_)) => &link.verify_budget,
+            (Kind::EarlyOutputs, Role::Replica(index)) if node.cluster.settings.early_votes => {
+                &shared.early_budgets[index]
+            }
+            _ => return Err(DropReason::Malformed),
+        };
         let batch = SignedBatch::parse(datagram.payload)?;
         for statement in batch.get_statements() {
             let vote = OutputStatement::parse(statement)?;
             let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-            if vote.period >= period && vote.period > self.applied_periods[lane_index][loop_index].load(Relaxed) {
-                return Ok(Some(batch));
+            if vote.period >= period && vote.period > shared.applied_periods[loop_index].load(Relaxed) {
+                let root = batch.compute_root(&mut self.tree)?;
+                return self.roots.verify_root(node, link.peer, &root, Some(budget), host).map(|()| true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
+    /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
     fn verify_batches(&mut self, station: &Station<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
         let (board, lane) = (&*station.board, &station.board.lanes[lane_index]);
         let period = board.node.cluster.settings.timing.get_period(host.read_clock().now);
         self.verified.clear();
         for (index, datagram) in station.inbox.get_datagrams().enumerate() {
-            let link = &lane.links[datagram.link_index];
-            let result = self.find_useful_batch(board, lane_index, datagram, period).and_then(|batch| {
-                let Some(batch) = batch else { return Ok(()) };
-                let root = batch.compute_root(&mut self.tree)?;
-                self.roots.verify_root(&board.node, link.peer, &root, Some(link), host)?;
-                self.verified.push(index);
-                Ok(())
-            });
-            if let Err(reason) = result {
-                lane.count_drops(link, reason, 1);
+            let is_superseded = datagram.kind == Kind::EarlyOutputs
+                && station.inbox.get_datagrams().skip(index).any(|later| later.kind == Kind::Outputs);
+            if is_superseded {
+                continue;
+            }
+            match self.verify_batch(board, lane_index, datagram, period, host) {
+                Ok(is_verified) => self.verified.extend(is_verified.then_some(index)),
+                Err(reason) => lane.count_drops(&lane.links[datagram.link_index], reason, 1),
             }
         }
     }
@@ -240,7 +260,7 @@ impl Service for ActuatorService {
             if (is_due || state.actuator.has_enough_votes())
                 && let Some(period) = self.poll_loop(node, loop_id, state, visit)
             {
-                self.applied_periods[lane_index][loop_index].store(period, Relaxed);
+                self.shared[lane_index].applied_periods[loop_index].store(period, Relaxed);
             }
         }
         if is_due {

@@ -122,12 +122,20 @@ impl Cluster {
             timing,
             mode,
             candidate_limit,
+            early_votes: false,
             frame_layout: FrameLayout::new(&frame_sizes, frame_sizes.len()),
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),
         };
         let fingerprint = compute_fingerprint(&program, timing, &shards);
         Ok(Self { id, program, settings, shards, public_keys, fingerprint })
+    }
+
+    /// Sets [`Settings::early_votes`]. Nodes that differ in it stay safe, so it is not part of the fingerprint.
+    #[must_use]
+    pub fn with_early_votes(mut self, early_votes: bool) -> Self {
+        self.settings.early_votes = early_votes;
+        self
     }
 
     /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes.

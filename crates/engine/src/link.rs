@@ -137,7 +137,8 @@ impl Inbox {
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         self.datagrams.push((link_index, kind, start..start + payload.len()));
-        if kind != Kind::Feedback {
+        // No deadline depends on these kinds, so their delay explains no miss.
+        if !matches!(kind, Kind::Feedback | Kind::EarlyOutputs) {
             self.caused_at[link_index] = self.caused_at[link_index].min(header.caused_at);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Verifies the signature of a Merkle root once, however many datagrams and certificates share it.
 
-use crate::lane::Link;
+use crate::budget::Budget;
 use crate::{DropReason, Host, Node, Work};
 use quorumloop_wire::{NodeId, Root};
 
@@ -15,19 +15,19 @@ impl RootCache {
         Self { roots: [None; _], next_index: 0 }
     }
 
-    /// A verification counts against the budget of `payer`, the link on which the root arrived.
+    /// A verification counts against `budget`, which belongs to the link on which the root arrived.
     pub fn verify_root(
         &mut self,
         node: &Node,
         signer: NodeId,
         root: &Root,
-        payer: Option<&Link>,
+        budget: Option<&Budget>,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         if self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified == root) {
             return Ok(());
         }
-        if payer.is_some_and(|link| !link.verify_budget.try_spend_token(host.read_clock().monotonic)) {
+        if budget.is_some_and(|budget| !budget.try_spend_token(host.read_clock().monotonic)) {
             return Err(DropReason::OverBudget);
         }
         host.note_work(Work::Verify);

@@ -1,8 +1,8 @@
 //! One loop's actuator: counts signed votes, and either applies before the deadline or signals the miss.
 
-use crate::quorum::find_matching;
-use crate::{Clock, Rejection, Settings, Timing, allocate_bytes};
-use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, Time};
+use crate::tally::{Quorum, Tally};
+use crate::{Clock, Rejection, Settings, Timing};
+use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 
 /// Consecutive misses after which the actuator believes a backward clock step.
 const DISTRUST_PERIODS: Period = 128;
@@ -15,27 +15,11 @@ pub enum Action<'a> {
     SignalMiss { first_period: Period, period_count: i64 },
 }
 
-/// Each replica's first vote for one period.
-#[derive(Clone)]
-struct Tally {
-    period: Period,
-    epochs: [Option<Epoch>; REPLICA_COUNT],
-    setpoints: Box<[u8]>,
-}
-
-impl Tally {
-    fn get_votes(&self) -> [Option<(Epoch, &[u8])>; REPLICA_COUNT] {
-        let size = self.setpoints.len() / REPLICA_COUNT;
-        std::array::from_fn(|replica| Some((self.epochs[replica]?, &self.setpoints[replica * size..][..size])))
-    }
-}
-
 /// Call [`store_vote`](Self::store_vote) for verified votes, then [`poll_action`](Self::poll_action) with a fresh
 /// clock reading until it returns `None`. Poll again at [`get_wake_time`](Self::get_wake_time).
 #[derive(Clone)]
 pub struct Actuator {
     timing: Timing,
-    quorum: usize,
     /// The first period that has been neither applied nor signalled.
     open_period: Period,
     /// No period up to this one is ever applied.
@@ -53,17 +37,14 @@ impl Actuator {
     /// Skips the current period, which the process before a restart may have applied.
     pub fn new(settings: &Settings, clock: Clock) -> Self {
         let period = settings.timing.get_period(clock.now);
-        let setpoints = allocate_bytes(REPLICA_COUNT * settings.setpoint_count * size_of::<f32>());
-        let tally = Tally { period: 0, epochs: [None; _], setpoints };
         Self {
             timing: settings.timing,
-            quorum: settings.get_vote_quorum(),
             open_period: period + 1,
             applied_period: 0,
             miss_count: 0,
             polled_at: clock.monotonic,
             trusted_offset: clock.get_offset(),
-            tallies: [tally.clone(), tally],
+            tallies: std::array::from_fn(|_| Tally::new(settings)),
         }
     }
 
@@ -72,28 +53,14 @@ impl Actuator {
         self.timing.get_period(clock.now.max(clock.monotonic + self.trusted_offset))
     }
 
-    /// True if a vote could still matter, which is when it is worth verifying.
-    #[inline]
-    pub fn needs_vote(&self, replica: usize, period: Period, clock: Clock) -> bool {
-        let (current_period, tally) = (self.get_current_period(clock), &self.tallies[period as usize % 2]);
-        (current_period.max(self.open_period)..=current_period + 1).contains(&period)
-            && (tally.period != period || tally.epochs[replica].is_none())
-    }
-
     /// `replica` must have signed `vote`.
     #[inline]
     pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement, clock: Clock) -> Result<(), Rejection> {
-        let size = vote.setpoints.len();
-        if size * REPLICA_COUNT != self.tallies[0].setpoints.len() {
-            return Err(Rejection::Malformed);
-        }
-        if self.needs_vote(replica, vote.period, clock) {
-            let tally = &mut self.tallies[vote.period as usize % 2];
-            if tally.period != vote.period {
-                (tally.period, tally.epochs) = (vote.period, [None; _]);
-            }
-            tally.epochs[replica] = Some(vote.epoch);
-            tally.setpoints[replica * size..][..size].copy_from_slice(vote.setpoints);
+        let current_period = self.get_current_period(clock);
+        let tally = &mut self.tallies[vote.period as usize % 2];
+        tally.check_vote(vote)?;
+        if (current_period.max(self.open_period)..=current_period + 1).contains(&vote.period) {
+            tally.store_vote(replica, vote);
         }
         Ok(())
     }
@@ -101,8 +68,7 @@ impl Actuator {
     /// True if enough votes for one period are stored that [`Self::poll_action`] may apply.
     #[inline]
     pub fn has_enough_votes(&self) -> bool {
-        let has_enough = |tally: &Tally| tally.epochs.iter().flatten().count() >= self.quorum;
-        self.tallies.iter().any(|tally| tally.period >= self.open_period && has_enough(tally))
+        self.tallies.iter().any(|tally| tally.period >= self.open_period && tally.has_enough_votes())
     }
 
     /// The caller must carry out the action at once: `clock` is what shows that it is in time.
@@ -127,13 +93,11 @@ impl Actuator {
         if period != self.open_period || tally.period != period {
             return None;
         }
-        let votes = tally.get_votes();
-        let &(epoch, setpoints) = find_matching(&votes, self.quorum)?;
+        let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
         (self.open_period, self.applied_period, self.miss_count) = (period + 1, period, 0);
         if clock.get_offset() > self.trusted_offset + self.timing.period_ns {
             self.trusted_offset = clock.get_offset();
         }
-        let voters = ReplicaSet::from_predicate(|replica| votes[replica] == Some((epoch, setpoints)));
         Some(Action::Apply { epoch, period, setpoints, voters })
     }
 

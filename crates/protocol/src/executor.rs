@@ -126,6 +126,13 @@ impl Executor {
         &self.candidates[..self.candidate_count]
     }
 
+    /// The setpoints that the next slot has if it decides `value`, once that step has finished.
+    #[inline]
+    pub fn find_eager_setpoints(&self, value: &Value) -> Option<&[f32]> {
+        let candidate = self.get_candidates().iter().find(|candidate| candidate.value == *value)?;
+        (candidate.progress == Progress::Done).then_some(&*candidate.result.setpoints)
+    }
+
     fn push_candidate(&mut self, value: &Value, priority: Priority) {
         self.last_candidate_id += 1;
         let candidate = &mut self.candidates[self.candidate_count];

@@ -15,6 +15,9 @@ pub const STALL_PERIODS: Period = 64;
 pub const RESET_PERIODS: Period = 8;
 /// Periods without a decision after which a loop raises the stall alarm. A new epoch takes fewer.
 pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
+/// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
+/// `COMMIT`s as a decision guarantees.
+pub const EARLY_VOTE_QUORUM: usize = 3;
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,13 +84,17 @@ pub struct Settings {
     pub mode: ExecutionMode,
     /// Executions per slot before the decision.
     pub candidate_limit: usize,
+    /// Replicas also sign the eager result of their ballot 0 `COMMIT`, and the actuator applies on 3 such votes. That
+    /// saves one hop for one more signature per replica and one more verification, so it pays where hops are slow. It
+    /// is off by default; see `journal/early-votes.md`.
+    pub early_votes: bool,
     pub frame_layout: FrameLayout,
     pub state_size: usize,
     pub setpoint_count: usize,
 }
 
 impl Settings {
-    /// The number of matching signatures on which an actuator applies.
+    /// The number of matching final votes on which an actuator applies.
     pub fn get_vote_quorum(&self) -> usize {
         if self.mode == ExecutionMode::Unreplicated { 1 } else { 2 }
     }

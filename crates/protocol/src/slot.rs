@@ -181,6 +181,12 @@ impl Slot {
         self.votes.find_value(self.votes.tallies.observations[index])
     }
 
+    /// The value that replica `index` committed in ballot 0, unless it has committed in a later one.
+    #[inline]
+    pub fn find_initial_commit(&self, index: usize) -> Option<&Value> {
+        self.votes.find_commit(index).filter(|&(ballot, _)| ballot == 0).map(|(_, value)| value)
+    }
+
     /// The replica may have voted in this slot before a restart.
     #[inline]
     pub(crate) fn is_fenced(&self, context: &Context) -> bool {

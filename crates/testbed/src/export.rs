@@ -115,6 +115,9 @@ struct SignedVote<'a> {
     node_id: NodeId,
     public_key: Hex<&'a [u8]>,
     cluster_id: Hex<&'a [u8]>,
+    /// Only in an early vote.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slot: Option<i64>,
     statement: Hex<&'a [u8]>,
     leaf_index: usize,
     leaf_count: u8,
@@ -197,12 +200,14 @@ impl<W: Write> Printer<'_, W> {
 fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, index: usize) -> SignedVote<'a> {
     let signed = SignedBatch::parse(&batch.payload).expect("the payload was parsed before it was stored");
     let leaf_index = usize::from(signed.proof.first_index) + index;
+    let statement = signed.get_statements().nth(index).expect("the index is that of a statement");
     SignedVote {
         replica: get_replica_number(node_id),
         node_id,
         public_key: Hex(&setup.cluster.public_keys[usize::from(node_id)].signing),
         cluster_id: Hex(&setup.cluster.id),
-        statement: Hex(signed.get_statements().nth(index).expect("the index is that of a statement")),
+        slot: OutputStatement::parse(statement).ok().and_then(|vote| vote.early_slot),
+        statement: Hex(statement),
         leaf_index,
         leaf_count: signed.proof.leaf_count,
         path: batch.tree.get_path(leaf_index..leaf_index + 1).into_iter().map(Hex).collect(),
@@ -273,7 +278,7 @@ impl<W: Write> Exporter<'_, W> {
             if let Ok(statement) = OutputStatement::parse(statement)
                 && let Some(Some(state)) = self.loops.get_mut(statement.loop_id as usize)
             {
-                state.votes.store_vote(replica, Vote::new(&statement), (batch.clone(), index), period);
+                state.votes.store_vote(replica, &statement, (batch.clone(), index), period);
             }
         }
         Ok(())
@@ -298,10 +303,17 @@ impl<W: Write> Exporter<'_, W> {
                 printer.print_decision(shard, node, &decision, time)?;
             }
             Record::Applied { epoch, period: absolute_period, voters, delay, setpoints, .. } => {
-                let vote = Vote::new(&OutputStatement { loop_id, epoch, period: absolute_period, setpoints });
+                let vote = Vote::new(&OutputStatement {
+                    loop_id,
+                    epoch,
+                    period: absolute_period,
+                    early_slot: None,
+                    setpoints,
+                });
                 if let Some(period) = printer.find_period(absolute_period) {
+                    let support = state.votes.find_support(vote, voters, setup.cluster.settings.get_vote_quorum());
                     let votes = voters.iter().filter_map(|replica| {
-                        let (batch, index) = state.votes.find_vote(replica, vote)?;
+                        let (batch, index) = state.votes.find_vote(replica, vote, support.early_slot)?;
                         Some(create_signed_vote(setup, *shard.replicas.get(replica)?, batch, *index))
                     });
                     let (votes, setpoints) = (votes.collect(), Floats(setpoints));

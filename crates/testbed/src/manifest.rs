@@ -123,7 +123,8 @@ impl Setup {
             scenario.candidate_limit,
             place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
             manifest.nodes.iter().map(|x| PublicKey { signing: x.signing_key, exchange: x.exchange_key }).collect(),
-        )?;
+        )?
+        .with_early_votes(scenario.early_votes);
         Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
     }
 }

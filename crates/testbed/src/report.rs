@@ -20,6 +20,8 @@ pub struct Report {
     pub period_count: i64,
     pub loop_period_count: u64,
     pub applied_count: u64,
+    /// Applications that needed early votes.
+    pub early_applied_count: u64,
     pub missed_count: u64,
     pub missed_ppm: f64,
     pub consecutive_miss_max: u64,

@@ -118,6 +118,7 @@ impl Default for ReplicaFuzzer {
             timing: TIMING,
             mode: ExecutionMode::Eager,
             candidate_limit: 4,
+            early_votes: true,
             frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT], SOURCE_COUNT),
             state_size: STATE.len(),
             setpoint_count: 1,

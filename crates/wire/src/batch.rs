@@ -3,7 +3,7 @@
 use crate::merkle::DEPTH_MAX;
 use crate::{
     ClusterId, DatagramBuffer, DecodeError, Digest, Epoch, Keyring, Kind, LoopId, MerkleTree, NodeId, PAYLOAD_SIZE_MAX,
-    Period, Reader, VerifyingKey, encode_floats,
+    Period, Reader, SlotIndex, VerifyingKey, encode_floats,
 };
 use arrayvec::ArrayVec;
 
@@ -19,19 +19,32 @@ pub struct OutputStatement<'a> {
     pub loop_id: LoopId,
     pub epoch: Epoch,
     pub period: Period,
+    /// Present in an early vote: the signer has committed the value in ballot 0 of this slot, but not decided it.
+    pub early_slot: Option<SlotIndex>,
     /// Little-endian `f32`.
     pub setpoints: &'a [u8],
 }
 
 impl<'a> OutputStatement<'a> {
-    const TYPE: u8 = 1;
+    const FINAL_TYPE: u8 = 1;
+    const EARLY_TYPE: u8 = 3;
 
     #[inline]
-    pub fn encode(loop_id: LoopId, epoch: Epoch, period: Period, setpoints: &[f32], output: &mut Vec<u8>) {
-        output.push(Self::TYPE);
+    pub fn encode(
+        loop_id: LoopId,
+        epoch: Epoch,
+        period: Period,
+        early_slot: Option<SlotIndex>,
+        setpoints: &[f32],
+        output: &mut Vec<u8>,
+    ) {
+        output.push(if early_slot.is_some() { Self::EARLY_TYPE } else { Self::FINAL_TYPE });
         output.extend(loop_id.to_le_bytes());
         output.extend(epoch.to_le_bytes());
         output.extend(period.to_le_bytes());
+        if let Some(slot) = early_slot {
+            output.extend(slot.to_le_bytes());
+        }
         encode_floats(setpoints, output);
     }
 
@@ -39,11 +52,13 @@ impl<'a> OutputStatement<'a> {
     pub fn parse(statement: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(statement);
         let statement_type = reader.read_u8()?;
-        DecodeError::check_field(statement_type == Self::TYPE, "statement_type", statement_type)?;
+        let is_early = statement_type == Self::EARLY_TYPE;
+        DecodeError::check_field(statement_type == Self::FINAL_TYPE || is_early, "statement_type", statement_type)?;
         Ok(Self {
             loop_id: reader.read_u32()?,
             epoch: reader.read_number("epoch")?,
             period: reader.read_number("period")?,
+            early_slot: is_early.then(|| reader.read_number("slot")).transpose()?,
             setpoints: reader.get_remainder(),
         })
     }
@@ -106,7 +121,7 @@ impl<'a> Proof<'a> {
     }
 }
 
-/// The payload of a [`Kind::Outputs`] or [`Kind::Checkpoints`] datagram. It verifies without the rest of its batch.
+/// The payload of a datagram of outputs or checkpoints. It verifies without the rest of its batch.
 #[derive(Clone, Copy, Debug)]
 pub struct SignedBatch<'a> {
     statement_size: usize,

@@ -24,12 +24,19 @@ pub enum Kind {
     Outputs = 4,
     /// [`Sample`](crate::Sample)s from an actuator node to a sensor node.
     Feedback = 5,
+    /// As [`Self::Outputs`], for early votes. An actuator node may ignore them.
+    EarlyOutputs = 6,
 }
 
 impl Kind {
+    pub fn has_votes(self) -> bool {
+        matches!(self, Self::Outputs | Self::EarlyOutputs)
+    }
+
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let value = reader.read_u8()?;
-        let kinds = [Self::Frames, Self::Messages, Self::Checkpoints, Self::Outputs, Self::Feedback];
+        let kinds =
+            [Self::Frames, Self::Messages, Self::Checkpoints, Self::Outputs, Self::Feedback, Self::EarlyOutputs];
         let kind = kinds.into_iter().find(|&kind| kind as u8 == value);
         kind.ok_or(DecodeError::InvalidField { name: "kind", value: value.into() })
     }

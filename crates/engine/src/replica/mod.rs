@@ -102,6 +102,7 @@ enum Task {
     None,
     /// With the time at which the oldest output became ready.
     SignOutputs(Time),
+    SignEarlyOutputs,
     SignCheckpoints,
     /// With the index of the link that they came from.
     VerifyCertificates(usize),
@@ -139,6 +140,11 @@ impl ReplicaService {
                 sender.send_buffer(node, lane, &mut self.signed, ready_at, host, |role| role == Role::Actuator);
                 return self.outbox.send_messages(node, lane, sender, caused_at, host);
             }
+            Task::SignEarlyOutputs => {
+                self.sign_batch(node, Kind::EarlyOutputs, host);
+                let is_actuator = |role| role == Role::Actuator;
+                return sender.send_buffer(node, lane, &mut self.signed, clock.now, host, is_actuator);
+            }
             Task::SignCheckpoints => {
                 self.sign_batch(node, Kind::Checkpoints, host);
                 self.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
@@ -174,6 +180,7 @@ impl ReplicaService {
         state.advance_loops(is_repeat, clock, effects, host);
         let task = match purpose {
             Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
+                .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))
                 .or_else(|| state.take_quick_steps(steps, Priority::Observed).then_some(Task::ExecuteSteps)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority).then_some(Task::ExecuteSteps),
             Purpose::Background if state.answer_requests(clock, effects) => None,

@@ -4,15 +4,13 @@ use super::Backlog;
 use super::outbox::VisitEffects;
 use super::signatures::Verifier;
 use super::steps::{StepBatch, StepEstimate};
-use crate::actuator::{ROOT_BURST, ROOT_RATE};
+use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::lane::{Lane, get_datagram_rate};
 use crate::link::{Datagram, Inbox};
 use crate::{DropReason, Host, Node, Role, Shard, Work};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
-use quorumloop_wire::{
-    BatchBuilder, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time,
-};
+use quorumloop_wire::{BatchBuilder, Kind, LoopId, Message, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Visits in a row that may only store input, while a backlog is read.
@@ -62,6 +60,7 @@ struct Pending {
     /// Loops whose open slot has not been decided, though its period has started.
     undecided: LoopSet,
     outputs: LoopSet,
+    early_outputs: LoopSet,
     unsigned_checkpoints: LoopSet,
     /// By peer.
     certificates: [LoopSet; REPLICA_COUNT],
@@ -79,8 +78,10 @@ pub struct ReplicaShard {
     wake_times: Vec<Time>,
     wake_at: Time,
     oldest_output_at: Time,
+    oldest_early_output_at: Time,
     checkpoints_due_at: Time,
     root_budget: Budget,
+    early_root_budget: Budget,
     /// By peer, in datagrams.
     reply_budgets: [Budget; REPLICA_COUNT],
     /// By peer: the loop after the last one answered.
@@ -108,8 +109,10 @@ impl ReplicaShard {
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             oldest_output_at: 0,
+            oldest_early_output_at: 0,
             checkpoints_due_at: 0,
             root_budget: Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST),
+            early_root_budget: Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST),
             reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
             reply_cursors: [0; _],
             deferral_count: 0,
@@ -223,6 +226,7 @@ impl ReplicaShard {
             }
         }
         let had_outputs = !self.pending.outputs.is_empty();
+        let had_early_outputs = !self.pending.early_outputs.is_empty();
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
@@ -230,6 +234,7 @@ impl ReplicaShard {
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.pending.undecided.set_member(index, replica.is_agreeing());
+            self.pending.early_outputs.set_member(index, replica.has_early_output());
             if replica.take_chore_notice() {
                 replica.save_certificate(|bytes| {
                     effects.record_certificate(bytes);
@@ -243,6 +248,9 @@ impl ReplicaShard {
         self.pending.outputs.0 |= effects.outputs.0;
         if !had_outputs {
             self.oldest_output_at = clock.monotonic;
+        }
+        if !had_early_outputs {
+            self.oldest_early_output_at = clock.monotonic;
         }
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
@@ -323,14 +331,33 @@ impl ReplicaShard {
         }
         for index in std::mem::take(&mut self.pending.outputs) {
             if let Some(output) = self.replicas[index].find_output() {
-                let loop_id = self.first_loop_id + index as LoopId;
-                batch.add_statement(|bytes| {
-                    OutputStatement::encode(loop_id, output.epoch, output.period, output.setpoints, bytes)
-                });
+                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
             }
         }
         self.root_budget.spend_tokens(1, clock.monotonic);
         (!batch.is_empty()).then_some(self.oldest_output_at + clock.get_offset())
+    }
+
+    /// Early outputs wait for the quick steps of all likely values in the same way.
+    fn get_early_flush_time(&self) -> Time {
+        if self.pending.early_outputs.is_empty() {
+            return Time::MAX;
+        }
+        let delay = if self.has_waiting_step(false, Priority::Observed) { self.timing.delay_bound_ns / 2 } else { 0 };
+        (self.oldest_early_output_at + delay).max(self.early_root_budget.get_ready_time())
+    }
+
+    pub fn take_early_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
+        if clock.monotonic < self.get_early_flush_time() {
+            return false;
+        }
+        for index in std::mem::take(&mut self.pending.early_outputs) {
+            if let Some(output) = self.replicas[index].take_early_output() {
+                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
+            }
+        }
+        self.early_root_budget.spend_tokens(1, clock.monotonic);
+        !batch.is_empty()
     }
 
     pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
@@ -384,7 +411,8 @@ impl ReplicaShard {
     /// Tells the other workers when this lane has which work.
     pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog) {
         let is_ready = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
-        lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(self.get_flush_time()) }, Relaxed);
+        let flush_at = self.get_flush_time().min(self.get_early_flush_time());
+        lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         let pending = &self.pending;
         backlog.has_slow_decided_step.store(self.has_waiting_step(true, Priority::Decided), Relaxed);

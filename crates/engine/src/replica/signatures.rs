@@ -87,7 +87,7 @@ impl Verifier {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
         let root = batch.compute_root(&mut self.tree)?;
-        self.roots.verify_root(node, link.peer, &root, Some(link), host)?;
+        self.roots.verify_root(node, link.peer, &root, Some(&link.verify_budget), host)?;
         self.split_batch(shard, signer, &batch)
     }
 
@@ -162,7 +162,7 @@ impl Verifier {
                 node,
                 *shard.replicas.get(signer).ok_or(DropReason::Malformed)?,
                 &root,
-                payer,
+                payer.map(|link| &link.verify_budget),
                 host,
             )?;
         }

@@ -17,6 +17,8 @@ pub struct RootTable {
     pub period_us: f64,
     pub delay_bound_us: f64,
     pub candidate_limit: Option<usize>,
+    #[serde(default)]
+    pub early_votes: bool,
     #[serde(deserialize_with = "deserialize_public_key")]
     pub operator_public_key: PublicKey,
     pub data_directory: Option<PathBuf>,

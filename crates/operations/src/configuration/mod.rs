@@ -108,6 +108,7 @@ impl Configuration {
         let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|x| x.public_key).collect());
         let mode = ExecutionMode::Eager;
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
+        let cluster = cluster.with_early_votes(table.early_votes);
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),

@@ -4,6 +4,7 @@ use super::{Output, Replica};
 use crate::candidates::select_candidates;
 use crate::executor::Outcome;
 use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
+use quorumloop_wire::Period;
 
 impl Replica {
     /// Returns the priority of the step that [`Self::claim_step`] would return.
@@ -45,9 +46,41 @@ impl Replica {
     #[inline]
     pub fn find_output(&self) -> Option<Output<'_>> {
         let (epoch, period) = (self.executor.position.epoch, self.executor.period);
-        // The actuator's clock may be up to Δ behind.
-        let is_timely = self.clock.now < self.settings.timing.get_hop_time(period + 1, 1);
-        (self.has_output && is_timely).then(|| Output { epoch, period, setpoints: self.executor.get_setpoints() })
+        let setpoints = self.executor.get_setpoints();
+        (self.has_output && self.is_timely(period)).then_some(Output { epoch, period, early_slot: None, setpoints })
+    }
+
+    /// True if [`Self::take_early_output`] would return a vote.
+    #[inline]
+    pub fn has_early_output(&self) -> bool {
+        self.settings.early_votes && !self.has_voted_early && self.find_early_output().is_some()
+    }
+
+    /// Returns, once, the eager result of the value that this replica has committed in ballot 0 of the open slot.
+    #[inline]
+    pub fn take_early_output(&mut self) -> Option<Output<'_>> {
+        if !self.has_early_output() {
+            return None;
+        }
+        self.has_voted_early = true;
+        self.find_early_output()
+    }
+
+    #[inline]
+    fn find_early_output(&self) -> Option<Output<'_>> {
+        let (head, value) = (self.window.head, self.window.get_open_slot().find_initial_commit(self.index)?);
+        // While execution lags, the candidates are those of an earlier slot.
+        if !self.is_voting() || self.executor.position != head || !self.is_timely(value.period) {
+            return None;
+        }
+        let setpoints = self.executor.find_eager_setpoints(value)?;
+        Some(Output { epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
+    }
+
+    /// The actuator's clock may be up to Δ behind.
+    #[inline]
+    fn is_timely(&self, period: Period) -> bool {
+        self.clock.now < self.settings.timing.get_hop_time(period + 1, 1)
     }
 
     #[inline]

@@ -14,7 +14,8 @@ use crate::{
     Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
 };
 use quorumloop_wire::{
-    Body, Certificate, CheckpointId, Epoch, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time,
+    Body, Certificate, CheckpointId, Epoch, LoopId, Message, OutputStatement, Period, REPLICA_COUNT, ReplicaSet,
+    SlotIndex, Time,
 };
 use std::ops::Range;
 
@@ -23,7 +24,17 @@ use std::ops::Range;
 pub struct Output<'a> {
     pub epoch: Epoch,
     pub period: Period,
+    /// The undecided slot, in an early vote.
+    pub early_slot: Option<SlotIndex>,
     pub setpoints: &'a [f32],
+}
+
+impl Output<'_> {
+    /// Appends the statement to sign.
+    #[inline]
+    pub fn encode(&self, loop_id: LoopId, bytes: &mut Vec<u8>) {
+        OutputStatement::encode(loop_id, self.epoch, self.period, self.early_slot, self.setpoints, bytes);
+    }
 }
 
 /// The state machine of one replica.
@@ -53,6 +64,8 @@ pub struct Replica {
     executor: Executor,
     /// The executor's setpoints may be signed.
     has_output: bool,
+    /// The open slot's early vote has been taken.
+    has_voted_early: bool,
     retransmission: Retransmission,
     checkpoints: Box<Checkpoints>,
     transfers: Box<[Transfer; REPLICA_COUNT]>,
@@ -100,6 +113,7 @@ impl Replica {
             log: Log::new(settings.frame_layout),
             executor: Executor::new(settings),
             has_output: false,
+            has_voted_early: false,
             retransmission: Retransmission::new(settings.timing),
             checkpoints: Box::new(Checkpoints::new(loop_id, initial_state)),
             transfers: Box::new(std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max }))),
@@ -291,6 +305,7 @@ impl Replica {
         let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
         let milestones = Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) };
         self.log.push_entry(value, &input, self.is_voting(), milestones);
+        self.has_voted_early = false;
         self.retransmission.note_decision(period, self.clock);
         self.postpone_alarm(self.period - period);
     }

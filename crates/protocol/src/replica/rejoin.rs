@@ -111,7 +111,7 @@ impl Replica {
         if id > self.window.head {
             self.window.move_head(id, period);
             self.log.clear(id.slot);
-            self.milestones = Default::default();
+            (self.milestones, self.has_voted_early) = Default::default();
         }
         self.log.truncate_through(id.slot);
         (self.origin, self.has_rejoined, self.has_output) = ((period, self.checkpoints.signers), false, false);

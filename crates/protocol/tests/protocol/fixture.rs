@@ -18,6 +18,7 @@ pub fn create_settings() -> Settings {
         timing: TIMING,
         mode: ExecutionMode::Eager,
         candidate_limit: 4,
+        early_votes: true,
         frame_layout: FrameLayout::new(&[4], 1),
         state_size: 8,
         setpoint_count: 1,

@@ -3,6 +3,7 @@
 mod actuator;
 mod agreement;
 mod cluster;
+mod early_votes;
 mod fixture;
 mod rejoin;
 mod state_transfer;

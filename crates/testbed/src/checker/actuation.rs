@@ -1,7 +1,7 @@
 //! What one loop's actuator must do by itself: count votes, keep the order, meet the deadline and hold safe values.
 
 use super::findings::Context;
-use super::votes::{Vote, VoteStore};
+use super::votes::{Support, Vote, VoteStore};
 use crate::report::Check;
 use quorumloop_controller::Program;
 use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
@@ -40,10 +40,11 @@ impl Actuation {
 
     /// Returns the replicas among `voters` whose valid signature on `vote` the actuator had.
     #[inline]
-    pub fn check_quorum(&mut self, vote: Vote, voters: ReplicaSet, context: &mut Context) -> ReplicaSet {
-        let signers: ReplicaSet = voters.iter().filter(|&x| self.votes.find_vote(x, vote).is_some()).collect();
-        let quorum = context.cluster.settings.get_vote_quorum();
-        if voters.len() < quorum {
+    pub fn check_quorum(&mut self, vote: Vote, voters: ReplicaSet, context: &mut Context) -> Support {
+        let final_quorum = context.cluster.settings.get_vote_quorum();
+        let support = self.votes.find_support(vote, voters, final_quorum);
+        let (signers, quorum) = (support.signers, support.get_quorum(final_quorum));
+        if voters.len() < final_quorum {
             let detail = format_args!("applied on the votes of replicas {voters:?}, expected {quorum} votes");
             context.report_violation(Check::VoteQuorum, vote.period, detail);
         } else if signers.len() < quorum {
@@ -51,7 +52,7 @@ impl Actuation {
             context.report_absence(Check::VoteQuorum, vote.period, detail);
         }
         self.votes.discard_through(vote.period);
-        signers
+        support
     }
 
     /// `latency` is the true time from the tick of `period`.

@@ -16,6 +16,13 @@ pub fn get_stage_durations(decision: &Decision, tick: Time, executed_at: Time) -
     stages.scan(tick, |start_time, (stage, end_time)| Some((stage, end_time - std::mem::replace(start_time, end_time))))
 }
 
+/// Returns how long before `executed_at` the replica sent the ballot 0 `COMMIT` that allows an early vote, or 0.
+#[inline]
+pub fn get_early_lead(decision: &Decision, executed_at: Time) -> Time {
+    let milestones = decision.milestones;
+    if milestones.committed_at == 0 || milestones.needed_recovery { 0 } else { executed_at - milestones.committed_at }
+}
+
 /// True if the output was too late for the last hop, and would have been even after the slowest timely decision.
 #[inline]
 pub fn is_slow_step(timing: Timing, decision: &Decision, executed_at: Time) -> bool {

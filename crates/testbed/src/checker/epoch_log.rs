@@ -56,7 +56,7 @@ impl Outcome {
 pub struct Slot {
     pub index: SlotIndex,
     pub outcome: Outcome,
-    /// By replica: nanoseconds from the tick until it had setpoints to sign.
+    /// By replica: nanoseconds from the tick until it had setpoints to sign or, with early votes, until its `COMMIT`.
     pub output_delays: [Option<NonZeroU32>; REPLICA_COUNT],
     pub needed_recovery: bool,
 }

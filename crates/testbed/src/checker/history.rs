@@ -22,6 +22,8 @@ const CERTIFIED_STATE_COUNT_MAX: usize = 32;
 pub struct Application {
     pub vote: Vote,
     pub voters: ReplicaSet,
+    /// The slot that the early votes name, if the application needed them.
+    pub early_slot: Option<SlotIndex>,
     /// From the tick.
     pub latency: Time,
     /// One of the voters never lies, so a decision must exist.
@@ -151,8 +153,15 @@ impl History {
         log.evict_slots(self.capacity, |slot| {
             positions.iter().any(|last| last.epoch == epoch && (1..=CATCH_UP_SLOT_COUNT).contains(&(slot - last.slot)))
         });
-        if let Some(position) = self.unmatched.iter().position(|application| application.vote.period == period) {
-            let application = self.unmatched.remove(position).expect("the position is in the queue");
+    }
+
+    /// Checks the application that waits for the decision of `period` or of `position`.
+    #[inline]
+    pub fn match_application(&mut self, position: CheckpointId, period: Period, context: &mut Context) {
+        let is_match = |Application { vote, early_slot, .. }: &Application| {
+            vote.epoch == position.epoch && (vote.period == period || *early_slot == Some(position.slot))
+        };
+        if let Some(application) = self.unmatched.iter().position(is_match).and_then(|x| self.unmatched.remove(x)) {
             self.check_application(application, context);
         }
     }
@@ -244,8 +253,18 @@ impl History {
         }
     }
 
-    #[cold]
+    /// True if the application needed early votes, and no replica has recorded their slot or a later one.
+    fn is_slot_open(&self, Application { vote, early_slot, .. }: Application) -> bool {
+        let slots = self.epochs.iter().rfind(|log| log.epoch == vote.epoch).map(EpochLog::get_slots);
+        early_slot > slots.and_then(|mut slots| slots.next_back()).map(|slot| slot.index)
+    }
+
     fn defer_application(&mut self, application: Application, context: &mut Context) {
+        let position = application.early_slot.map(|slot| CheckpointId { epoch: application.vote.epoch, slot });
+        if position.is_some_and(|position| self.find_slot(position).is_some()) {
+            // The slot has decided another period.
+            return self.reject_application(application, context);
+        }
         self.unmatched.push_back(application);
         if self.unmatched.len() > CATCH_UP_SLOT_COUNT as usize {
             let oldest = self.unmatched.pop_front().expect("the queue is full");
@@ -257,6 +276,13 @@ impl History {
         let period = application.vote.period;
         if context.periods.contains(&period) {
             context.statistics.latency.add_sample(application.latency);
+        }
+        if self.is_slot_open(application) {
+            // A new epoch has replaced the slot, or the recording has ended. No record shows its input.
+            if context.periods.contains(&period) {
+                context.count_unverified();
+            }
+            return;
         }
         if !application.has_correct_voter || self.is_vote_evicted(application.vote) {
             return context.count_unverified();

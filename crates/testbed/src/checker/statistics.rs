@@ -71,6 +71,7 @@ pub struct Statistics {
     pub latency: Durations,
     pub stage_latencies: [Durations; Stage::ALL.len()],
     pub applied_count: u64,
+    pub early_applied_count: u64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
     pub miss_attribution: BTreeMap<(Stage, NodeId), u64>,
@@ -129,6 +130,7 @@ impl Statistics {
         self.latency.merge(other.latency);
         self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
         self.applied_count += other.applied_count;
+        self.early_applied_count += other.early_applied_count;
         self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
         add_counts(&mut self.miss_causes, other.miss_causes);
         add_counts(&mut self.miss_attribution, other.miss_attribution);
@@ -170,6 +172,7 @@ impl Statistics {
             period_count,
             loop_period_count,
             applied_count: self.applied_count,
+            early_applied_count: self.early_applied_count,
             missed_count,
             missed_ppm: divide_counts(missed_count * 1_000_000, loop_period_count),
             consecutive_miss_max: self.consecutive_miss_max,

@@ -1,10 +1,11 @@
 //! The signed votes that one loop's actuator may still apply.
 
-use quorumloop_wire::{Epoch, OutputStatement, Period};
+use quorumloop_protocol::EARLY_VOTE_QUORUM;
+use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Votes stored per loop. Only a faulty replica or a run of misses fills the store.
-const CAPACITY: usize = 16;
+const CAPACITY: usize = 24;
 
 /// Identifies a signed value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +27,29 @@ impl Vote {
     }
 }
 
+/// The stored votes that justify an application, as far as they do.
+#[derive(Clone, Copy)]
+pub struct Support {
+    pub signers: ReplicaSet,
+    /// The slot that the early votes name, if the final ones do not suffice.
+    pub early_slot: Option<SlotIndex>,
+}
+
+impl Support {
+    pub fn get_quorum(&self, final_quorum: usize) -> usize {
+        if self.early_slot.is_some() { EARLY_VOTE_QUORUM } else { final_quorum }
+    }
+}
+
+struct StoredVote<Proof> {
+    replica: usize,
+    vote: Vote,
+    early_slot: Option<SlotIndex>,
+    proof: Proof,
+}
+
 /// Holds a `Proof` of the caller's choice with each vote.
-pub struct VoteStore<Proof>(Vec<(usize, Vote, Proof)>);
+pub struct VoteStore<Proof>(Vec<StoredVote<Proof>>);
 
 impl<Proof> Default for VoteStore<Proof> {
     fn default() -> Self {
@@ -37,27 +59,57 @@ impl<Proof> Default for VoteStore<Proof> {
 
 impl<Proof> VoteStore<Proof> {
     /// A full store drops the vote that an actuator in `current_period` is least likely to have counted: one for a
-    /// distant period, or the latest of a replica that has sent several for one period.
+    /// distant period, or the latest of a replica that has sent several of one type for one period.
     #[inline]
-    pub fn store_vote(&mut self, replica: usize, vote: Vote, proof: Proof, current_period: Period) {
-        self.0.push((replica, vote, proof));
+    pub fn store_vote(
+        &mut self,
+        replica: usize,
+        statement: &OutputStatement,
+        proof: Proof,
+        current_period: Period,
+    ) -> Vote {
+        let vote = Vote::new(statement);
+        self.0.push(StoredVote { replica, vote, early_slot: statement.early_slot, proof });
         if self.0.len() > CAPACITY {
+            let get_key =
+                |stored: &StoredVote<Proof>| (stored.replica, stored.vote.period, stored.early_slot.is_some());
             let get_rank = |&index: &usize| {
-                let (replica, Vote { period, .. }, _) = self.0[index];
+                let key @ (_, period, _) = get_key(&self.0[index]);
                 let distance = (period - current_period).max(current_period - period + 1).max(1);
-                (distance, self.0[..index].iter().filter(|x| (x.0, x.1.period) == (replica, period)).count())
+                (distance, self.0[..index].iter().filter(|earlier| get_key(earlier) == key).count())
             };
             self.0.remove((0..self.0.len()).max_by_key(get_rank).expect("the store is full"));
         }
+        vote
     }
 
+    /// Returns the final vote of `replica`, or its early one for `early_slot`.
     #[inline]
-    pub fn find_vote(&self, replica: usize, vote: Vote) -> Option<&Proof> {
-        self.0.iter().find(|entry| (entry.0, entry.1) == (replica, vote)).map(|(.., proof)| proof)
+    pub fn find_vote(&self, replica: usize, vote: Vote, early_slot: Option<SlotIndex>) -> Option<&Proof> {
+        let is_match = |stored: &&StoredVote<Proof>| {
+            (stored.replica, stored.vote) == (replica, vote)
+                && (stored.early_slot.is_none() || stored.early_slot == early_slot)
+        };
+        self.0.iter().find(is_match).map(|stored| &stored.proof)
+    }
+
+    /// Counts the final votes of `voters` and, if those are too few, the early ones for the slot that has the most.
+    #[inline]
+    pub fn find_support(&self, vote: Vote, voters: ReplicaSet, final_quorum: usize) -> Support {
+        let get_support = |early_slot| {
+            let signers = voters.iter().filter(|&replica| self.find_vote(replica, vote, early_slot).is_some());
+            Support { signers: signers.collect(), early_slot }
+        };
+        let support = get_support(None);
+        if support.signers.len() >= final_quorum {
+            return support;
+        }
+        let slots = self.0.iter().filter(|stored| stored.vote == vote).filter_map(|stored| stored.early_slot);
+        slots.map(Some).map(get_support).max_by_key(|support| support.signers.len()).unwrap_or(support)
     }
 
     #[inline]
     pub fn discard_through(&mut self, period: Period) {
-        self.0.retain(|(_, vote, _)| vote.period > period);
+        self.0.retain(|stored| stored.vote.period > period);
     }
 }

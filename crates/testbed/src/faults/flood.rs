@@ -68,11 +68,13 @@ impl Flooder {
 fn push_badly_signed_batch(is_output: bool, outgoing: &mut Outgoing) {
     let (loop_id, period) = (outgoing.random.u32(outgoing.shard.loops.clone()), outgoing.period);
     let mut payload = vec![1, 0];
+    let is_early = is_output && outgoing.node.cluster.settings.early_votes && outgoing.random.bool();
     if is_output {
         OutputStatement::encode(
             loop_id,
             1,
             period + 1,
+            is_early.then_some(1),
             &outgoing.node.cluster.program.get_default_setpoints(),
             &mut payload,
         );
@@ -83,5 +85,6 @@ fn push_badly_signed_batch(is_output: bool, outgoing: &mut Outgoing) {
     let mut signature = [0; 64];
     outgoing.random.fill(&mut signature[..63]);
     Proof { leaf_count: 1, first_index: 0, signature: &signature, path: &[] }.encode(&mut payload);
-    outgoing.buffer.push_datagram(if is_output { Kind::Outputs } else { Kind::Checkpoints }, &payload);
+    let vote_kind = if is_early { Kind::EarlyOutputs } else { Kind::Outputs };
+    outgoing.buffer.push_datagram(if is_output { vote_kind } else { Kind::Checkpoints }, &payload);
 }

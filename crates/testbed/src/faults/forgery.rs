@@ -32,7 +32,7 @@ impl Forger {
 
     /// Takes the statements of a signed batch, except withheld ones, and falsifies those of the faulty loops.
     pub fn collect_statements(&mut self, kind: Kind, payload: &[u8], outgoing: &mut Outgoing) {
-        let lie = if kind == Kind::Outputs { FaultKind::FalseOutput } else { FaultKind::FalseCheckpoint };
+        let lie = if kind.has_votes() { FaultKind::FalseOutput } else { FaultKind::FalseCheckpoint };
         for statement in SignedBatch::parse(payload).expect("the engine sends valid batches").get_statements() {
             let loop_id = get_statement_loop(statement);
             if !outgoing.is_withheld(loop_id) {

@@ -98,7 +98,7 @@ pub fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) ->
         Kind::Frames | Kind::Feedback => {
             decode_samples(payload).filter(|x| is_selected(x.loop_id)).for_each(|x| x.encode(&mut bytes))
         }
-        Kind::Outputs | Kind::Checkpoints => {
+        Kind::Outputs | Kind::EarlyOutputs | Kind::Checkpoints => {
             let mut tree = MerkleTree::default();
             let Ok(batch) = SignedBatch::parse(payload).and_then(|x| x.compute_root(&mut tree).map(|_| x)) else {
                 return;

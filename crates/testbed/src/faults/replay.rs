@@ -31,7 +31,7 @@ impl Replayer {
                     outgoing.push_message(&relabelled);
                 }
             }
-            (Kind::Outputs, _, true) => {
+            (Kind::Outputs | Kind::EarlyOutputs, _, true) => {
                 // The period of the first statement, which its signature then no longer covers.
                 old_payload[15..23].copy_from_slice(&outgoing.period.to_le_bytes());
                 outgoing.buffer.push_datagram(old_kind, &old_payload);

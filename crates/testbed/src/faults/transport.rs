@@ -131,7 +131,7 @@ impl Transport {
         let is_rewritten = active.has_kind_anywhere(|fault| match fault {
             FaultKind::DivergentSensor => kind == Kind::Frames,
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
-            FaultKind::FalseOutput => kind == Kind::Outputs,
+            FaultKind::FalseOutput => kind.has_votes(),
             FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Replay => true,
             _ => false,
         });
@@ -143,7 +143,7 @@ impl Transport {
         if let Some(block) = self.block.find_block() {
             host.record_block(shard, block);
         }
-        if kind == Kind::Outputs && active.has_kind_anywhere(|fault| *fault == FaultKind::FalseOutput) {
+        if kind.has_votes() && active.has_kind_anywhere(|fault| *fault == FaultKind::FalseOutput) {
             // Copies under every replica's name, its own included, then the batch itself.
             for &sender in &injector.node.cluster.shards[usize::from(shard)].replicas {
                 self.send_buffer(Route { header: Header { sender, ..route.header }, ..route }, host);

@@ -1,5 +1,6 @@
 //! The export, read as a third party would: with a JSON parser, SHA-256, Ed25519 and `docs/wire-format.md`.
 
+use crate::early_votes::SLOW_LINKS;
 use crate::fixture::{Trace, create_registry, format_scenario};
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use quorumloop_testbed::export::export_directory;
@@ -59,11 +60,13 @@ fn hash_parts(parts: &[&[u8]]) -> Vec<u8> {
 
 /// Follows "Verifying an exported vote" step by step.
 fn verify_vote(applied: &Value, vote: &Value) -> bool {
+    let slot = vote["slot"].as_u64();
     let statement = [
-        &[1][..],
+        &[if slot.is_some() { 3 } else { 1 }][..],
         &(get_number(&applied["loop"]) as u32).to_le_bytes(),
         &get_number(&applied["epoch"]).to_le_bytes(),
         &get_number(&applied["absolute_period"]).to_le_bytes(),
+        &Vec::from_iter(slot.into_iter().flat_map(u64::to_le_bytes)),
         &encode_floats(&applied["setpoints"]),
     ]
     .concat();
@@ -102,6 +105,19 @@ fn every_vote_verifies_by_the_documented_recipe() {
     let mut applied = get_lines("applied").next().unwrap().clone();
     applied["setpoints"][0] = 0.123.into();
     assert!(!verify_vote(&applied, &applied["votes"][0]));
+}
+
+#[test]
+fn an_early_application_has_three_votes_for_one_slot() {
+    let trace = Trace::simulate_text(&(format_scenario(20, 3, &[SLOW_LINKS]) + "early_votes = true"));
+    let mut lines = export_lines(&trace.write_directory(), None);
+    lines.retain(|line| line["type"] == "applied");
+    assert_eq!(lines.len(), 30);
+    for applied in &lines {
+        let votes = applied["votes"].as_array().unwrap();
+        assert!(votes.len() >= 3 && votes[0]["slot"].is_u64(), "{applied}");
+        assert!(votes.iter().all(|vote| vote["slot"] == votes[0]["slot"] && verify_vote(applied, vote)), "{applied}");
+    }
 }
 
 #[test]

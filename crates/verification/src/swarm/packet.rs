@@ -104,7 +104,7 @@ impl fmt::Debug for Packet {
         match self.kind {
             Kind::Frames | Kind::Feedback => return self.decode_sample().fmt(formatter),
             Kind::Checkpoints => return self.decode_checkpoint().fmt(formatter),
-            Kind::Outputs => return self.decode_vote().fmt(formatter),
+            Kind::Outputs | Kind::EarlyOutputs => return self.decode_vote().fmt(formatter),
             Kind::Messages => {}
         }
         let Message { voters, epoch, slot, body, .. } = self.decode_message();

@@ -7,9 +7,7 @@ use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{Clock, Effects, Event, Execution, Replica, RestartCause, StepJob};
-use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, ReplicaSet, Time,
-};
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -273,7 +271,7 @@ impl<'a> Process<'a> {
             && let Some(output) = self.replica.find_output()
         {
             self.outbox.effects.push(Effect::Vote(Packet::new(Kind::Outputs, None, self.outbox.index, |bytes| {
-                OutputStatement::encode(LOOP_ID, output.epoch, output.period, output.setpoints, bytes);
+                output.encode(LOOP_ID, bytes);
             })));
         }
     }

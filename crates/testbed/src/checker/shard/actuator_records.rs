@@ -3,6 +3,7 @@
 use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::timing_evidence::Delay;
+use crate::checker::votes::Support;
 use crate::checker::{ACTUATOR_ROLE, Statistics, Vote};
 use crate::report::Check;
 use anyhow::{Result, bail};
@@ -23,7 +24,7 @@ impl ShardChecker {
                 self.check_votes(visit, replica, SignedBatch::parse(payload)?, statistics)
             }
             Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
-                let statement = OutputStatement { loop_id, epoch, period, setpoints };
+                let statement = OutputStatement { loop_id, epoch, period, early_slot: None, setpoints };
                 self.check_application(visit, &statement, voters, delay, statistics)?
             }
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
@@ -45,8 +46,12 @@ impl ShardChecker {
         // A faulty replica can sign statements that the actuator cannot use.
         for statement in batch.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok()) {
             let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
-            let (state, vote) = (&mut self.loops[index], Vote::new(&statement));
-            state.actuation.votes.store_vote(replica, vote, (), current_period);
+            let state = &mut self.loops[index];
+            let vote = state.actuation.votes.store_vote(replica, &statement, (), current_period);
+            if statement.early_slot.is_some() {
+                // A correct replica can vote early for a value that is never decided.
+                continue;
+            }
             if let Some(facts) = self.timeline.find_facts(vote.period).filter(|_| vote.period >= current_period) {
                 facts.votes[replica] |= 1 << index;
             }
@@ -82,13 +87,14 @@ impl ShardChecker {
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
         // Without an injected step, the reading on which the actuator acted is the more exact one.
         let latency = (visit.clock.now - visit.clock_offset + delay).saturating_sub(self.timing.get_tick(period));
-        let signers = state.actuation.check_quorum(vote, voters, context);
+        let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
         state.actuation.check_application(period, statement.setpoints, latency, visit.clock_offset, context);
         let has_correct_voter = signers.is_empty() || signers.iter().any(|x| self.nodes[x].is_always_correct);
-        state.history.check_application(Application { vote, voters, latency, has_correct_voter }, context);
+        state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
         if let Some(facts) = self.timeline.find_facts(period) {
             facts.applied |= 1 << index;
             statistics.progress.applied_count += 1;
+            statistics.early_applied_count += u64::from(early_slot.is_some());
         }
         self.note_used_period(visit, period);
         Ok(())

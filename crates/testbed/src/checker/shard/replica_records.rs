@@ -1,7 +1,7 @@
 //! The records of a replica node.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::attribution::{get_stage_durations, is_slow_step};
+use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::{LoopMask, Statistics};
@@ -60,12 +60,15 @@ impl ShardChecker {
         let is_counted = context.periods.contains(&decision.period);
         if let Some(slot) = state.history.check_decision(replica, decision.position, outcome, context) {
             if decision.is_output {
-                slot.note_output(replica, visit.time - self.timing.get_tick(decision.period));
+                let lead =
+                    if context.cluster.settings.early_votes { get_early_lead(decision, visit.clock.now) } else { 0 };
+                slot.note_output(replica, visit.time - lead - self.timing.get_tick(decision.period));
             }
             if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) {
-                statistics.recovery_ballot_count += u64::from(is_counted);
+                context.statistics.recovery_ballot_count += u64::from(is_counted);
             }
         }
+        state.history.match_application(decision.position, decision.period, context);
         if is_counted && visit.clock_offset.abs() < self.timing.delay_bound_ns {
             self.measure_decision(visit, index, decision, statistics);
         }

@@ -152,7 +152,7 @@ impl<'a> Adversary<'a> {
         let OutputStatement { epoch, period, .. } = vote.decode_vote();
         let period = period + self.random.draw_number(0..=1);
         let packet = Packet::new(Kind::Outputs, None, self.index, |bytes| {
-            OutputStatement::encode(LOOP_ID, epoch, period, &[0.5, 0.5], bytes);
+            OutputStatement::encode(LOOP_ID, epoch, period, None, &[0.5, 0.5], bytes);
         });
         self.outbox.push((world.now + 1, ACTUATOR, packet));
     }
