@@ -56,13 +56,20 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
     std::fs::write(site.join("scenario.toml"), format!("{scenario}{LYING_REPLICA}")).unwrap();
 
     run_binary(directory, "run site/scenario.toml --output-directory output", 0);
-    let setpoints = export_setpoints(directory, "output");
+    let setpoints = export_setpoints(directory, "output --controller-library site/libpressure.so");
     assert!(!setpoints.is_empty() && setpoints.values().all(|speeds| (0.0..=1.0).contains(&speeds[0])));
     assert!(setpoints.values().any(|speeds| speeds[0] > 0.3), "{setpoints:?}");
-    run_binary(site, "check ../output", 0);
+    run_binary(site, "check ../output --controller-library libpressure.so", 0);
 
-    compile_library(site, &EXAMPLE.replace("= 0.2f;", "= 0.3f;"));
-    assert!(run_binary(directory, "check output", 2).contains("has changed since the recording was made"));
+    // The recording names this library, which now shows whether it is loaded.
+    let constructor = "#include <stdio.h>\n__attribute__((constructor)) static void load(void) { puts(\"LOADED\"); }";
+    compile_library(site, &format!("{EXAMPLE}{constructor}"));
+    for command in ["check", "export"] {
+        let output = run_binary(directory, &format!("{command} output"), 2);
+        assert!(output.contains("--controller-library") && !output.contains("LOADED"), "{output}");
+    }
+    let output = run_binary(directory, "check output --controller-library site/libpressure.so", 2);
+    assert!(output.contains("has changed since the recording was made") && output.contains("LOADED"), "{output}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The command `replay`.
 
+use super::testbed::LibraryArguments;
 use anyhow::Result;
 use clap::Args;
 use quorumloop_controller::Registry;
@@ -23,10 +24,13 @@ pub struct ReplayArguments {
     /// Write each period's inputs, setpoints and outcome to this file
     #[arg(long = "csv", value_name = "FILE")]
     csv_path: Option<PathBuf>,
+    #[command(flatten)]
+    library: LibraryArguments,
 }
 
 pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReplayArguments { directory, loop_id, period, csv_path } = arguments;
+    let ReplayArguments { directory, loop_id, period, csv_path, library } = arguments;
+    let registry = &library.select_registry(registry)?;
     let request = Request { loop_id, period, csv_path: csv_path.as_deref() };
     let Replay { summary, explanation } = replay_directory(&directory, registry, request)?;
     let explanation = explanation.map(|text| text + "\n").unwrap_or_default();

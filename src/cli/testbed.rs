@@ -3,7 +3,7 @@
 use super::progress::ProgressDisplay;
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumloop_controller::{Registry, TRACE_EVENT_KIND};
+use quorumloop_controller::{Registration, Registry, TRACE_EVENT_KIND};
 use quorumloop_testbed::launcher::{Plan, count_cores, get_default_loop_count, run_scenario};
 use quorumloop_testbed::monitor::{Monitor, check_directory};
 use quorumloop_testbed::report::Report;
@@ -44,10 +44,29 @@ pub struct SimulateArguments {
 }
 
 #[derive(Args)]
+pub struct LibraryArguments {
+    /// The C controller that the recording was made with. Loading it runs its code, so a recording cannot select it
+    #[arg(long, value_name = "LIBRARY")]
+    controller_library: Option<PathBuf>,
+}
+
+impl LibraryArguments {
+    /// Returns the controllers that a recording may use: the library if one is named, and otherwise `registry`.
+    pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
+        let Some(path) = &self.controller_library else { return Ok(registry.clone()) };
+        let mut registry = Registry::default();
+        registry.insert(Registration::load_library(path)?)?;
+        Ok(registry)
+    }
+}
+
+#[derive(Args)]
 pub struct CheckArguments {
     /// The output directory of a run or a simulation
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    library: LibraryArguments,
 }
 
 #[derive(Args)]
@@ -58,6 +77,8 @@ pub struct ExportArguments {
     /// Only these loops, such as 0,5,88
     #[arg(long, value_delimiter = ',')]
     loops: Option<Vec<LoopId>>,
+    #[command(flatten)]
+    library: LibraryArguments,
 }
 
 impl OutputArguments {
@@ -134,10 +155,12 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
 }
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
+    let registry = &arguments.library.select_registry(registry)?;
     Ok(print_report(&check_directory(&arguments.directory, registry)?, &arguments.directory))
 }
 
 pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
+    let registry = &arguments.library.select_registry(registry)?;
     let (directory, loops) = (&arguments.directory, arguments.loops.as_deref());
     quorumloop_testbed::export::export_directory(directory, registry, loops, std::io::stdout().lock())?;
     Ok(ExitCode::SUCCESS)

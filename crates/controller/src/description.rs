@@ -15,7 +15,7 @@ pub(crate) const CHANNEL_COUNT_MAX: usize = SOURCE_COUNT_MAX * SOURCE_CHANNEL_CO
 pub const SETPOINT_COUNT_MAX: usize = 32;
 /// The most fields that an operator command can have.
 pub const COMMAND_FIELD_COUNT_MAX: usize = 8;
-/// The most bytes of state that one loop can have, including 6 bytes per channel.
+/// The most bytes of state that one loop can have, including 6 bytes per channel and up to 97 for the command.
 pub const STATE_SIZE_MAX: usize = 16384;
 
 /// The inputs and outputs of a controller.

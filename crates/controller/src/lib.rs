@@ -8,6 +8,7 @@ mod c_library;
 mod channel_merge;
 mod check;
 mod closed_loop;
+mod command;
 mod controller;
 mod description;
 mod input;
@@ -15,11 +16,13 @@ pub mod math;
 mod plant;
 mod program;
 mod registry;
+mod ride_through;
 mod trace;
 
 pub use c_library::LibraryError;
 pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
+pub use command::{AcceptedCommand, COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandValues};
 pub use controller::Controller;
 pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
@@ -29,4 +32,5 @@ pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
+pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
 pub use trace::{TRACE_EVENT_KIND, Trace, TraceError, TraceOptions};

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
-use crate::{AGE_UNKNOWN, Controller, Description, DescriptionError, Input, math};
+use crate::command::{self, accept_command, find_accepted_command, find_values_in_force, validate_values};
+use crate::{AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, Controller, Description, DescriptionError, Input, math};
 
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +79,8 @@ impl<C: Controller> ErasedController for NativeController<C> {
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, then the controller's own state. Methods panic if a state or setpoint slice has the wrong length.
+/// channel, the controller's own state, then the last operator command. Methods panic if a state or setpoint slice has
+/// the wrong length.
 #[derive(Clone)]
 pub struct Program(Arc<Parts>);
 
@@ -87,6 +89,8 @@ struct Parts {
     description: Description,
     merge_plan: MergePlan,
     safe_values: Vec<f32>,
+    /// Where the command's part of the state starts.
+    command_offset: usize,
     state_size: usize,
     fingerprint: u64,
 }
@@ -101,7 +105,9 @@ impl Program {
         description: Description,
         controller: Box<dyn ErasedController>,
     ) -> Result<Self, DescriptionError> {
-        let state_size = controller.get_state_size().saturating_add(description.channels.len() * CHANNEL_STATE_SIZE);
+        let command_offset =
+            controller.get_state_size().saturating_add(description.channels.len() * CHANNEL_STATE_SIZE);
+        let state_size = command_offset.saturating_add(command::get_state_size(description.command_fields.len()));
         description.validate(state_size)?;
         let identity = [description.compute_hash(), state_size as u64, controller.get_parameter_hash()];
         Ok(Self(Arc::new(Parts {
@@ -110,6 +116,7 @@ impl Program {
             fingerprint: math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()),
             controller,
             description,
+            command_offset,
             state_size,
         })))
     }
@@ -121,6 +128,20 @@ impl Program {
     /// Returns the size of one loop's state in bytes.
     pub fn get_state_size(&self) -> usize {
         self.0.state_size
+    }
+
+    /// Returns the size in bytes of each frame of a step's input, by source index; 0 where there is no source.
+    pub fn get_frame_sizes(&self) -> [usize; COMMAND_SOURCE + 1] {
+        let Description { sources, command_fields, .. } = &self.0.description;
+        std::array::from_fn(|index| match index {
+            COMMAND_SOURCE => command::get_frame_size(command_fields.len()),
+            _ => sources.get(index).map_or(0, |source| source.channel_indexes.len() * size_of::<f32>()),
+        })
+    }
+
+    /// Returns the last operator command that the loop with `state` accepted. It may have expired.
+    pub fn find_accepted_command(&self, state: &[u8]) -> Option<AcceptedCommand> {
+        find_accepted_command(&state[self.0.command_offset..])
     }
 
     /// Returns a hash of the description, the state size and the controller's parameters.
@@ -141,10 +162,11 @@ impl Program {
         self.0.controller.write_initial_state(loop_id, controller_state);
     }
 
-    /// Executes one step with no operator command. It allocates only if the controller panics.
+    /// Executes one step. It allocates only if the controller panics.
     ///
     /// `frames[i]` holds the readings of source `i` as little-endian `f32`; a frame that is missing, empty or of the
-    /// wrong length is absent. After an error, `state` and `setpoints` must be discarded.
+    /// wrong length is absent. `frames[COMMAND_SOURCE]` may hold a new [`Command`](crate::Command), which `state` then
+    /// keeps. After an error, `state` and `setpoints` must be discarded.
     pub fn execute_step(
         &self,
         context: &StepContext,
@@ -152,11 +174,16 @@ impl Program {
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
-        self.execute_step_with_command(context, frames, None, state, setpoints)
+        let command_state = &mut state[self.0.command_offset..];
+        if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| !frame.is_empty()) {
+            accept_command(frame, context.period, &self.0.description.command_fields, command_state);
+        }
+        let command = find_values_in_force(command_state, context.period);
+        self.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
     }
 
-    /// Like [`execute_step`](Self::execute_step), with the operator command in force. A command that does not have one
-    /// value within range per declared field is ignored.
+    /// Like [`execute_step`](Self::execute_step), with `command` in place of the one in `state`. A command that does not
+    /// have one value within range per declared field is ignored.
     pub fn execute_step_with_command(
         &self,
         context: &StepContext,
@@ -172,7 +199,7 @@ impl Program {
         self.0.merge_plan.merge_frames(frames, &mut held);
 
         let (values, ages) = (&*held.values, &*held.ages);
-        let command = command.filter(|command| self.is_command_valid(command));
+        let command = command.filter(|command| validate_values(command, &self.0.description.command_fields).is_ok());
         let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
         setpoints.copy_from_slice(&self.0.safe_values);
         catch_unwind(AssertUnwindSafe(|| self.0.controller.step(controller_state, &input, setpoints)))
@@ -190,14 +217,9 @@ impl Program {
         }
     }
 
-    fn is_command_valid(&self, command: &[f32]) -> bool {
-        let fields = &self.0.description.command_fields;
-        command.len() == fields.len() && fields.iter().zip(command).all(|(field, value)| field.range.contains(value))
-    }
-
     fn split_state<'a>(&self, state: &'a mut [u8]) -> (HeldChannels<'a>, &'a mut [u8]) {
         assert_eq!(state.len(), self.0.state_size, "state length differs from Program::get_state_size");
-        HeldChannels::split_state(state, self.0.description.channels.len())
+        HeldChannels::split_state(&mut state[..self.0.command_offset], self.0.description.channels.len())
     }
 }
 

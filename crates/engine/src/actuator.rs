@@ -6,6 +6,7 @@ use crate::link::Datagram;
 use crate::roots::RootCache;
 use crate::schedule::{Board, Service, Station, create_workers};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, MerkleTree, OutputStatement, Period, REPLICA_COUNT, Sample,
@@ -26,15 +27,20 @@ pub(crate) const EARLY_ROOT_BURST: usize = 2;
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum signed.
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]);
-    /// `period` has ended without setpoints. The device must hold `safe_setpoints`.
-    fn signal_miss(&mut self, period: Period, safe_setpoints: &[f32]);
+    /// `period` has ended without setpoints. The device must hold `held_setpoints`: the safe ones, or those of the
+    /// ride-through policy. After a stall of the node, one call stands for all the periods since the previous call.
+    fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]);
+    /// Called after each miss while the ride-through policy is latched. Returns true once an operator has reset it.
+    fn is_reset_requested(&mut self, _period: Period) -> bool {
+        false
+    }
 }
 
 struct Loop {
     actuator: Actuator,
     device: Box<dyn ActuatorDevice>,
     /// What the device last applied or was told to hold.
-    held: Vec<f32>,
+    held: HeldSetpoints,
 }
 
 /// What workers use of a lane without taking its lock.
@@ -69,7 +75,7 @@ pub fn create_actuator_workers(
         let loops = shard.loops.clone().map(|loop_id| Loop {
             actuator: Actuator::new(&cluster.settings, clock),
             device: create_device(loop_id),
-            held: cluster.program.get_default_setpoints(),
+            held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
         });
         Lane::new(&node, shard, loops.collect(), || create_budget(ROOT_RATE, ROOT_BURST))
     };
@@ -150,27 +156,25 @@ impl ActuatorService {
     }
 
     /// Applies or signals whatever is due for one loop. The clock is read anew before each action.
-    fn poll_loop(&mut self, node: &Node, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
+    fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
         let mut applied_period = None;
         loop {
             let clock = visit.host.read_clock();
             let period = match state.actuator.poll_action(clock) {
                 None => return applied_period,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
-                    state.held.iter_mut().zip(decode_floats(setpoints)).for_each(|(held, value)| *held = value);
-                    state.device.apply_setpoints(period, &state.held);
+                    if !state.held.apply_setpoints(decode_floats(setpoints)) {
+                        self.signal_miss(loop_id, state, period, 1, visit);
+                        continue;
+                    }
+                    state.device.apply_setpoints(period, state.held.get_values());
                     let delay = clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
-                    self.push_feedback(loop_id, period, &state.held);
+                    self.push_feedback(loop_id, period, state.held.get_values());
                     period
                 }
                 Some(Action::SignalMiss { first_period, period_count }) => {
-                    let last_period = first_period + period_count - 1;
-                    node.cluster.program.write_safe_setpoints(&mut state.held);
-                    state.device.signal_miss(last_period, &state.held);
-                    self.push_feedback(loop_id, last_period, &state.held);
-                    let setpoints = &self.setpoint_bytes;
-                    visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
+                    self.signal_miss(loop_id, state, first_period, period_count, visit);
                     continue;
                 }
             };
@@ -179,6 +183,25 @@ impl ActuatorService {
                 return applied_period;
             }
         }
+    }
+
+    fn signal_miss(
+        &mut self,
+        loop_id: LoopId,
+        state: &mut Loop,
+        first_period: Period,
+        period_count: i64,
+        visit: &mut Visit,
+    ) {
+        let (Loop { held, device, .. }, last_period) = (state, first_period + period_count - 1);
+        held.note_misses(period_count);
+        device.signal_miss(last_period, held.get_values());
+        if held.is_latched() && device.is_reset_requested(last_period) {
+            held.reset_latch();
+        }
+        self.push_feedback(loop_id, last_period, held.get_values());
+        let setpoints = &self.setpoint_bytes;
+        visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
     }
 
     /// Leaves the encoded `setpoints` in `setpoint_bytes`.
@@ -258,7 +281,7 @@ impl Service for ActuatorService {
         }
         for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
             if (is_due || state.actuator.has_enough_votes())
-                && let Some(period) = self.poll_loop(node, loop_id, state, visit)
+                && let Some(period) = self.poll_loop(loop_id, state, visit)
             {
                 self.shared[lane_index].applied_periods[loop_index].store(period, Relaxed);
             }

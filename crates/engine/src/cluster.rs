@@ -1,7 +1,8 @@
 //! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
 
+use crate::CommandMailbox;
 use arrayvec::ArrayVec;
-use quorumloop_controller::Program;
+use quorumloop_controller::{Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
@@ -84,6 +85,8 @@ pub struct Cluster {
     /// Indexed by node id.
     pub public_keys: Vec<PublicKey>,
     pub fingerprint: Fingerprint,
+    /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
+    pub ride_through: Option<RideThrough>,
 }
 
 impl Cluster {
@@ -116,19 +119,17 @@ impl Cluster {
                 return Err(ClusterError::InvalidShard(shard.id));
             }
         }
-        let frame_sizes: Vec<_> =
-            description.sources.iter().map(|x| x.channel_indexes.len() * size_of::<f32>()).collect();
         let settings = Settings {
             timing,
             mode,
             candidate_limit,
             early_votes: false,
-            frame_layout: FrameLayout::new(&frame_sizes, frame_sizes.len()),
+            frame_layout: FrameLayout::new(&program.get_frame_sizes(), description.sources.len()),
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),
         };
         let fingerprint = compute_fingerprint(&program, timing, &shards);
-        Ok(Self { id, program, settings, shards, public_keys, fingerprint })
+        Ok(Self { id, program, settings, shards, public_keys, fingerprint, ride_through: None })
     }
 
     /// Sets [`Settings::early_votes`]. Nodes that differ in it stay safe, so it is not part of the fingerprint.
@@ -172,6 +173,7 @@ pub struct Node {
     pub worker_count: usize,
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
+    pub command_mailbox: Arc<CommandMailbox>,
 }
 
 impl Node {
@@ -187,7 +189,8 @@ impl Node {
         let node_ids: std::collections::BTreeSet<NodeId> = peers.chain([node_id]).collect();
         let public_keys = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)]));
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
-        Ok(Self { cluster, keyring, worker_count, nonce_seed })
+        let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
+        Ok(Self { cluster, keyring, worker_count, nonce_seed, command_mailbox })
     }
 
     pub fn get_id(&self) -> NodeId {

@@ -8,6 +8,7 @@
 mod actuator;
 mod budget;
 mod cluster;
+mod commands;
 mod host;
 mod lane;
 mod link;
@@ -19,6 +20,7 @@ mod sensor;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use cluster::{Cluster, ClusterError, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
+pub use commands::{CommandMailbox, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing, allocate_vector};
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};

@@ -13,7 +13,7 @@ pub const NOMINAL_PHASE_VOLTAGE_V: f64 = 398.4;
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// Channel indexes.
 pub mod channel {

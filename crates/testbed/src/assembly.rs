@@ -2,13 +2,15 @@
 
 use crate::faults::Injector;
 use crate::manifest::Setup;
+use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
 use crate::timeline::Origin;
 use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
-    Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers, create_sensor_workers,
+    ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
+    create_sensor_workers,
 };
-use quorumloop_node::{CheckpointFile, SimulatedActuator, SimulatedSensors};
+use quorumloop_node::{CheckpointFile, SimulatedSensors};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;
 
@@ -43,6 +45,21 @@ impl SensorDevice for ScenarioSensors {
     }
 }
 
+/// Has only a reset button: the engine itself reports the setpoints to the sensor node, where the plant is.
+struct ScenarioActuator {
+    scenario: Arc<Scenario>,
+    first_period: FirstPeriod,
+}
+
+impl ActuatorDevice for ScenarioActuator {
+    fn apply_setpoints(&mut self, _period: Period, _setpoints: &[f32]) {}
+    fn signal_miss(&mut self, _period: Period, _held_setpoints: &[f32]) {}
+
+    fn is_reset_requested(&mut self, period: Period) -> bool {
+        (self.first_period)().is_some_and(|first_period| self.scenario.is_latch_reset(period - first_period))
+    }
+}
+
 pub fn assemble_workers(
     setup: &Setup,
     node: &Node,
@@ -59,9 +76,21 @@ pub fn assemble_workers(
         let sensors = SimulatedSensors::new(plant, scenario.timing);
         Box::new(ScenarioSensors { sensors, loop_id, scenario, origin, clock_offset, next_event_index: 0 })
     };
-    injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
+    let (timing, origin) = (scenario.timing, origin.clone());
+    let first_period: FirstPeriod =
+        Arc::new(move || Some(timing.get_period(origin()? + clock_offset + timing.period_ns / 2)));
+    let create_actuator = |_| -> Box<dyn ActuatorDevice> {
+        Box::new(ScenarioActuator { scenario: scenario.clone(), first_period: first_period.clone() })
+    };
+    let mut workers = injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
         SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
-        ACTUATOR_NODE => create_actuator_workers(node.clone(), host.read_clock(), |_| Box::new(SimulatedActuator)),
+        ACTUATOR_NODE => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
         _ => create_replica_workers(node.clone(), host, |loop_id| checkpoints.find_certificate(loop_id)),
-    }))
+    }));
+    if !scenario.commands.is_empty() {
+        let (inner, node, scenario) = (workers.remove(0), node.clone(), scenario.clone());
+        workers
+            .insert(0, Box::new(OperatorWorker { inner, node, scenario, first_period, clock_offset, next_index: 0 }));
+    }
+    workers
 }

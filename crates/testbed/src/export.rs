@@ -6,7 +6,7 @@ use crate::manifest::{Manifest, Setup};
 use crate::recording::RecordingReader;
 use crate::scenario::find_replica_number;
 use anyhow::{Context, Result, bail};
-use quorumloop_controller::Registry;
+use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
 use quorumloop_wire::{
     Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
@@ -81,6 +81,8 @@ enum Line<'a> {
         slot: i64,
         period: Period,
         frames: &'a [Option<Hex<[u8; 8]>>],
+        #[serde(skip_serializing_if = "Option::is_none")]
+        command: &'a Option<Hex<[u8; 8]>>,
         setpoints: Floats<'a>,
         state_digest: Hex<[u8; 8]>,
         time_us: i64,
@@ -190,6 +192,7 @@ impl<W: Write> Printer<'_, W> {
             slot: decision.position.slot,
             period,
             frames: &frames[..shard.sources.len()],
+            command: &frames[COMMAND_SOURCE],
             setpoints: Floats(decision.setpoints),
             state_digest: Hex(decision.state_hash.to_be_bytes()),
             time_us: self.convert_time(time),

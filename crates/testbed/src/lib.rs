@@ -10,6 +10,7 @@ mod html;
 pub mod launcher;
 pub mod manifest;
 pub mod monitor;
+mod operator;
 pub mod recording;
 pub mod replay;
 pub mod report;

@@ -97,13 +97,34 @@ impl Manifest {
 }
 
 impl Setup {
+    /// Interprets the manifest of a recording, which anyone may have made. It opens no file that the manifest names,
+    /// so `registry` must have the controller.
     pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
+        let registration = registry.find_fingerprint(u64::from_be_bytes(manifest.controller_fingerprint));
+        let registration = registration.with_context(|| {
+            format!(
+                "none of the controllers {:?} has the recorded fingerprint {}: either the controller has changed since \
+                 the recording was made, or it is a library, which only --controller-library loads",
+                registry.get_names().collect::<Vec<_>>(),
+                hex::encode(manifest.controller_fingerprint)
+            )
+        })?;
+        let scenario = Scenario::parse_recorded(&manifest.scenario, registration)?;
+        Self::from_scenario(manifest, scenario)
+    }
+
+    /// Interprets the manifest of a run that this user started. It loads the scenario's library and traces.
+    pub fn new_trusted(manifest: Manifest, registry: &Registry) -> Result<Self> {
         let scenario = Scenario::parse_in_directory(
             &manifest.scenario,
             "the recorded scenario",
             &manifest.scenario_directory,
             registry,
         )?;
+        Self::from_scenario(manifest, scenario)
+    }
+
+    fn from_scenario(manifest: Manifest, scenario: Scenario) -> Result<Self> {
         let registration = scenario.registration.clone();
         ensure!(
             registration.program.get_fingerprint().to_be_bytes() == manifest.controller_fingerprint,
@@ -125,6 +146,7 @@ impl Setup {
             manifest.nodes.iter().map(|x| PublicKey { signing: x.signing_key, exchange: x.exchange_key }).collect(),
         )?
         .with_early_votes(scenario.early_votes);
+        let cluster = Cluster { ride_through: scenario.ride_through, ..cluster };
         Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
     }
 }

@@ -92,6 +92,8 @@ impl Stage {
 pub enum MissCause {
     ActuatorDown,
     ActuatorClock,
+    /// The ride-through policy waits for an operator's reset.
+    Latched,
     /// More replicas were faulty than the mode tolerates.
     FaultLimit,
     /// Links between correct nodes lost datagrams or exceeded the delay bound.
@@ -116,6 +118,7 @@ impl MissCause {
         match self {
             Self::ActuatorDown => "the actuator node was stopped or starting",
             Self::ActuatorClock => "the actuator's clock was off by the delay bound or more",
+            Self::Latched => "the ride-through policy was latched, and waited for a reset",
             Self::FaultLimit => "more replicas were faulty than the loop tolerates",
             Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",
             Self::Recovery => "the loop was recovering from more faults than it tolerates",

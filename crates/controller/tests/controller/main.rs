@@ -2,5 +2,7 @@
 
 mod c_library;
 mod check;
+mod command;
 mod program;
+mod ride_through;
 mod trace;

@@ -6,6 +6,7 @@ use super::signatures::Verifier;
 use super::steps::{StepBatch, StepEstimate};
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
+use crate::commands::CommandOffers;
 use crate::lane::{Lane, get_datagram_rate};
 use crate::link::{Datagram, Inbox};
 use crate::{DropReason, Host, Node, Role, Shard, Work};
@@ -87,6 +88,7 @@ pub struct ReplicaShard {
     /// By peer: the loop after the last one answered.
     reply_cursors: [usize; REPLICA_COUNT],
     deferral_count: u32,
+    commands: CommandOffers,
 }
 
 impl ReplicaShard {
@@ -116,6 +118,7 @@ impl ReplicaShard {
             reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
             reply_cursors: [0; _],
             deferral_count: 0,
+            commands: CommandOffers::new(node, shard),
         }
     }
 
@@ -216,6 +219,9 @@ impl ReplicaShard {
 
     /// Applies the rules of every loop that has input or an expired timer.
     pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, effects: &mut VisitEffects, host: &mut dyn Host) {
+        if self.commands.is_active() {
+            self.pending.input.0 |= self.commands.offer_commands(&mut self.replicas, clock, effects);
+        }
         for index in 0..if is_repeat || clock.monotonic >= self.wake_at { self.replicas.len() } else { 0 } {
             if is_repeat {
                 let replica = self.open_replica(index, clock, effects);

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["5a156e6f4c63d7f3", "74daba71dba222c1", "20ea0cf9e8e25559"]);
+    assert_eq!(digests, ["c851e41bd15dfc14", "d672659e3f93eef8", "55697faa81f12c9c"]);
 }
 
 #[test]

@@ -7,6 +7,11 @@ use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, Res
 use quorumloop_wire::Period;
 
 impl Replica {
+    /// The state after the last executed slot.
+    pub fn get_state(&self) -> &[u8] {
+        self.executor.get_state()
+    }
+
     /// Returns the priority of the step that [`Self::claim_step`] would return.
     #[inline]
     pub fn get_step_priority(&self) -> Option<Priority> {

@@ -3,7 +3,8 @@
 use super::findings::Context;
 use super::votes::{Support, Vote, VoteStore};
 use crate::report::Check;
-use quorumloop_controller::Program;
+use quorumloop_controller::HeldSetpoints;
+use quorumloop_engine::Cluster;
 use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
 
 /// Consecutive misses after which an actuator may follow a backward step of its clock.
@@ -12,22 +13,26 @@ const DISTRUST_PERIODS: i64 = 128;
 pub struct Actuation {
     pub votes: VoteStore<()>,
     applied_period: Period,
-    held: Vec<f32>,
+    held: HeldSetpoints,
     miss_count: i64,
     /// The lowest and the highest offset from true time that the actuator may use for its periods.
     offsets: (Time, Time),
 }
 
 impl Actuation {
-    pub fn new(program: &Program) -> Self {
-        let held = program.get_default_setpoints();
+    pub fn new(cluster: &Cluster) -> Self {
+        let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
         Self { votes: VoteStore::default(), applied_period: 0, held, miss_count: 0, offsets: (0, 0) }
     }
 
     /// A new process knows no other clock than its own.
-    pub fn note_new_process(&mut self, program: &Program, clock_offset: Time) {
-        (self.held, self.miss_count) = (program.get_default_setpoints(), 0);
+    pub fn note_new_process(&mut self, cluster: &Cluster, clock_offset: Time) {
+        (self.held, self.miss_count) = (HeldSetpoints::new(&cluster.program, cluster.ride_through), 0);
         self.offsets = (clock_offset.min(0), clock_offset.max(0));
+    }
+
+    pub fn is_latched(&self) -> bool {
+        self.held.is_latched()
     }
 
     #[inline]
@@ -82,7 +87,12 @@ impl Actuation {
             }
         }
         (self.applied_period, self.miss_count) = (self.applied_period.max(period), 0);
-        self.hold_setpoints(setpoints);
+        if !self.held.apply_setpoints(decode_floats(setpoints)) {
+            // The record of the miss that came with the reset may be lost.
+            context.report_absence(Check::SafeDefault, period, format_args!("applied while the actuator was latched"));
+            self.held.reset_latch();
+            self.held.apply_setpoints(decode_floats(setpoints));
+        }
     }
 
     pub fn check_miss(
@@ -95,18 +105,21 @@ impl Actuation {
     ) {
         self.miss_count = self.miss_count.saturating_add(period_count);
         self.note_clock_offset(clock_offset);
-        context.cluster.program.write_safe_setpoints(&mut self.held);
-        if !decode_floats(setpoints).map(f32::to_bits).eq(self.held.iter().map(|value| value.to_bits())) {
+        self.held.note_misses(period_count);
+        if self.held.is_latched()
+            && context.scenario.is_latch_reset(first_period + period_count - 1 - context.periods.start)
+        {
+            self.held.reset_latch();
+        }
+        let expected = self.held.get_values();
+        if !decode_floats(setpoints).map(f32::to_bits).eq(expected.iter().map(|value| value.to_bits())) {
             let held: Vec<_> = decode_floats(setpoints).collect();
-            let detail = format_args!("the actuator holds {held:?} after a miss, expected {:?}", self.held);
+            let detail = format_args!("the actuator holds {held:?} after a miss, expected {expected:?}");
             // The safe values depend on the last application, whose record may be lost.
             context.report_absence(Check::SafeDefault, first_period, detail);
-            self.hold_setpoints(setpoints);
+            if context.cluster.ride_through.is_none() {
+                self.held.apply_setpoints(decode_floats(setpoints));
+            }
         }
-    }
-
-    #[inline]
-    fn hold_setpoints(&mut self, setpoints: &[u8]) {
-        self.held.iter_mut().zip(decode_floats(setpoints)).for_each(|(held, value)| *held = value);
     }
 }

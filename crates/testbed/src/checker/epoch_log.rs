@@ -5,9 +5,11 @@ use super::frames::FrameStore;
 use super::probe::{Reexecution, Step};
 use super::votes::hash_output;
 use crate::report::Check;
-use quorumloop_controller::StepContext;
-use quorumloop_engine::{Decision, hash_state};
-use quorumloop_wire::{CheckpointId, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats};
+use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, StepContext};
+use quorumloop_engine::{Decision, hash_state, truncate_digest};
+use quorumloop_wire::{
+    CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats,
+};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
@@ -211,7 +213,8 @@ impl EpochLog {
             let detail = format_args!("the period of slot {index} does not follow that of the previous slot");
             context.report_violation(Check::SlotOrder, period, detail);
         }
-        let readings = find_input(&outcome, frames, context);
+        let mut command = CommandFrame::new();
+        let readings = find_input(&outcome, frames, &mut command, context);
         let mut reexecution = Reexecution::Skipped;
         if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
             let (program, period_ns) = (&context.cluster.program, context.cluster.settings.timing.period_ns);
@@ -246,14 +249,16 @@ impl EpochLog {
     }
 }
 
-/// Returns the readings of each source, if the sensors recorded all the decided frames.
+/// Returns the readings of each source, if the sensors recorded all the decided frames and the operator issued the
+/// decided command. `command` receives that command's frame.
 fn find_input<'a>(
     outcome: &Outcome,
     frames: &'a FrameStore,
+    command: &'a mut CommandFrame,
     context: &mut Context,
 ) -> Option<[&'a [u8]; SOURCE_COUNT_MAX]> {
     let mut input = [&[][..]; SOURCE_COUNT_MAX];
-    for (source, &digest) in outcome.frames.iter().enumerate().filter(|(_, digest)| **digest != 0) {
+    for (source, &digest) in outcome.frames[..COMMAND_SOURCE].iter().enumerate().filter(|(_, digest)| **digest != 0) {
         let Some(readings) = frames.find_readings(outcome.period, source, digest) else {
             if !frames.may_have_dropped(outcome.period) {
                 let detail = format_args!("source {source} never sent the decided frame {digest:016x}");
@@ -263,5 +268,22 @@ fn find_input<'a>(
         };
         input[source] = readings;
     }
+    if outcome.frames[COMMAND_SOURCE] != 0 {
+        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
+        input[COMMAND_SOURCE] = command;
+    }
     Some(input)
+}
+
+/// Takes the frame from the scenario and not from a replica's records, so that a forged command is a violation.
+#[cold]
+fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
+    let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
+    let frame = (issued.map(|scheduled| scheduled.create_command(context.periods.start).encode()))
+        .find(|frame| truncate_digest(&Digest::compute_for_frame(period, COMMAND_SOURCE, frame)) == digest);
+    if frame.is_none() {
+        let detail = format_args!("the operator never issued the decided command {digest:016x}");
+        context.report_violation(Check::FrameOrigin, period, detail);
+    }
+    frame
 }

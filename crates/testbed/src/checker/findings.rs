@@ -2,6 +2,7 @@
 
 use super::statistics::{Statistics, add_examples};
 use crate::report::{Check, EXAMPLE_COUNT_MAX, Violation};
+use crate::scenario::Scenario;
 use quorumloop_engine::Cluster;
 use quorumloop_wire::{LoopId, Period};
 use std::fmt::Arguments;
@@ -81,6 +82,7 @@ impl Findings {
 /// What a check of one loop needs.
 pub struct Context<'a> {
     pub cluster: &'a Cluster,
+    pub scenario: &'a Scenario,
     pub loop_id: LoopId,
     /// The periods that figures count.
     pub periods: Range<Period>,

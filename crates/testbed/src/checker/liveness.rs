@@ -139,7 +139,8 @@ impl Liveness {
         context: &mut Context,
     ) -> Miss {
         let LoopPeriod { period, condition, .. } = *loop_period;
-        let cause = self.find_cause(shard, &self.loops[index].recovery, loop_period);
+        let latch = (facts.latched >> index & 1 == 1).then_some(MissCause::Latched);
+        let cause = latch.or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
         let is_actuator_faulty = matches!(cause, Some(MissCause::ActuatorDown | MissCause::ActuatorClock));

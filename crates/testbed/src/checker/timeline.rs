@@ -16,6 +16,8 @@ const LOOKAHEAD_PERIODS: Period = 256;
 pub struct PeriodFacts {
     pub applied: LoopMask,
     pub signalled: LoopMask,
+    /// The ride-through policy refused setpoints.
+    pub latched: LoopMask,
     pub stall_alarms: LoopMask,
     /// The replica had setpoints to sign in time.
     pub outputs: [LoopMask; REPLICA_COUNT],
@@ -35,6 +37,7 @@ impl Default for PeriodFacts {
         Self {
             applied: 0,
             signalled: 0,
+            latched: 0,
             stall_alarms: 0,
             outputs: [0; _],
             votes: [0; _],

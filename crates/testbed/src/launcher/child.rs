@@ -47,7 +47,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(getppid().is_some_and(|pid| pid.as_raw_pid() as u32 == launch.launcher_pid), "the launcher has exited");
 
-    let setup = Setup::new(Manifest::read_from(&launch.output_directory)?, registry)?;
+    let setup = Setup::new_trusted(Manifest::read_from(&launch.output_directory)?, registry)?;
     let (cluster, node_id) = (&setup.cluster, launch.node_id);
     let rings = RecordRings::open(io::stdin().as_fd().try_clone_to_owned()?.into(), cluster, node_id)?;
     let settings = NodeSettings {

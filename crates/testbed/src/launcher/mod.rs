@@ -55,7 +55,7 @@ pub fn run_scenario(
         (scenario.get_shard_count_min(plan.replica_worker_count), read_system_clock().get_offset());
     let manifest =
         Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
-    let setup = Setup::new(manifest, registry)?;
+    let setup = Setup::new_trusted(manifest, registry)?;
     let monitor = Monitor::new(&setup, Some(output_directory), scenario.loop_count.div_ceil(400).min(plan.core_count))?;
     let rings = (0..secret_keys.len() as NodeId).map(|node| RecordRings::create(&setup.cluster, node));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;

@@ -26,7 +26,7 @@ pub struct EventTable {
 }
 
 impl Scenario {
-    pub(super) fn convert_event(&self, table: EventTable) -> Checked<Event> {
+    pub(super) fn convert_event(&self, table: EventTable, reads_trace: bool) -> Checked<Event> {
         let EventTable {
             kind,
             time_column,
@@ -45,7 +45,8 @@ impl Scenario {
             TraceOptions { time_column, time_format, frequency_column, voltage_columns, nominal_voltage, start_s };
         let trace = if kind == TRACE_EVENT_KIND {
             let path = self.directory.join(table.file.ok_or("the key file is missing")?);
-            Some(Arc::new(Trace::read_file(&path, &options).map_err(|error| error.to_string())?))
+            let trace = reads_trace.then(|| Trace::read_file(&path, &options).map(Arc::new));
+            trace.transpose().map_err(|error| error.to_string())?
         } else if table.file.is_some() || options != TraceOptions::default() {
             return Err(format!("the key file and its options apply to kind = {TRACE_EVENT_KIND:?}, not to {kind:?}"));
         } else {

@@ -1,8 +1,9 @@
 //! Parses and validates a scenario file. Every error names the key and its value.
 
+use super::commands::CommandTable;
 use super::events::EventTable;
 use super::*;
-use quorumloop_controller::Registry;
+use quorumloop_controller::{Registry, RideThroughSettings};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -37,6 +38,9 @@ struct ScenarioTable {
     shard_count: Option<usize>,
     polling: Option<Polling>,
     recording_budget_mib: u64,
+    ride_through: Option<RideThroughSettings>,
+    latch_resets_ms: Vec<f64>,
+    command: Vec<CommandTable>,
     load: Vec<LoadTable>,
     event: Vec<EventTable>,
     fault: Vec<FaultTable>,
@@ -60,6 +64,9 @@ impl Default for ScenarioTable {
             shard_count: None,
             polling: None,
             recording_budget_mib: 4096,
+            ride_through: None,
+            latch_resets_ms: Vec::new(),
+            command: Vec::new(),
             load: Vec::new(),
             event: Vec::new(),
             fault: Vec::new(),
@@ -148,7 +155,7 @@ fn check_optional<T: PartialOrd + Display>(
 }
 
 /// Converts to nanoseconds from the unit that ends `key`.
-fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Time> {
+pub(super) fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Time> {
     Ok((check_range(key, value, range)? * if key.ends_with("_ms") { 1e6 } else { 1e3 }).round() as Time)
 }
 
@@ -156,6 +163,14 @@ fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Ti
 fn convert_tables<T, U>(name: &str, tables: Vec<T>, convert: impl Fn(T) -> Checked<U>) -> Checked<Vec<U>> {
     let locate = |(index, table)| convert(table).map_err(|reason| format!("[[{name}]] number {}: {reason}", index + 1));
     tables.into_iter().enumerate().map(locate).collect()
+}
+
+/// Whether a scenario may open the files that it names.
+#[derive(Clone, Copy)]
+enum Access<'a> {
+    Files(&'a Registry),
+    /// The text comes from a recording that was made with this controller.
+    Recorded(&'a Registration),
 }
 
 impl Scenario {
@@ -178,12 +193,21 @@ impl Scenario {
         directory: &Path,
         registry: &Registry,
     ) -> Result<Self, ScenarioError> {
+        Self::parse_with_access(text, origin, directory, Access::Files(registry))
+    }
+
+    /// Parses text that anyone may have written, so it loads no library and reads no trace.
+    pub fn parse_recorded(text: &str, registration: &Registration) -> Result<Self, ScenarioError> {
+        Self::parse_with_access(text, "the recorded scenario", Path::new("."), Access::Recorded(registration))
+    }
+
+    fn parse_with_access(text: &str, origin: &str, directory: &Path, access: Access) -> Result<Self, ScenarioError> {
         let table = toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned());
-        let scenario = table.and_then(|table| Self::convert_table(table, text, directory, registry));
+        let scenario = table.and_then(|table| Self::convert_table(table, text, directory, access));
         scenario.map_err(|reason| ScenarioError { origin: origin.into(), reason })
     }
 
-    fn convert_table(table: ScenarioTable, text: &str, directory: &Path, registry: &Registry) -> Checked<Self> {
+    fn convert_table(table: ScenarioTable, text: &str, directory: &Path, access: Access) -> Checked<Self> {
         let period_ns = convert_time("period_us", table.period_us, 100.0..=1e6)?;
         let delay_bound_ns = convert_time("delay_bound_us", table.delay_bound_us, 10.0..=table.period_us / 8.0)
             .map_err(|reason| {
@@ -196,7 +220,10 @@ impl Scenario {
         };
         let replica_node_count = check_range("replica_node_count", table.replica_node_count, 4..=256)?;
         let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
-        let registration = table.select_controller(&directory, registry)?;
+        let registration = match access {
+            Access::Files(registry) => table.select_controller(&directory, registry)?,
+            Access::Recorded(registration) => registration.clone(),
+        };
         let mut scenario = Self {
             text: text.into(),
             directory,
@@ -214,15 +241,26 @@ impl Scenario {
             shard_count: check_optional("shard_count", table.shard_count, 1..=1024)?,
             polling: table.polling,
             recording_budget_mib: check_range("recording_budget_mib", table.recording_budget_mib, 0..=1 << 30)?,
+            ride_through: None,
+            latch_resets: Vec::new(),
+            commands: Vec::new(),
             loads: Vec::new(),
             events: Vec::new(),
             faults: Vec::new(),
         };
         scenario.loads = convert_tables("load", table.load, |load| scenario.convert_load(load))?;
-        scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event))?;
-        if table.controller_library.is_none() {
+        let reads_traces = matches!(access, Access::Files(_));
+        scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event, reads_traces))?;
+        if let (Access::Files(registry), None) = (access, &table.controller_library) {
             scenario.select_grid_profile(registry)?;
         }
+        let description = scenario.registration.program.get_description();
+        let ride_through = table.ride_through.map(|settings| RideThrough::new(&settings, description));
+        scenario.ride_through = ride_through.transpose().map_err(|error| error.to_string())?;
+        let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);
+        scenario.latch_resets = table.latch_resets_ms.into_iter().map(convert_reset).collect::<Checked<_>>()?;
+        scenario.commands = convert_tables("command", table.command, |command| scenario.convert_command(command))?;
+        scenario.commands.sort_by_key(ScheduledCommand::get_start);
         scenario.events.sort_by_key(|event| event.at);
         scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();
         scenario.faults.sort_by_key(|fault| fault.interval.start);
@@ -261,7 +299,7 @@ impl Scenario {
         })
     }
 
-    fn convert_nodes(&self, key: &str, names: Option<Vec<String>>) -> Checked<Vec<NodeId>> {
+    pub(super) fn convert_nodes(&self, key: &str, names: Option<Vec<String>>) -> Checked<Vec<NodeId>> {
         names.map_or(Ok(self.get_node_ids().collect()), |names| {
             names.iter().map(|x| self.convert_node(key, x)).collect()
         })

@@ -1,13 +1,15 @@
 //! A validated scenario: the load, the grid events and the faults of one run. `docs/scenarios.md` describes the file.
 
+mod commands;
 mod events;
 mod file;
 mod names;
 
+pub use commands::ScheduledCommand;
 pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
-use quorumloop_controller::{Registration, Trace};
+use quorumloop_controller::{Registration, RideThrough, Trace};
 use quorumloop_engine::{ExecutionMode, Timing};
 use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, Time};
@@ -39,6 +41,10 @@ pub struct Scenario {
     pub shard_count: Option<usize>,
     pub polling: Option<Polling>,
     pub recording_budget_mib: u64,
+    pub ride_through: Option<RideThrough>,
+    pub latch_resets: Vec<Time>,
+    /// In order of their activation.
+    pub commands: Vec<ScheduledCommand>,
     pub loads: Vec<Load>,
     pub events: Vec<Event>,
     /// In order of their start.
@@ -68,7 +74,7 @@ pub struct Event {
     pub at: Time,
     pub kind: String,
     pub loops: Loops,
-    /// Set for the kind `trace`.
+    /// Set for the kind `trace`, except in a scenario that was read from a recording.
     pub trace: Option<Arc<Trace>>,
 }
 

@@ -113,7 +113,7 @@ impl Simulator {
         let cluster_id = random.u128(..).to_le_bytes();
         let manifest =
             Manifest::new(Driver::Simulate, scenario, cluster_id, &secret_keys, shard_count, Some(CLOCK_OFFSET));
-        let setup = Setup::new(manifest, registry)?;
+        let setup = Setup::new_trusted(manifest, registry)?;
         Ok(Self {
             start_detector: StartDetector::new(&setup.cluster),
             machines: secret_keys.iter().map(|_| Machine::default()).collect(),

@@ -9,7 +9,7 @@ use quorumloop_testbed::recording::{decode_entries, encode_entry};
 use quorumloop_testbed::report::{Check, Report};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
-use quorumloop_wire::{NodeId, Period};
+use quorumloop_wire::{NodeId, Period, decode_floats};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -33,6 +33,14 @@ pub struct Origin {
     pub node: NodeId,
     pub period: Period,
     pub clock: Clock,
+}
+
+/// What an actuator applied or held in a period, counted from time 0.
+#[derive(Debug)]
+pub struct Actuation {
+    pub period: Period,
+    pub is_applied: bool,
+    pub setpoints: Vec<f32>,
 }
 
 #[derive(Clone)]
@@ -69,6 +77,24 @@ impl Trace {
             Ok(())
         });
         result.map(|()| entries).unwrap()
+    }
+
+    /// Returns the actuator's records from time 0 on.
+    pub fn get_actuations(&self) -> Vec<Actuation> {
+        let blocks = self.get_entries().into_iter().filter_map(|entry| match entry {
+            Entry::Block { bytes, .. } => Block::parse(bytes).ok(),
+            _ => None,
+        });
+        let actuations = blocks.flatten().filter_map(|record| {
+            let (period, is_applied, setpoints) = match record.unwrap() {
+                Record::Applied { period, setpoints, .. } => (period, true, setpoints),
+                Record::Missed { first_period, setpoints, .. } => (first_period, false, setpoints),
+                _ => return None,
+            };
+            let (period, setpoints) = (period - self.first_period, decode_floats(setpoints).collect());
+            (period >= 0).then_some(Actuation { period, is_applied, setpoints })
+        });
+        actuations.collect()
     }
 
     pub fn replace_entries<'a>(&self, entries: impl IntoIterator<Item = Entry<'a>>) -> Self {

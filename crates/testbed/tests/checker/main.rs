@@ -1,6 +1,7 @@
 //! The checker, the recording and the export, on simulated runs and on edited copies of them.
 
 mod clean_runs;
+mod commands;
 mod early_votes;
 mod export;
 mod fixture;
@@ -9,4 +10,5 @@ mod miss_causes;
 mod planted_violations;
 mod recording;
 mod replay;
+mod ride_through;
 mod wire_format;

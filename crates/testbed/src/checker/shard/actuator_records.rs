@@ -4,7 +4,7 @@ use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::votes::Support;
-use crate::checker::{ACTUATOR_ROLE, Statistics, Vote};
+use crate::checker::{ACTUATOR_ROLE, LoopMask, Statistics, Vote};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::Record;
@@ -110,13 +110,16 @@ impl ShardChecker {
     ) -> Result<()> {
         let (index, Range { start, end }) = (self.get_loop_index(loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
+        let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
         self.timeline.update_periods(start..=end - 1, |facts| {
             statistics.progress.missed_count += !(facts.signalled | facts.applied) >> index & 1;
             facts.signalled |= 1 << index;
+            facts.latched |= LoopMask::from(is_latched) << index;
         });
-        // The node stalled for a whole period before this visit, or within the visit until after a deadline.
-        let is_stalled = end - start > 1 || visit.clock.now < self.timing.get_hop_time(end, -1);
+        // The node stalled for a whole period before this visit, or within the visit until after a deadline. A latched
+        // actuator signals the miss as soon as it refuses the setpoints.
+        let is_stalled = end - start > 1 || (!is_latched && visit.clock.now < self.timing.get_hop_time(end, -1));
         if is_stalled && visit.clock_offset == 0 {
             self.mark_delay(Delay::NodeStall, [ACTUATOR_ROLE; 2], start..=end);
         }

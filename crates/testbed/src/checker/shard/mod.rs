@@ -54,7 +54,7 @@ impl Reporter {
     #[inline]
     fn open_context<'a>(&'a mut self, loop_id: LoopId, statistics: &'a mut Statistics) -> Context<'a> {
         let (cluster, periods) = (&*self.setup.cluster, self.periods.clone());
-        Context { cluster, loop_id, periods, findings: &mut self.findings, statistics }
+        Context { cluster, scenario: &self.setup.scenario, loop_id, periods, findings: &mut self.findings, statistics }
     }
 }
 
@@ -83,7 +83,7 @@ impl ShardChecker {
             LoopState {
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
                 replicas: Default::default(),
-                actuation: Actuation::new(&cluster.program),
+                actuation: Actuation::new(cluster),
             }
         });
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none());
@@ -192,7 +192,8 @@ impl ShardChecker {
             let liveness = self.liveness.as_mut().expect("the timeline has periods only after the start");
             let Reporter { setup, periods, findings } = &mut self.reporter;
             let (cluster, periods) = (&*setup.cluster, periods.clone());
-            let context = &mut Context { cluster, loop_id: 0, periods, findings, statistics };
+            let context =
+                &mut Context { cluster, scenario: &setup.scenario, loop_id: 0, periods, findings, statistics };
             liveness.check_period(setup, &self.shard, period, facts, context);
         }
     }

@@ -134,11 +134,11 @@ impl ShardChecker {
 
     #[cold]
     fn start_process(&mut self, visit: &Visit, created_period: Period) {
-        let program = &self.reporter.setup.cluster.program;
+        let cluster = &self.reporter.setup.cluster;
         for state in &mut self.loops {
             match visit.role {
                 SENSOR_ROLE => {}
-                ACTUATOR_ROLE => state.actuation.note_new_process(program, visit.clock_offset),
+                ACTUATOR_ROLE => state.actuation.note_new_process(cluster, visit.clock_offset),
                 replica => {
                     state.replicas[replica].note_restart(created_period);
                     state.history.positions[replica] = Default::default();

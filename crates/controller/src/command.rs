@@ -1,0 +1,150 @@
+//! An operator command: its frame in the agreed input, and its part of the replicated state.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use zerocopy::little_endian::{F32, I64, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::channel_merge::clear_zero_sign;
+use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
+
+/// The index of the command's frame in a step's input, after those of the sensors.
+pub const COMMAND_SOURCE: usize = SOURCE_COUNT_MAX;
+
+/// Periods from its activation in which a command can enter the input. A loop recovers from any outage in fewer, and
+/// the limit ends the disagreement that a command causes if it reached only one replica.
+const ENTRY_PERIOD_COUNT: i64 = 256;
+
+/// One value per declared field.
+pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
+pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Command {
+    /// At least 1. A loop ignores a command unless this exceeds the sequence number of its last one.
+    pub sequence: u64,
+    pub activation_period: i64,
+    /// The first period in which `fallback` replaces `values`.
+    pub expiry_period: i64,
+    pub values: CommandValues,
+    /// With `None`, the controller has no command after the expiry.
+    pub fallback: Option<CommandValues>,
+}
+
+/// The last command that a loop accepted.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AcceptedCommand {
+    pub command: Command,
+    /// The first period whose step used it.
+    pub effect_period: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CommandError {
+    #[error("the command has {count} values, but the controller declares {expected} fields")]
+    FieldCount { count: usize, expected: usize },
+    #[error("{name} = {value} is out of range: expected {minimum} to {maximum}")]
+    OutOfRange { name: String, value: f32, minimum: f32, maximum: f32 },
+}
+
+/// A frame is this header, the values, and the fallback values or as many zeros.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    sequence: U64,
+    activation_period: I64,
+    expiry_period: I64,
+    has_fallback: u8,
+}
+
+pub(crate) const fn get_frame_size(field_count: usize) -> usize {
+    if field_count == 0 { 0 } else { size_of::<Header>() + 2 * field_count * size_of::<F32>() }
+}
+
+impl Command {
+    /// The periods in which replicas offer the command as input, until one is decided with it.
+    pub fn get_entry_periods(&self) -> Range<i64> {
+        self.activation_period..self.expiry_period.min(self.activation_period.saturating_add(ENTRY_PERIOD_COUNT))
+    }
+
+    /// Checks the values and the fallback against the declared `fields`.
+    pub fn validate(&self, fields: &[CommandField]) -> Result<(), CommandError> {
+        [&self.values].into_iter().chain(&self.fallback).try_for_each(|values| validate_values(values, fields))
+    }
+
+    pub fn encode(&self) -> CommandFrame {
+        let header = Header {
+            sequence: self.sequence.into(),
+            activation_period: self.activation_period.into(),
+            expiry_period: self.expiry_period.into(),
+            has_fallback: self.fallback.is_some().into(),
+        };
+        let fallback = self.fallback.iter().flatten().chain(std::iter::repeat(&0.0)).take(self.values.len());
+        let values = self.values.iter().chain(fallback).flat_map(|&value| clear_zero_sign(value).to_le_bytes());
+        header.as_bytes().iter().copied().chain(values).collect()
+    }
+
+    /// Returns `None` unless `frame` has the size for 1 to [`COMMAND_FIELD_COUNT_MAX`] fields.
+    pub fn decode(frame: &[u8]) -> Option<Self> {
+        let (header, rest) = Header::ref_from_prefix(frame).ok()?;
+        let numbers = <[F32]>::ref_from_bytes(rest).ok()?;
+        let (values, fallback) = numbers.split_at(numbers.len() / 2);
+        let is_valid = (1..=COMMAND_FIELD_COUNT_MAX).contains(&values.len()) && values.len() == fallback.len();
+        let convert = |numbers: &[F32]| numbers.iter().map(|number| number.get()).collect();
+        is_valid.then(|| Self {
+            sequence: header.sequence.get(),
+            activation_period: header.activation_period.get(),
+            expiry_period: header.expiry_period.get(),
+            values: convert(values),
+            fallback: (header.has_fallback != 0).then(|| convert(fallback)),
+        })
+    }
+}
+
+#[inline]
+pub(crate) fn validate_values(values: &[f32], fields: &[CommandField]) -> Result<(), CommandError> {
+    if values.len() != fields.len() {
+        return Err(CommandError::FieldCount { count: values.len(), expected: fields.len() });
+    }
+    match fields.iter().zip(values).find(|(field, value)| !field.range.contains(value)) {
+        None => Ok(()),
+        Some((CommandField { name, range }, &value)) => {
+            Err(CommandError::OutOfRange { name: name.clone(), value, minimum: *range.start(), maximum: *range.end() })
+        }
+    }
+}
+
+/// The command's part of a loop's state is the effect period and the frame. It is all zeros before the first command,
+/// and empty for a controller that takes none.
+pub(crate) const fn get_state_size(field_count: usize) -> usize {
+    if field_count == 0 { 0 } else { size_of::<I64>() + get_frame_size(field_count) }
+}
+
+#[inline]
+pub(crate) fn find_accepted_command(state: &[u8]) -> Option<AcceptedCommand> {
+    let (effect_period, frame) = I64::ref_from_prefix(state).ok().filter(|(_, frame)| !frame.starts_with(&[0; 8]))?;
+    Some(AcceptedCommand { command: Command::decode(frame)?, effect_period: effect_period.get() })
+}
+
+/// Replaces the command in `state` by the one in `frame`, if that is valid, newer and due in `period`.
+#[cold]
+pub(crate) fn accept_command(frame: &[u8], period: i64, fields: &[CommandField], state: &mut [u8]) {
+    let last_sequence = find_accepted_command(state).map_or(0, |accepted| accepted.command.sequence);
+    if let Some(command) = Command::decode(frame)
+        && command.sequence > last_sequence
+        && command.get_entry_periods().contains(&period)
+        && command.validate(fields).is_ok()
+    {
+        let (effect_period, stored_frame) = state.split_at_mut(size_of::<I64>());
+        effect_period.copy_from_slice(&period.to_le_bytes());
+        stored_frame.copy_from_slice(frame);
+    }
+}
+
+/// Returns the values that the controller gets in `period`.
+#[inline]
+pub(crate) fn find_values_in_force(state: &[u8], period: i64) -> Option<CommandValues> {
+    let Command { expiry_period, values, fallback, .. } = find_accepted_command(state)?.command;
+    if period < expiry_period { Some(values) } else { fallback }
+}

@@ -1,0 +1,162 @@
+//! What an actuator holds in missed periods: the safe setpoints at once, or a site's ride-through policy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::channel_merge::clear_zero_sign;
+use crate::{Description, Program};
+
+/// The `[ride_through]` table of a scenario or a configuration. Each count is of consecutive misses.
+///
+/// The policy turns a short outage from a full power step into no step. It is off by default because the plant then
+/// runs on a setpoint that no replica computed for that period; enable it where a step does more harm than 150 ms of
+/// open-loop operation. See `journal/inverter-feedback.md`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RideThroughSettings {
+    /// Up to this miss, the last applied setpoints are held.
+    pub hold_until_miss: u32,
+    /// By this miss, the ramped setpoints reach their safe values. The others change to theirs in it.
+    pub ramp_until_miss: u32,
+    /// From this miss on, the safe setpoints are held until a reset.
+    pub latch_at_miss: u32,
+    /// By default, those with a unit. A value between two modes or bit fields has no meaning.
+    pub ramped_setpoints: Option<Vec<String>>,
+}
+
+impl Default for RideThroughSettings {
+    fn default() -> Self {
+        Self { hold_until_miss: 25, ramp_until_miss: 75, latch_at_miss: 500, ramped_setpoints: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RideThroughError {
+    #[error("ride_through: {key} = {value} is out of range: expected at least {minimum}")]
+    Order { key: &'static str, value: u32, minimum: u64 },
+    #[error("ride_through: ramped_setpoints lists {name:?}, expected one of {known_names:?}")]
+    UnknownSetpoint { name: String, known_names: Vec<String> },
+}
+
+/// [`RideThroughSettings`], validated for one controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RideThrough {
+    hold_until_miss: u32,
+    ramp_until_miss: u32,
+    latch_at_miss: u32,
+    /// Bit `i` represents setpoint `i`.
+    ramped_setpoints: u32,
+}
+
+impl RideThrough {
+    pub fn new(settings: &RideThroughSettings, description: &Description) -> Result<Self, RideThroughError> {
+        let RideThroughSettings { hold_until_miss, ramp_until_miss, latch_at_miss, ref ramped_setpoints } = *settings;
+        for (key, value, minimum) in [
+            ("ramp_until_miss", ramp_until_miss, u64::from(hold_until_miss) + 1),
+            ("latch_at_miss", latch_at_miss, ramp_until_miss.into()),
+        ] {
+            if u64::from(value) < minimum {
+                return Err(RideThroughError::Order { key, value, minimum });
+            }
+        }
+        let known_names: Vec<_> = description.setpoints.iter().map(|setpoint| setpoint.name.clone()).collect();
+        if let Some(name) = ramped_setpoints.iter().flatten().find(|name| !known_names.contains(name)) {
+            return Err(RideThroughError::UnknownSetpoint { name: name.clone(), known_names });
+        }
+        let bits = description.setpoints.iter().enumerate().map(|(index, setpoint)| {
+            let is_listed = ramped_setpoints.as_ref().map(|names| names.contains(&setpoint.name));
+            u32::from(is_listed.unwrap_or(!setpoint.unit.is_empty())) << index
+        });
+        Ok(Self { hold_until_miss, ramp_until_miss, latch_at_miss, ramped_setpoints: bits.sum() })
+    }
+
+    fn is_ramped(&self, setpoint_index: usize) -> bool {
+        self.ramped_setpoints >> setpoint_index & 1 == 1
+    }
+}
+
+/// The setpoints in force at one loop's actuator. A pure state machine: its only clock is the count of misses.
+#[derive(Clone, Debug)]
+pub struct HeldSetpoints {
+    program: Program,
+    policy: Option<RideThrough>,
+    values: Vec<f32>,
+    /// During misses, the ends of the ramp: the setpoints last applied, and the safe ones for those.
+    agreed: Vec<f32>,
+    safe: Vec<f32>,
+    /// `None` from the start or a reset until the next application, when there is nothing to ride through.
+    miss_count: Option<u32>,
+    is_latched: bool,
+}
+
+impl HeldSetpoints {
+    pub fn new(program: &Program, policy: Option<RideThrough>) -> Self {
+        let values = program.get_default_setpoints();
+        let (agreed, safe) = (values.clone(), values.clone());
+        Self { program: program.clone(), policy, values, agreed, safe, miss_count: None, is_latched: false }
+    }
+
+    #[inline]
+    pub fn get_values(&self) -> &[f32] {
+        &self.values
+    }
+
+    #[inline]
+    pub fn is_latched(&self) -> bool {
+        self.is_latched
+    }
+
+    /// Puts agreed `setpoints` in force. Returns false if the latch refuses them; the period is then a miss.
+    #[inline]
+    pub fn apply_setpoints(&mut self, setpoints: impl Iterator<Item = f32>) -> bool {
+        self.agreed.iter_mut().zip(setpoints).for_each(|(agreed, value)| *agreed = value);
+        let is_allowed = !self.is_latched || self.is_agreed_protective();
+        if is_allowed {
+            std::mem::swap(&mut self.values, &mut self.agreed);
+            self.miss_count = Some(0);
+        }
+        is_allowed
+    }
+
+    /// The latch must not block a trip: a value of a setpoint that is not ramped, which differs from the declared safe
+    /// value and which the controller keeps through a miss.
+    #[cold]
+    fn is_agreed_protective(&mut self) -> bool {
+        self.safe.copy_from_slice(&self.agreed);
+        self.program.write_safe_setpoints(&mut self.safe);
+        self.program.get_description().setpoints.iter().enumerate().any(|(index, declared)| {
+            self.policy.is_some_and(|policy| !policy.is_ramped(index))
+                && self.agreed[index] == self.safe[index]
+                && self.agreed[index] != declared.safe_value
+        })
+    }
+
+    /// Advances by `period_count` missed periods, at least 1.
+    pub fn note_misses(&mut self, period_count: i64) {
+        let (Some(policy), Some(previous_count), false) = (self.policy, self.miss_count, self.is_latched) else {
+            return self.program.write_safe_setpoints(&mut self.values);
+        };
+        if previous_count == 0 {
+            self.agreed.copy_from_slice(&self.values);
+            self.safe.copy_from_slice(&self.values);
+            self.program.write_safe_setpoints(&mut self.safe);
+        }
+        let miss_count = previous_count.saturating_add(period_count.try_into().unwrap_or(u32::MAX));
+        (self.miss_count, self.is_latched) = (Some(miss_count), miss_count >= policy.latch_at_miss);
+        if miss_count >= policy.ramp_until_miss {
+            return self.values.copy_from_slice(&self.safe);
+        }
+        let fraction = f64::from(miss_count.saturating_sub(policy.hold_until_miss))
+            / f64::from(policy.ramp_until_miss - policy.hold_until_miss);
+        for index in (0..self.values.len()).filter(|&index| policy.is_ramped(index)) {
+            let (start, end) = (f64::from(self.agreed[index]), f64::from(self.safe[index]));
+            self.values[index] = clear_zero_sign((start + (end - start) * fraction) as f32);
+        }
+    }
+
+    /// Lets setpoints be applied again. It has no effect unless the latch is set.
+    pub fn reset_latch(&mut self) {
+        if std::mem::take(&mut self.is_latched) {
+            self.miss_count = None;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What an actuator holds in missed periods.
+
+use crate::command::Follower;
+use quorumloop_controller::*;
+
+fn create_policy(settings: RideThroughSettings) -> Result<RideThrough, RideThroughError> {
+    RideThrough::new(&settings, &Follower.get_description())
+}
+
+/// Returns the default policy after `applied`.
+fn create_held(applied: [f32; 2]) -> HeldSetpoints {
+    let mut held = HeldSetpoints::new(&Program::new(Follower).unwrap(), create_policy(Default::default()).ok());
+    assert!(held.apply_setpoints(applied.into_iter()));
+    held
+}
+
+#[test]
+fn without_a_policy_the_first_miss_gives_the_safe_setpoints_and_nothing_latches() {
+    let mut held = HeldSetpoints::new(&Program::new(Follower).unwrap(), None);
+    held.apply_setpoints([100.0, 1.0].into_iter());
+    held.note_misses(1);
+    assert_eq!(held.get_values(), [0.0, 0.0]);
+    held.note_misses(i64::MAX);
+    assert!(!held.is_latched());
+}
+
+#[test]
+fn the_policy_holds_then_ramps_then_latches_however_the_misses_are_grouped() {
+    for (miss_count, expected, is_latched) in [
+        (1, [100.0, 1.0], false),
+        (25, [100.0, 1.0], false),
+        (26, [98.0, 1.0], false),
+        (74, [2.0, 1.0], false),
+        (75, [0.0, 0.0], false),
+        (499, [0.0, 0.0], false),
+        (500, [0.0, 0.0], true),
+    ] {
+        let (mut singly, mut at_once) = (create_held([100.0, 1.0]), create_held([100.0, 1.0]));
+        (0..miss_count).for_each(|_| singly.note_misses(1));
+        at_once.note_misses(miss_count);
+        for held in [singly, at_once] {
+            assert_eq!((held.get_values(), held.is_latched()), (&expected[..], is_latched), "miss {miss_count}");
+        }
+    }
+}
+
+#[test]
+fn an_application_restarts_the_count() {
+    let mut held = create_held([100.0, 1.0]);
+    held.note_misses(499);
+    assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
+    held.note_misses(25);
+    assert_eq!(held.get_values(), [10.0, 1.0]);
+}
+
+#[test]
+fn the_latch_admits_only_a_trip_and_keeps_it_until_a_reset() {
+    let mut held = create_held([100.0, 1.0]);
+    held.note_misses(i64::MAX);
+    for (agreed, is_applied) in [([10.0, 1.0], false), ([0.0, 1.0], false), ([0.0, 0.0], false), ([0.0, 2.0], true)] {
+        assert_eq!(held.apply_setpoints(agreed.into_iter()), is_applied, "{agreed:?}");
+    }
+    assert!(!held.apply_setpoints([10.0, 1.0].into_iter()));
+    held.note_misses(1);
+    held.reset_latch();
+    held.note_misses(1000);
+    assert_eq!(held.get_values(), [0.0, 2.0]);
+    assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
+}
+
+#[test]
+fn a_trip_is_kept_in_every_phase() {
+    let mut held = create_held([0.0, 2.0]);
+    for _ in 0..600 {
+        held.note_misses(1);
+        assert_eq!(held.get_values(), [0.0, 2.0]);
+    }
+}
+
+#[test]
+fn misses_before_the_first_application_do_not_latch() {
+    let mut held = HeldSetpoints::new(&Program::new(Follower).unwrap(), create_policy(Default::default()).ok());
+    held.note_misses(10_000);
+    assert!(held.apply_setpoints([10.0, 1.0].into_iter()));
+}
+
+#[test]
+fn invalid_settings_are_named() {
+    let default = RideThroughSettings::default;
+    for (settings, expected) in [
+        (RideThroughSettings { ramp_until_miss: 25, ..default() }, "ramp_until_miss = 25 is out of range"),
+        (RideThroughSettings { latch_at_miss: 74, ..default() }, "latch_at_miss = 74 is out of range"),
+        (RideThroughSettings { ramped_setpoints: Some(vec!["speed".into()]), ..default() }, "lists \"speed\""),
+    ] {
+        let error = create_policy(settings).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

@@ -1,0 +1,129 @@
+//! Hands verified operator commands from an ordinary thread to the workers, which offer them as input.
+//!
+//! A worker never waits for that thread, and while there is no command a visit reads only two words.
+
+use crate::{Cluster, Node, Role, Shard};
+use quorumloop_controller::{AcceptedCommand, COMMAND_SOURCE, Command};
+use quorumloop_protocol::{Clock, Effects, Replica};
+use quorumloop_wire::{LoopId, NodeId, Period};
+use spin::mutex::SpinMutex;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// One replica's view of a loop's commands.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CommandStatus {
+    /// From the state after the last executed slot.
+    pub accepted: Option<AcceptedCommand>,
+    /// The command that the replica offers, or will offer at its activation.
+    pub pending: Option<Command>,
+}
+
+#[derive(Default)]
+struct Exchange {
+    command: Option<Command>,
+    status: Option<CommandStatus>,
+}
+
+struct ShardMailbox {
+    loops: Range<LoopId>,
+    /// Bit `i` is set if loop `i` has a request. It changes only under that loop's lock.
+    requests: AtomicU64,
+    exchanges: Box<[SpinMutex<Exchange>]>,
+}
+
+/// Holds one request per loop of which the node is a replica.
+pub struct CommandMailbox(Vec<Arc<ShardMailbox>>);
+
+impl CommandMailbox {
+    pub(crate) fn new(cluster: &Cluster, node_id: NodeId) -> Self {
+        let shards = cluster.shards.iter().filter(|shard| matches!(shard.find_role(node_id), Some(Role::Replica(_))));
+        let create_mailbox = |shard: &Shard| ShardMailbox {
+            loops: shard.loops.clone(),
+            requests: 0.into(),
+            exchanges: shard.loops.clone().map(|_| SpinMutex::default()).collect(),
+        };
+        Self(shards.map(create_mailbox).map(Arc::new).collect())
+    }
+
+    fn find_shard(&self, loop_id: LoopId) -> Option<(&Arc<ShardMailbox>, usize)> {
+        let shard = self.0.iter().find(|shard| shard.loops.contains(&loop_id))?;
+        Some((shard, (loop_id - shard.loops.start) as usize))
+    }
+
+    /// Asks for the loop's status, after `command` has replaced a pending one with a lower sequence number. The caller
+    /// must have verified `command`. Returns false if the node has no replica of the loop.
+    pub fn post_request(&self, loop_id: LoopId, command: Option<Command>) -> bool {
+        let Some((shard, index)) = self.find_shard(loop_id) else { return false };
+        let mut exchange = shard.exchanges[index].lock();
+        *exchange = Exchange { command: command.or(exchange.command.take()), status: None };
+        shard.requests.fetch_or(1 << index, Relaxed);
+        true
+    }
+
+    /// Returns the answer to the last request. A worker gives it within a period.
+    pub fn take_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
+        let (shard, index) = self.find_shard(loop_id)?;
+        shard.exchanges[index].lock().status.take()
+    }
+}
+
+/// The workers' side, for one shard: the commands that wait to be decided.
+pub(crate) struct CommandOffers {
+    cluster: Arc<Cluster>,
+    mailbox: Arc<ShardMailbox>,
+    /// By loop.
+    pending: Box<[Option<Command>]>,
+    /// The period in which the pending commands were last offered, if there are any.
+    offered_period: Option<Period>,
+}
+
+impl CommandOffers {
+    pub fn new(node: &Node, shard: &Shard) -> Self {
+        let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
+        let pending = vec![None; shard.loops.len()].into();
+        Self { cluster: node.cluster.clone(), mailbox: mailbox.clone(), pending, offered_period: None }
+    }
+
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.offered_period.is_some() || self.mailbox.requests.load(Relaxed) != 0
+    }
+
+    /// Answers requests, and adds each due command to the local value of the current period. Call it before the rules.
+    /// Returns the mask of the replicas that got input.
+    #[cold]
+    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut impl Effects) -> u64 {
+        let period = self.cluster.settings.timing.get_period(clock.now);
+        let requests = self.mailbox.requests.load(Relaxed);
+        if requests == 0 && self.offered_period == Some(period) {
+            return 0;
+        }
+        let mut offered_loops = 0;
+        for (index, (replica, pending)) in replicas.iter_mut().zip(&mut self.pending).enumerate() {
+            let mut exchange = (requests >> index & 1 == 1).then(|| self.mailbox.exchanges[index].try_lock()).flatten();
+            if exchange.is_none() && pending.is_none() {
+                continue;
+            }
+            let accepted = self.cluster.program.find_accepted_command(replica.get_state());
+            let last_sequence = accepted.as_ref().map_or(0, |accepted| accepted.command.sequence);
+            let posted = exchange.as_mut().and_then(|exchange| exchange.command.take());
+            *pending = (posted.into_iter().chain(pending.take()))
+                .filter(|command| command.sequence > last_sequence && period < command.get_entry_periods().end)
+                .max_by_key(|command| command.sequence);
+            if let Some(exchange) = &mut exchange {
+                exchange.status = Some(CommandStatus { accepted, pending: pending.clone() });
+                self.mailbox.requests.fetch_and(!(1 << index), Relaxed);
+            }
+            if let Some(command) = pending.as_ref().filter(|command| period >= command.activation_period) {
+                replica.set_clock(clock, effects);
+                // A verified command fits the layout, and the period is the current one.
+                _ = replica.store_frame(period, COMMAND_SOURCE, &command.encode());
+                offered_loops |= 1 << index;
+            }
+        }
+        self.offered_period = self.pending.iter().any(Option::is_some).then_some(period);
+        offered_loops
+    }
+}

@@ -1,0 +1,65 @@
+//! The ride-through policy in simulated runs, and the checker's model of it.
+
+use crate::fixture::{Trace, flip_bit, format_scenario};
+use quorumloop_engine::Record;
+use quorumloop_testbed::report::{Check, MissCause};
+
+/// Cuts the links to the actuator for `miss_count` periods from period 50, when the output has settled.
+fn simulate_outage(duration_ms: u32, miss_count: u32, keys: &str) -> Trace {
+    let outage = format!("at_ms = 100, duration_ms = {}, kind = 'link', to = ['actuators'], loss = 1", 2 * miss_count);
+    Trace::simulate_text(&(format_scenario(duration_ms, 1, &[&outage]) + keys))
+}
+
+#[test]
+fn an_outage_of_any_length_causes_no_power_step() {
+    for miss_count in [1, 2, 25, 50, 100] {
+        let trace = simulate_outage(400, miss_count, "[ride_through]");
+        assert_eq!(trace.expect_clean().missed_count, u64::from(miss_count));
+        let actuations = trace.get_actuations();
+        for [previous, next] in actuations[49..].array_windows() {
+            // The controller ramps by 25 kW, from a feedback that is one 15 kW step of the actuator's ramp behind.
+            assert!((next.setpoints[0] - previous.setpoints[0]).abs() < 41.0, "{previous:?}, {next:?}");
+        }
+        let lowest_kw = actuations[49..].iter().map(|x| x.setpoints[0]).fold(f32::MAX, f32::min);
+        let expected_kw = 750.0 * (75.0 - miss_count.clamp(25, 75) as f32) / 50.0;
+        assert!((lowest_kw - expected_kw).abs() < 10.0, "{lowest_kw} kW after {miss_count} misses");
+    }
+}
+
+const SHORT_POLICY: &str = "[ride_through]\nhold_until_miss = 2\nramp_until_miss = 4\nlatch_at_miss = 10\n";
+
+#[test]
+fn the_latch_refuses_setpoints_until_a_reset() {
+    let trace = simulate_outage(400, 10, &format!("latch_resets_ms = [300]\n{SHORT_POLICY}"));
+    let report = trace.expect_clean();
+    assert_eq!((report.missed_count, report.miss_causes[&MissCause::Latched]), (101, 91));
+    let actuations = trace.get_actuations();
+    assert!(actuations[53..=150].iter().all(|x| !x.is_applied && x.setpoints == [0.0, 0.0, 0.0, 100.0]));
+    assert!(actuations[151].is_applied && actuations[151].setpoints[0] == 25.0, "{:?}", actuations[151]);
+
+    let without_reset = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("[300]", "[]"));
+    without_reset.expect_violations(&[Check::SafeDefault]);
+}
+
+#[test]
+fn the_latch_admits_a_trip() {
+    let trace = simulate_outage(300, 10, &format!("command = [{{ at_ms = 200, values = [0, 0, 3] }}]\n{SHORT_POLICY}"));
+    trace.expect_clean();
+    let first_applied = trace.get_actuations().into_iter().find(|x| x.period > 50 && x.is_applied).unwrap();
+    assert_eq!((first_applied.period, &first_applied.setpoints[..3]), (100, &[0.0, 0.0, 3.0][..]));
+}
+
+#[test]
+fn the_checker_rejects_a_wrong_held_value_in_each_phase() {
+    let trace = simulate_outage(400, 100, "[ride_through]");
+    for period in [60, 100, 140] {
+        let edited = trace.edit_records(|origin, record| match record {
+            Record::Missed { setpoints, .. } if origin.period == period => *setpoints = flip_bit(setpoints, 0),
+            _ => {}
+        });
+        assert_eq!(edited.expect_violations(&[Check::SafeDefault]).violation_count, 1);
+    }
+    let without_policy =
+        trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("[ride_through]", ""));
+    without_policy.expect_violations(&[Check::SafeDefault]);
+}
