@@ -2,10 +2,12 @@
 
 use crate::budget::Budget;
 use crate::lane::Lane;
-use crate::link::Datagram;
+use crate::link::{Datagram, Inbox};
 use crate::roots::RootCache;
 use crate::schedule::{Board, Service, Station, create_workers};
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use crate::{
+    BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
+};
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
 use quorumloop_wire::{
@@ -14,6 +16,7 @@ use quorumloop_wire::{
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
 /// verifies half as many again, so a correct replica is never refused and a faulty one cannot use up its time.
@@ -155,6 +158,16 @@ impl ActuatorService {
         }
     }
 
+    fn record_surplus_votes(&self, lane: &Lane<Vec<Loop>>, inbox: &Inbox, block: &mut BlockWriter) {
+        let datagrams = inbox.get_datagrams().enumerate().filter(|(index, _)| !self.verified.contains(index));
+        // The limit keeps a flood out of the recording.
+        for (_, Datagram { link_index, kind, payload }) in datagrams.take(2 * ROOT_BURST) {
+            if let (Kind::Outputs, Role::Replica(replica)) = (kind, lane.links[link_index].role) {
+                block.push_record(&Record::SurplusVotes { replica, payload });
+            }
+        }
+    }
+
     /// Applies or signals whatever is due for one loop. The clock is read anew before each action.
     fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
         let mut applied_period = None;
@@ -212,6 +225,14 @@ impl ActuatorService {
         Sample { loop_id, period, source: 0, values: &self.setpoint_bytes }.encode(&mut self.encoded_sample);
         self.feedback.push_message(Kind::Feedback, &self.encoded_sample);
     }
+}
+
+/// Selects one period of every [`WITNESS_PERIODS`]. The node's secret seed keeps a replica from predicting which.
+#[inline]
+fn is_witness_period(node: &Node, clock: Clock) -> bool {
+    let period = node.cluster.settings.timing.get_period(clock.now);
+    let hash = xxh3_64_with_seed(&(period / WITNESS_PERIODS).to_le_bytes(), (node.nonce_seed >> 96) as u64);
+    (hash as Period).rem_euclid(WITNESS_PERIODS) == period % WITNESS_PERIODS
 }
 
 /// What is needed while the lock is held.
@@ -273,6 +294,9 @@ impl Service for ActuatorService {
         block.start_block(clock);
         inbox.record_late_hops(node, lane, clock, block);
         let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);
+        if is_witness_period(node, clock) {
+            self.record_surplus_votes(lane, inbox, block);
+        }
         let visit = &mut Visit { clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
             if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {

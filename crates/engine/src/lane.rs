@@ -18,6 +18,8 @@ pub struct Link {
     pub receive_budget: Budget,
     /// In signature verifications.
     pub verify_budget: Budget,
+    /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
+    pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
 }
 
@@ -50,6 +52,7 @@ impl<State> Lane<State> {
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
             verify_budget: create_verify_budget(),
+            witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         });
         Self {

@@ -23,6 +23,6 @@ pub use cluster::{Cluster, ClusterError, Node, Role, SHARD_SIZE_MAX, Shard, plac
 pub use commands::{CommandMailbox, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing, allocate_vector};
-pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};
+pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
 pub use replica::create_replica_workers;
 pub use sensor::{SensorDevice, create_sensor_workers};

@@ -2,7 +2,7 @@
 
 use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
 use quorumloop_protocol::{Clock, SLOT_WINDOW, allocate_bytes};
 use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
 use std::ops::Range;
@@ -144,12 +144,18 @@ impl Inbox {
         Ok(())
     }
 
-    /// Records the links whose datagrams, handled at `clock`, took longer than the delay bound.
+    /// Records the links whose datagrams, handled at `clock`, took longer than the delay bound, and from time to
+    /// time those that had any.
     #[inline]
     pub fn record_late_hops<State>(&self, node: &Node, lane: &Lane<State>, clock: Clock, block: &mut BlockWriter) {
         for (link, &caused_at) in lane.links.iter().zip(&self.caused_at) {
             if caused_at < clock.now - node.cluster.settings.timing.delay_bound_ns {
                 block.push_record(&Record::LateHop { peer: link.peer, caused_at });
+            }
+            if caused_at != Time::MAX && clock.monotonic >= link.witness_at.load(Relaxed) {
+                let interval = WITNESS_PERIODS * node.cluster.settings.timing.period_ns;
+                link.witness_at.store(clock.monotonic + interval, Relaxed);
+                block.push_record(&Record::Heard { peer: link.peer });
             }
         }
     }

@@ -6,6 +6,9 @@ use quorumloop_wire::{
     SOURCE_COUNT_MAX, Sample, Time,
 };
 
+/// The interval at which a node records evidence that its peers are working.
+pub const WITNESS_PERIODS: Period = 8;
+
 /// Setpoints are little-endian `f32`. Times are on the recording node's shared clock.
 #[derive(Clone, Copy, Debug)]
 pub enum Record<'a> {
@@ -72,6 +75,16 @@ pub enum Record<'a> {
     },
     /// A worker repeated the shard's work because another had held it for too long.
     Repeated,
+    /// An authentic datagram of `peer` was accepted. Recorded once per link and [`WITNESS_PERIODS`].
+    Heard {
+        peer: NodeId,
+    },
+    /// An actuator node no longer needed this batch of outputs, so it checked only the MAC. Recorded in one period of
+    /// every [`WITNESS_PERIODS`], so that the slower replicas can be judged too.
+    SurplusVotes {
+        replica: usize,
+        payload: &'a [u8],
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -226,6 +239,8 @@ impl BlockWriter {
             }
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
+            Record::Heard { peer } => self.put([14]).put(peer.to_le_bytes()),
+            Record::SurplusVotes { replica, payload } => self.put([15, replica as u8]).put_sized(payload),
         };
     }
 
@@ -313,6 +328,11 @@ impl<'a> Block<'a> {
             },
             12 => Record::Repeated,
             13 => Record::Certified { certificate: reader.read_sized_bytes()? },
+            14 => Record::Heard { peer: reader.read_u16()? },
+            15 => Record::SurplusVotes {
+                replica: reader.read_index("replica", REPLICA_COUNT)?,
+                payload: reader.read_sized_bytes()?,
+            },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         })
     }

@@ -154,6 +154,7 @@ impl ShardChecker {
                 }
                 self.note_drop(visit, peer, reason);
             }
+            (Record::Heard { .. } | Record::SurplusVotes { .. }, _) => {}
             (Record::Repeated, _) => {
                 statistics.repeat_count += u64::from(self.reporter.periods.contains(&visit.period))
             }
