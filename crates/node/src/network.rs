@@ -30,6 +30,8 @@ pub enum NetworkError {
 
 struct Link {
     peer: NodeId,
+    /// The position of the link's port in the peer's range.
+    port_offset: u16,
     socket: Socket,
     can_segment: AtomicBool,
 }
@@ -47,17 +49,19 @@ pub struct Network {
 }
 
 impl Link {
-    fn open(peer: NodeId, local: SocketAddr, remote: SocketAddr) -> io::Result<Self> {
+    fn open(peer: NodeId, port_offset: u16, local: SocketAddr, remote: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.bind(&local.into())?;
-        socket.connect(&remote.into())?;
+        if !remote.ip().is_unspecified() {
+            socket.connect(&remote.into())?;
+        }
         // Both offloads only save system calls, so a kernel without them still works.
         _ = udp::enable_coalescing(socket.as_fd());
         let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok().into();
-        Ok(Self { peer, socket, can_segment })
+        Ok(Self { peer, port_offset, socket, can_segment })
     }
 
     fn send_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
@@ -86,12 +90,12 @@ impl Link {
 }
 
 impl Lane {
-    fn open(local: SocketAddr, remotes: Vec<(NodeId, SocketAddr)>) -> io::Result<Self> {
+    fn open(local: SocketAddr, remotes: Vec<(NodeId, u16, SocketAddr)>) -> io::Result<Self> {
         // The links share the port with each other, but must not share it with another process.
         drop(UdpSocket::bind(local)?);
         let mut lane = Self { links: Vec::new(), epoll: epoll::create(epoll::CreateFlags::CLOEXEC)? };
-        for (peer, remote) in remotes {
-            let link = Link::open(peer, local, remote)?;
+        for (peer, port_offset, remote) in remotes {
+            let link = Link::open(peer, port_offset, local, remote)?;
             epoll::add(
                 &lane.epoll,
                 &link.socket,
@@ -105,7 +109,8 @@ impl Lane {
 }
 
 impl Network {
-    /// `addresses` has each node's first address, by node id.
+    /// `addresses` has each node's first address, by node id. A peer whose IP address is unspecified is unreachable
+    /// until [`Self::move_peer`].
     pub fn open(node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
         let mut network = Self { lanes: Vec::new(), lane_indexes: Vec::new(), send_error_count: 0.into() };
         let mut lane_counts = vec![0; addresses.len()];
@@ -119,7 +124,10 @@ impl Network {
             network.lane_indexes.push(network.lanes.len());
             if shard.find_role(node.get_id()).is_some() {
                 let address = get_address(node.get_id())?;
-                let remotes = shard.get_peers(node.get_id()).into_iter().map(|peer| Ok((peer, get_address(peer)?)));
+                let remotes = shard
+                    .get_peers(node.get_id())
+                    .into_iter()
+                    .map(|peer| Ok((peer, lane_counts[usize::from(peer)] as u16, get_address(peer)?)));
                 let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
                 network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
             }
@@ -128,6 +136,18 @@ impl Network {
             }
         }
         Ok(network)
+    }
+
+    /// Connects the links of `peer` to its new first address. Workers may use them meanwhile.
+    pub fn move_peer(&self, peer: NodeId, address: SocketAddr) -> Result<(), NetworkError> {
+        for link in self.lanes.iter().flat_map(|lane| &lane.links).filter(|link| link.peer == peer) {
+            let port = address.port().checked_add(link.port_offset);
+            let port =
+                port.ok_or(NetworkError::PortRange { address, port_count: usize::from(link.port_offset) + 1 })?;
+            let result = link.socket.connect(&SocketAddr::new(address.ip(), port).into());
+            result.map_err(|cause| NetworkError::Socket { address, cause })?;
+        }
+        Ok(())
     }
 
     /// Sends that failed, mostly because a peer was unreachable or its buffer full.

@@ -4,6 +4,7 @@ use crate::{NodeId, VerifyingKey};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use aws_lc_rs::{agreement, hkdf};
+use std::sync::OnceLock;
 
 /// Random per cluster. Signatures and MAC keys cover it, so nothing is valid in another cluster.
 pub type ClusterId = [u8; 16];
@@ -75,6 +76,28 @@ struct Peer {
     outgoing: LinkKey,
     incoming: LinkKey,
     verifying: VerifyingKey,
+    /// The keys that have replaced these. Appending needs no lock, and frees nothing that a worker may be using.
+    successor: OnceLock<Box<Peer>>,
+}
+
+impl Peer {
+    fn new(
+        cluster_id: &ClusterId,
+        node_id: NodeId,
+        exchange_key: &agreement::PrivateKey,
+        peer_id: NodeId,
+        public_key: &PublicKey,
+    ) -> Result<Self, KeyError> {
+        let peer_key = agreement::UnparsedPublicKey::new(&agreement::X25519, public_key.exchange);
+        agreement::agree(exchange_key, peer_key, KeyError::InvalidPublicKey(peer_id), |secret| {
+            Ok(Self {
+                outgoing: LinkKey::derive(secret, cluster_id, node_id, peer_id),
+                incoming: LinkKey::derive(secret, cluster_id, peer_id, node_id),
+                verifying: VerifyingKey::new(peer_id, public_key)?,
+                successor: OnceLock::new(),
+            })
+        })
+    }
 }
 
 /// The keys that one node needs.
@@ -100,14 +123,7 @@ impl Keyring {
             if peer_id == node_id && public_key != secret_key.derive_public_key() {
                 return Err(KeyError::WrongSecretKey(node_id));
             }
-            let peer_key = agreement::UnparsedPublicKey::new(&agreement::X25519, public_key.exchange);
-            let peer = agreement::agree(&exchange_key, peer_key, KeyError::InvalidPublicKey(peer_id), |secret| {
-                Ok(Peer {
-                    outgoing: LinkKey::derive(secret, &cluster_id, node_id, peer_id),
-                    incoming: LinkKey::derive(secret, &cluster_id, peer_id, node_id),
-                    verifying: VerifyingKey::new(peer_id, &public_key)?,
-                })
-            })?;
+            let peer = Peer::new(&cluster_id, node_id, &exchange_key, peer_id, &public_key)?;
             peers.resize_with(peers.len().max(usize::from(peer_id) + 1), || None);
             peers[usize::from(peer_id)] = Some(Box::new(peer));
         }
@@ -116,7 +132,27 @@ impl Keyring {
 
     /// Peer ids come from the configuration, never from a message.
     fn get_peer(&self, peer_id: NodeId) -> &Peer {
-        self.peers[usize::from(peer_id)].as_ref().expect("the keyring holds every configured peer")
+        let mut peer = self.peers[usize::from(peer_id)].as_ref().expect("the keyring holds every configured peer");
+        while let Some(successor) = peer.successor.get() {
+            peer = successor;
+        }
+        peer
+    }
+
+    /// From now on, only `public_key` is valid for the peer. Workers may use the keyring meanwhile.
+    pub fn replace_public_key(
+        &self,
+        secret_key: &SecretKey,
+        peer_id: NodeId,
+        public_key: &PublicKey,
+    ) -> Result<(), KeyError> {
+        let exchange_key = secret_key.derive_exchange_key();
+        let mut peer = Box::new(Peer::new(&self.cluster_id, self.node_id, &exchange_key, peer_id, public_key)?);
+        peer.verifying.precompute_multiples();
+        while let Err(refused) = self.get_peer(peer_id).successor.set(peer) {
+            peer = refused;
+        }
+        Ok(())
     }
 
     pub fn get_outgoing_key(&self, peer_id: NodeId) -> &LinkKey {
