@@ -88,6 +88,21 @@ pub fn impair_datagrams<'a>(
     }
 }
 
+/// If all `faults` name their loops and only lose datagrams, returns those that lose this send.
+pub fn draw_lost_faults<'a>(
+    faults: impl Iterator<Item = &'a Fault> + Clone,
+    random: &mut Rng,
+) -> Option<Vec<&'a Fault>> {
+    let find_loss = |fault: &Fault| match &fault.kind {
+        FaultKind::Link(link) if (link.delay, link.jitter, link.duplicate) == (0, 0, 0.0) => {
+            fault.loops.0.as_ref().map(|_| link.loss)
+        }
+        _ => None,
+    };
+    let is_lost = |fault: &&Fault| find_loss(fault).is_some_and(|loss| random.f64() < loss);
+    faults.clone().all(|fault| find_loss(fault).is_some()).then(|| faults.filter(is_lost).collect())
+}
+
 /// Copies the parts of `payload` whose loop `is_selected`. Signed statements keep their signature, with a new proof.
 pub fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
     let mut bytes = Vec::with_capacity(payload.len());

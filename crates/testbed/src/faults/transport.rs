@@ -3,7 +3,7 @@
 use super::equivocation::{Equivocator, alter_readings, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
-use super::links::{impair_datagrams, split_payload};
+use super::links::{draw_lost_faults, impair_datagrams, split_payload};
 use super::replay::Replayer;
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
@@ -258,6 +258,22 @@ impl Transport {
                 peer,
                 datagrams,
                 host,
+            );
+        }
+        // Mere loss leaves the other loops in their datagrams, and usually leaves the datagrams as they are.
+        if let Some(lost) = draw_lost_faults(faults.clone(), &mut self.random) {
+            if lost.is_empty() {
+                return host.send_datagrams(header.shard, peer, datagrams);
+            }
+            self.split_buffer.clear();
+            for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
+                split_payload(kind, payload, |id| !lost.iter().any(|x| x.loops.contains(id)), &mut self.split_buffer);
+            }
+            let key = injector.node.keyring.get_outgoing_key(peer);
+            return host.send_datagrams(
+                header.shard,
+                peer,
+                self.split_buffer.seal_datagrams(&header, key, &mut self.nonces),
             );
         }
         // The loops that have the same faults travel together.
