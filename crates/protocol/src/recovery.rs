@@ -225,7 +225,7 @@ impl Slot {
         pool: &mut RecoveryPool,
         send: &mut impl FnMut(ReplicaSet, Body),
     ) -> bool {
-        if !self.is_contested {
+        if !self.is_contested || self.is_settled(context.index) {
             return false;
         }
         let running_ballot = self.get_running_ballot(context);
@@ -257,7 +257,7 @@ impl Slot {
     ) -> bool {
         let observation =
             self.votes.find_value(self.votes.tallies.observations[context.index]).filter(|_| !self.is_fenced(context));
-        if observation.is_some_and(|value| value.period > ballot) || self.is_settled(context.index) {
+        if observation.is_some_and(|value| value.period > ballot) {
             return false;
         }
         let Some(recovery) = pool.attach_recovery(&mut self.recovery) else { return false };

@@ -40,6 +40,13 @@ impl Retransmission {
         }
     }
 
+    /// While this replica still casts votes, nothing that it needs has been lost. Under load, a `FETCH` for a slot
+    /// that is merely slow would only add load.
+    #[inline]
+    pub fn note_vote(&mut self, clock: Clock) {
+        self.fetch_at = self.fetch_at.max(clock.monotonic + 3 * self.timing.delay_bound_ns / 2);
+    }
+
     /// Returns true if a `FETCH` must be sent now.
     #[inline]
     pub fn start_fetch(&mut self, head_period: Period, clock: Clock) -> bool {

@@ -276,6 +276,7 @@ impl Replica {
         }
         let Window { previous, slots, recovery_pool, .. } = &mut self.window;
         let (loop_id, epoch, milestones) = (self.loop_id, head.epoch, &mut self.milestones);
+        let (retransmission, clock) = (&mut self.retransmission, self.clock);
         let mut send = |slot, recipients, body: Body| {
             effects.send_message(recipients, &Message { loop_id, voters, epoch, slot, body });
         };
@@ -288,6 +289,7 @@ impl Replica {
                 Body::Status(..) => milestones.needed_recovery = true,
                 _ => {}
             }
+            retransmission.note_vote(clock);
             send(head.slot + 1, recipients, body);
         })
     }
