@@ -31,14 +31,21 @@ enum Purpose {
 }
 
 /// A lane's less urgent work, published so that idle workers find it without the lock.
-#[derive(Default)]
+/// Times are monotonic.
 struct Backlog {
-    has_slow_decided_step: AtomicBool,
+    /// From this time a decided slow step may take any worker that has nothing urgent; [`Time::MAX`] if there is none.
+    slow_step_at: AtomicI64,
     has_slow_candidate: AtomicBool,
-    /// Agreement is in progress on a loop with a quick step.
-    has_quick_candidate: AtomicBool,
-    /// Monotonic.
+    /// The tick of the first period that a loop with a quick step has not decided.
+    busy_from: AtomicI64,
     background_at: AtomicI64,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        let [slow_step_at, busy_from, background_at] = [Time::MAX, 0, 0].map(AtomicI64::new);
+        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at }
+    }
 }
 
 struct Shared {
@@ -127,8 +134,10 @@ impl ReplicaService {
         let clock = host.read_clock();
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
         duty.announce_work(board, lane_index, clock.monotonic + timeout);
-        if self.steps.is_slow() {
+        if self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             duty.leave_lanes(board, host);
+        } else if self.steps.is_slow() {
+            host.wake_workers();
         }
         if self.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {
             self.outbox.send_messages(node, lane, sender, caused_at, host);
@@ -188,7 +197,7 @@ impl ReplicaService {
                 .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
-        state.publish_status(lane, &self.shared.backlogs[lane_index]);
+        state.publish_status(lane, &self.shared.backlogs[lane_index], clock);
         lane.record_block(block, host);
         Some((task.unwrap_or(Task::None), caused_at))
     }
@@ -198,13 +207,10 @@ impl ReplicaService {
         host.note_work(Work::Sign);
     }
 
-    /// A slow candidate cannot be interrupted. It may start only where it delays no other loop's agreement, and only
-    /// if a worker stays free for whatever is decided meanwhile.
-    fn start_speculation(&mut self, board: &Board<ReplicaShard>, usual_lanes: &[usize]) -> bool {
-        let Shared { backlogs, speculating_count } = &*self.shared;
-        let admit = |count| (count + 1 < board.node.worker_count).then_some(count + 1);
-        self.is_speculating = !usual_lanes.iter().any(|&index| backlogs[index].has_quick_candidate.load(Relaxed))
-            && speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
+    /// A slow candidate cannot be interrupted, so a worker must stay free for whatever is decided meanwhile.
+    fn start_speculation(&mut self, worker_count: usize) -> bool {
+        let admit = |count| (count + 1 < worker_count).then_some(count + 1);
+        self.is_speculating = self.shared.speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
         self.is_speculating
     }
 
@@ -217,22 +223,26 @@ impl ReplicaService {
     /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
     fn find_background_work(&mut self, station: &Station<ReplicaShard>, now: Time) -> Result<(usize, Purpose), Time> {
         let (board, duty) = (&*station.board, &station.duty);
-        let find_lane = |has_work: fn(&Backlog) -> &AtomicBool| {
-            (0..board.lanes.len())
-                .find(|&i| has_work(&self.shared.backlogs[i]).load(Relaxed) && !board.lanes[i].is_locked())
-        };
-        if let Some(lane_index) = find_lane(|backlog| &backlog.has_slow_decided_step) {
-            return Ok((lane_index, Purpose::SlowStep(Priority::Decided)));
+        // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
+        let is_finished =
+            duty.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
+        let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !board.lanes[*index].is_locked());
+        let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
+        let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
+        if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
+            return Ok((slow_lane_index, Purpose::SlowStep(Priority::Decided)));
         }
-        if let Some(lane_index) = find_lane(|backlog| &backlog.has_slow_candidate)
-            && self.start_speculation(board, &duty.usual_lanes)
+        let candidate_lane =
+            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|x| x.0);
+        if let Some(lane_index) =
+            candidate_lane.filter(|_| is_finished && self.start_speculation(board.node.worker_count))
         {
             return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
         }
         let lanes = duty.get_open_lanes(board, now).filter(|&index| !board.lanes[index].is_locked());
         match lanes.map(|index| (self.shared.backlogs[index].background_at.load(Relaxed), index)).min() {
             Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
-            next => Err(next.map_or(Time::MAX, |(background_at, _)| background_at)),
+            next => Err(next.map_or(slow_step_at, |(background_at, _)| background_at.min(slow_step_at))),
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::lane::{Lane, get_datagram_rate};
 use crate::link::{Datagram, Inbox};
 use crate::{DropReason, Host, Node, Role, Shard, Work};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
-use quorumloop_wire::{BatchBuilder, Kind, LoopId, Message, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
+use quorumloop_wire::{BatchBuilder, Kind, LoopId, Message, Period, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Visits in a row that may only store input, while a backlog is read.
@@ -29,6 +29,10 @@ impl LoopSet {
     #[inline]
     pub fn set_member(&mut self, index: usize, is_member: bool) {
         self.0 = self.0 & !(1 << index) | u64::from(is_member) << index;
+    }
+
+    fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
     }
 
     fn is_empty(self) -> bool {
@@ -58,8 +62,6 @@ struct Pending {
     decided_steps: LoopSet,
     likely_steps: LoopSet,
     alternative_steps: LoopSet,
-    /// Loops whose open slot has not been decided, though its period has started.
-    undecided: LoopSet,
     outputs: LoopSet,
     early_outputs: LoopSet,
     unsigned_checkpoints: LoopSet,
@@ -75,6 +77,8 @@ pub struct ReplicaShard {
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_loops: LoopSet,
+    /// The period of each loop's last decided slot.
+    decided_periods: Vec<Period>,
     /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
     wake_times: Vec<Time>,
     wake_at: Time,
@@ -108,6 +112,7 @@ impl ReplicaShard {
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_loops: LoopSet::EMPTY,
+            decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             oldest_output_at: 0,
@@ -239,7 +244,7 @@ impl ReplicaShard {
             replica.set_clock(clock, effects);
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
-            self.pending.undecided.set_member(index, replica.is_agreeing());
+            self.decided_periods[index] = replica.get_head().1;
             self.pending.early_outputs.set_member(index, replica.has_early_output());
             if replica.take_chore_notice() {
                 replica.save_certificate(|bytes| {
@@ -415,15 +420,21 @@ impl ReplicaShard {
     }
 
     /// Tells the other workers when this lane has which work.
-    pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog) {
+    pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
         let is_ready = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         let pending = &self.pending;
-        backlog.has_slow_decided_step.store(self.has_waiting_step(true, Priority::Decided), Relaxed);
+        let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
+        backlog
+            .slow_step_at
+            .store(if self.has_waiting_step(true, Priority::Decided) { slow_step_at } else { Time::MAX }, Relaxed);
         backlog.has_slow_candidate.store(self.has_waiting_step(true, Priority::Alternative), Relaxed);
-        backlog.has_quick_candidate.store(!pending.undecided.select(self.slow_loops, false).is_empty(), Relaxed);
+        let quick_periods =
+            self.decided_periods.iter().enumerate().filter(|(index, _)| !self.slow_loops.contains(*index));
+        let decided_period = quick_periods.map(|(_, &period)| period).min().unwrap_or(Period::MAX - 1);
+        backlog.busy_from.store(self.timing.get_tick(decided_period + 1) - clock.get_offset(), Relaxed);
         let is_ready =
             self.has_waiting_step(false, Priority::Alternative) || pending.certificates.iter().any(|x| !x.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };

@@ -176,12 +176,6 @@ impl Replica {
         self.membership.get_voters(self.is_voting())
     }
 
-    /// True if this replica has voted in the open slot.
-    #[inline]
-    pub fn is_agreeing(&self) -> bool {
-        self.milestones.observed_at != 0
-    }
-
     fn is_unreplicated(&self) -> bool {
         self.settings.mode == ExecutionMode::Unreplicated
     }
