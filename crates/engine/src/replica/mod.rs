@@ -8,7 +8,7 @@ mod steps;
 
 use crate::budget::Budget;
 use crate::lane::Lane;
-use crate::schedule::{Board, Service, Station, create_workers};
+use crate::schedule::{Service, Station, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use outbox::{Outbox, VisitEffects};
 use quorumloop_protocol::Priority;
@@ -134,7 +134,7 @@ impl ReplicaService {
         let clock = host.read_clock();
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
         duty.announce_work(board, lane_index, clock.monotonic + timeout);
-        if self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
+        if self.is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             duty.leave_lanes(board, host);
         } else if self.steps.is_slow() {
             host.wake_workers();
