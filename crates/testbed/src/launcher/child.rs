@@ -38,6 +38,8 @@ pub(super) struct Launch {
     pub secret_key: [u8; 32],
     pub addresses: Vec<SocketAddr>,
     pub plan: Plan,
+    /// The core of each worker; empty to let the kernel choose.
+    pub cores: Vec<usize>,
 }
 
 /// Runs until it is killed.
@@ -68,7 +70,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =
         assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
-    let scheduling = Scheduling { polling: launch.plan.polling, cores: Vec::new(), is_real_time: false };
+    let scheduling = Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: false };
     let inject_disk_fault = move || {
         let time = origin().map_or(-1, |origin| read_system_clock().monotonic - origin);
         match find_disk_fault(&setup.scenario, node_id, time) {

@@ -2,6 +2,7 @@
 
 mod child;
 mod collector;
+mod cores;
 mod plan;
 mod process;
 
@@ -49,6 +50,7 @@ pub fn run_scenario(
     is_interrupted: &AtomicBool,
     show_status: impl FnMut(Status) + Send,
 ) -> Result<Report> {
+    let reservation = cores::CoreReservation::reserve_cores(&plan, scenario.get_node_count());
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
     let (shard_count, clock_offset) =
@@ -71,6 +73,7 @@ pub fn run_scenario(
             secret_key: secret_key.0,
             addresses: addresses.clone(),
             plan,
+            cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(node_id)),
         };
         NodeProcess::new(launch, rings[usize::from(node_id)].get_file().try_clone()?)
     };

@@ -44,7 +44,7 @@ impl Plan {
         let replica_worker_count =
             scenario.worker_count.unwrap_or(device_worker_count.max(1 + usize::from(has_slow_steps)));
         let thread_count = scenario.replica_node_count * replica_worker_count + 2 * device_worker_count;
-        let can_poll = polling_count > 0 && thread_count + 2 <= core_count;
+        let can_poll = polling_count > 0 && thread_count + 2 <= core_count && super::cores::are_cores_free();
         let polling = scenario.polling.unwrap_or(if can_poll { Polling::Busy } else { Polling::Sleep });
         Self { core_count, replica_worker_count, device_worker_count, polling }
     }
