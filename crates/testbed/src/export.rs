@@ -6,6 +6,7 @@ use crate::manifest::{Manifest, Setup};
 use crate::recording::RecordingReader;
 use crate::scenario::find_replica_number;
 use anyhow::{Context, Result, bail};
+use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
 use quorumloop_wire::{
@@ -13,6 +14,8 @@ use quorumloop_wire::{
     SignedBatch, Time, decode_floats,
 };
 use serde::{Serialize, Serializer};
+use serde_json::ser::Formatter;
+use serde_json::value::{RawValue, to_raw_value};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -47,10 +50,18 @@ struct Hex<T>(T);
 
 impl<T: AsRef<[u8]>> Serialize for Hex<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let bytes = self.0.as_ref();
+        serializer.serialize_bytes(self.0.as_ref())
+    }
+}
+
+/// Compact JSON with bytes as a hexadecimal string, which needs no scan for characters to escape.
+struct HexFormatter;
+
+impl Formatter for HexFormatter {
+    fn write_byte_array<W: Write + ?Sized>(&mut self, writer: &mut W, bytes: &[u8]) -> io::Result<()> {
         let digits = &mut [0; 2 * u8::MAX as usize][..2 * bytes.len()];
         hex::encode_to_slice(bytes, digits).expect("there are two digits per byte");
-        serializer.serialize_str(str::from_utf8(digits).expect("hexadecimal digits are ASCII"))
+        [b"\"", &*digits, b"\""].into_iter().try_for_each(|part| writer.write_all(part))
     }
 }
 
@@ -72,7 +83,7 @@ enum Line<'a> {
         source: usize,
         replica: usize,
         digest: Hex<[u8; 8]>,
-        readings: Floats<'a>,
+        readings: &'a RawValue,
     },
     Decision {
         r#loop: LoopId,
@@ -155,7 +166,7 @@ struct Printer<'a, W: Write> {
 
 impl<W: Write> Printer<'_, W> {
     fn print_line(&mut self, line: &Line) -> io::Result<()> {
-        serde_json::to_writer(&mut self.output, line)?;
+        line.serialize(&mut serde_json::Serializer::with_formatter(&mut self.output, HexFormatter))?;
         self.output.write_all(b"\n")
     }
 
@@ -168,17 +179,23 @@ impl<W: Write> Printer<'_, W> {
     }
 
     fn flush_frames(&mut self, shard: &Shard, r#loop: LoopId, state: &mut LoopState) -> io::Result<()> {
-        for (source, variants) in state.frames.iter_mut().enumerate() {
-            for (bytes, &node) in variants.iter_mut().zip(&shard.replicas).filter(|(bytes, _)| !bytes.is_empty()) {
-                if let Some(period) = self.find_period(state.frame_period) {
+        if let Some(period) = self.find_period(state.frame_period) {
+            for (source, variants) in state.frames.iter().enumerate() {
+                let copies = variants.iter().zip(&shard.replicas).filter(|(bytes, _)| !bytes.is_empty());
+                let copies: ArrayVec<_, REPLICA_COUNT> = copies.collect();
+                // Usually all replicas got the same readings, which are then hashed and formatted once.
+                for group in copies.chunk_by(|first, second| first.0 == second.0) {
+                    let bytes = group[0].0;
                     let digest = truncate_digest(&Digest::compute_for_frame(state.frame_period, source, bytes));
-                    let (replica, digest, readings) =
-                        (get_replica_number(node), Hex(digest.to_be_bytes()), Floats(bytes));
-                    self.print_line(&Line::Frame { r#loop, period, source, replica, digest, readings })?;
+                    let readings = &to_raw_value(&Floats(bytes))?;
+                    for &(_, &node) in group {
+                        let (replica, digest) = (get_replica_number(node), Hex(digest.to_be_bytes()));
+                        self.print_line(&Line::Frame { r#loop, period, source, replica, digest, readings })?;
+                    }
                 }
-                bytes.clear();
             }
         }
+        state.frames.as_flattened_mut().iter_mut().for_each(Vec::clear);
         Ok(())
     }
 

@@ -185,7 +185,7 @@ impl EpochLog {
     /// Executes the slots that follow the last executed one. It skips a missing slot once `wait_count` follow it.
     #[inline]
     pub fn execute_slots(&mut self, frames: &mut FrameStore, wait_count: SlotIndex, context: &mut Context) {
-        loop {
+        while !context.statistics.probe.excludes_loop(context.loop_id) {
             match search_sequence(&self.slots, self.executed.slot + 1, |slot| slot.index) {
                 Ok(position) => self.execute_slot(position, frames, context),
                 Err(position) => {

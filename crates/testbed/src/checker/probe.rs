@@ -44,6 +44,12 @@ pub struct Probe {
 }
 
 impl Probe {
+    /// True if another loop is probed. Then the steps of `loop_id` need no re-execution, but its times are still evidence.
+    #[inline]
+    pub(super) fn excludes_loop(&self, loop_id: LoopId) -> bool {
+        self.loop_id.is_some_and(|probed| probed != loop_id)
+    }
+
     #[inline]
     pub(super) fn note_step(&mut self, loop_id: LoopId, create_step: impl FnOnce() -> Step) {
         if self.loop_id == Some(loop_id) {

@@ -158,6 +158,7 @@ impl ShardChecker {
             (Record::Repeated, _) => {
                 statistics.repeat_count += u64::from(self.reporter.periods.contains(&visit.period))
             }
+            (Record::Frame { sample, .. }, SENSOR_ROLE) if statistics.probe.excludes_loop(sample.loop_id) => {}
             (Record::Frame { sample, .. }, SENSOR_ROLE) => {
                 let index = self.get_loop_index(sample.loop_id)?;
                 self.loops[index].history.frames.store_frame(&sample);
