@@ -18,7 +18,7 @@ pub struct ReplayArguments {
     /// The loop to re-execute
     #[arg(long = "loop", value_name = "N")]
     loop_id: LoopId,
-    /// Explain this period, counted from 0 at the start of the recording
+    /// Explain this period: counted from 0 at the start of the recording, or absolute
     #[arg(long, value_name = "K", allow_negative_numbers = true)]
     period: Option<Period>,
     /// Write each period's inputs, setpoints and outcome to this file

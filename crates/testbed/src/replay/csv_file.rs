@@ -10,8 +10,20 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-const FIXED_COLUMNS: [&str; 10] =
-    ["period", "time_s", "outcome", "miss_cause", "latency_us", "voters", "epoch", "slot", "reexecution", "state_hash"];
+const FIXED_COLUMNS: [&str; 12] = [
+    "period",
+    "absolute_period",
+    "time_s",
+    "outcome",
+    "miss_cause",
+    "latency_us",
+    "voters",
+    "epoch",
+    "slot",
+    "reexecution",
+    "state_hash",
+    "command_sequence",
+];
 
 pub struct CsvFile<'a> {
     subject: Subject<'a>,
@@ -75,6 +87,7 @@ impl<'a> CsvFile<'a> {
         });
         [
             Some(row.period.to_string()),
+            Some(row.absolute_period.to_string()),
             Some((self.subject.setup.scenario.timing.get_tick(row.period) as f64 / 1e9).to_string()),
             Some(if row.miss.is_some() { "missed" } else { "applied" }.into()),
             row.miss.map(|miss| get_variant_name(miss.cause)),
@@ -85,6 +98,7 @@ impl<'a> CsvFile<'a> {
             reexecution.map(String::from),
             // Without the prefix, a spreadsheet would round a hash that has only decimal digits.
             step.map(|step| format!("0x{:016x}", step.outcome.state_hash)),
+            row.find_command().map(|command| command.sequence.to_string()),
         ]
     }
 

@@ -31,7 +31,7 @@ pub struct Event {
 
 pub struct Evidence<'a> {
     subject: Subject<'a>,
-    /// From time 0.
+    /// As requested: from time 0, or absolute.
     pub period: Period,
     /// `None` until the start, and if the period is out of range.
     absolute_period: Option<Period>,
@@ -83,7 +83,8 @@ impl<'a> Evidence<'a> {
     /// Takes every entry that is not a block. `periods` are the absolute ones from time 0, if that is known.
     pub fn note_entry(&mut self, entry: Entry, periods: &Range<Period>) {
         self.first_period = periods.start;
-        self.absolute_period = periods.start.checked_add(self.period).filter(|period| periods.contains(period));
+        let candidates = [periods.start.saturating_add(self.period), self.period];
+        self.absolute_period = candidates.into_iter().find(|period| periods.contains(period));
         let (Entry::Process { node, change, at }, Some(tick)) = (entry, self.find_tick()) else { return };
         let text = match change {
             ProcessChange::Created => "was started",
@@ -116,15 +117,8 @@ impl<'a> Evidence<'a> {
             Record::Decision(decision) if is_requested(decision.loop_id, decision.period) => {
                 self.note_decision(node, clock, time, &decision)
             }
-            Record::Votes { replica, payload } => {
-                let statements = SignedBatch::parse(payload).into_iter().flat_map(|batch| batch.get_statements());
-                let statements = statements.filter_map(|bytes| OutputStatement::parse(bytes).ok());
-                for statement in statements.filter(|x| is_requested(x.loop_id, x.period)) {
-                    let signer = subject.format_replicas(ReplicaSet::from_replica(replica));
-                    let text = format!("verified the vote of {signer} for {}", format_floats(statement.setpoints));
-                    self.push_event(time, node, text, create_claim(statement.setpoints, None));
-                }
-            }
+            Record::Votes { replica, payload } => self.note_votes(node, time, replica, payload, "verified"),
+            Record::SurplusVotes { replica, payload } => self.note_votes(node, time, replica, payload, "did not need"),
             Record::Applied { loop_id, period, voters, delay, setpoints, .. } if is_requested(loop_id, period) => {
                 let text =
                     format!("applied {}, signed by {}", format_floats(setpoints), subject.format_replicas(voters));
@@ -139,6 +133,18 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    fn note_votes(&mut self, node: NodeId, time: Time, replica: usize, payload: &[u8], verb: &str) {
+        let (subject, period) = (self.subject, self.absolute_period);
+        let statements = SignedBatch::parse(payload).into_iter().flat_map(|batch| batch.get_statements());
+        let statements = statements.filter_map(|bytes| OutputStatement::parse(bytes).ok());
+        for statement in statements.filter(|x| x.loop_id == subject.loop_id && Some(x.period) == period) {
+            let signer = subject.format_replicas(ReplicaSet::from_replica(replica));
+            let kind = if statement.early_slot.is_some() { "early vote" } else { "vote" };
+            let text = format!("{verb} the {kind} of {signer} for {}", format_floats(statement.setpoints));
+            self.push_event(time, node, text, create_claim(statement.setpoints, None));
+        }
+    }
+
     fn push_event(&mut self, time: Time, node: NodeId, text: String, claim: Option<Claim>) {
         if self.events.len() < EVENT_COUNT_MAX {
             self.events.push(Event { time, node, text, claim });
@@ -149,13 +155,14 @@ impl<'a> Evidence<'a> {
 
     fn format_frame(&self, source: usize, digest: u64) -> String {
         let sources = &self.subject.setup.cluster.program.get_description().sources;
-        let name = sources.get(source).map_or("?", |source| &source.name);
+        let name = sources.get(source).map_or("command", |source| &source.name);
         format!("{name}={}", if digest == 0 { "absent".into() } else { format_digest(digest) })
     }
 
     fn note_decision(&mut self, node: NodeId, clock: Clock, time: Time, decision: &Decision) {
         let Decision { milestones, position, setpoints, state_hash, .. } = *decision;
-        let frames = decision.frames[..self.subject.shard.sources.len()].iter().enumerate();
+        let frames = decision.frames.iter().enumerate();
+        let frames = frames.filter(|&(source, &digest)| source < self.subject.shard.sources.len() || digest != 0);
         let frames: Vec<_> = frames.map(|(source, &digest)| self.format_frame(source, digest)).collect();
         let ballot = if milestones.needed_recovery { ", after a recovery ballot" } else { "" };
         let stages = [

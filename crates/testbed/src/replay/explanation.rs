@@ -5,6 +5,7 @@ use super::evidence::{Claim, Event, Evidence};
 use super::rows::Row;
 use crate::checker::{Miss, Reexecution, Step};
 use crate::report::get_variant_name;
+use quorumloop_controller::Command;
 use quorumloop_wire::decode_floats;
 use std::fmt::{self, Formatter};
 
@@ -37,7 +38,9 @@ impl Explanation<'_> {
     fn write_verdict(&self, formatter: &mut Formatter) -> fmt::Result {
         let (timing, period) = (self.subject.setup.scenario.timing, self.row.period);
         let (time_s, deadline_us) = (timing.get_tick(period) as f64 / 1e9, timing.period_ns / 1000);
-        write!(formatter, "loop {}, period {period} (at {time_s} s): ", self.subject.loop_id)?;
+        let time =
+            self.subject.find_utc_time(self.row.absolute_period).map_or(format!("{time_s} s"), |x| x.to_string());
+        write!(formatter, "loop {}, period {period} (at {time}): ", self.subject.loop_id)?;
         let Some(Miss { cause, stage, node }) = self.row.miss else {
             let latency_us = self.row.actuation.as_ref().and_then(|actuation| actuation.latency).unwrap_or(0) / 1000;
             return writeln!(formatter, "applied after {latency_us} us of {deadline_us}");
@@ -104,6 +107,9 @@ impl Explanation<'_> {
         for (source, readings) in description.sources.iter().zip(&step.readings) {
             let names = source.channel_indexes.iter().map(|&index| &description.channels[index].name);
             write_values(formatter, &source.name, names, readings)?;
+        }
+        if let Some(Command { sequence, values, .. }) = self.row.find_command() {
+            writeln!(formatter, "  command   sequence={sequence} values={values:?}")?;
         }
         write_values(formatter, "output", description.setpoints.iter().map(|x| &x.name), &step.setpoints)
     }

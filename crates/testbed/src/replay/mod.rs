@@ -12,10 +12,11 @@ pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, get_true_time};
 use crate::entry::Entry;
-use crate::manifest::{Manifest, Setup};
+use crate::manifest::{Driver, Manifest, Setup};
 use crate::recording::RecordingReader;
 use crate::scenario::get_node_name;
 use anyhow::{Context, Result};
+use chrono::{DateTime, Utc};
 use csv_file::CsvFile;
 use evidence::Evidence;
 use explanation::Explanation;
@@ -28,7 +29,7 @@ use std::path::Path;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Request<'a> {
     pub loop_id: LoopId,
-    /// The period to explain, counted from time 0.
+    /// The period to explain, counted from time 0 or absolute. Absolute periods are far above any count.
     pub period: Option<Period>,
     pub csv_path: Option<&'a Path>,
 }
@@ -60,6 +61,12 @@ struct Subject<'a> {
 impl Subject<'_> {
     fn get_name(&self, node: NodeId) -> String {
         get_node_name(node)
+    }
+
+    /// Returns the tick of `absolute_period`, unless the time is virtual or the run never started.
+    fn find_utc_time(&self, absolute_period: Period) -> Option<DateTime<Utc>> {
+        let is_real = self.setup.manifest.driver == Driver::Run && absolute_period > 0;
+        is_real.then(|| DateTime::from_timestamp_nanos(self.setup.scenario.timing.get_tick(absolute_period)))
     }
 
     /// Lists the names of the nodes that hold `replicas`.
@@ -96,7 +103,7 @@ impl Results<'_> {
             let row = self.rows.take_row(absolute_period, miss);
             self.summary.note_row(&row);
             self.csv_file.as_mut().map_or(Ok(()), |file| file.write_row(&row))?;
-            if self.requested_period == Some(row.period) {
+            if self.requested_period.is_some_and(|period| period == row.period || period == absolute_period) {
                 self.requested_row = Some(row);
             }
         }
@@ -153,6 +160,7 @@ impl<'a> Replayer<'a> {
         self.results.drain_probe(&mut self.checker.finish(&self.coverage).probe)?;
         let Results { mut summary, csv_file, requested_row, .. } = self.results;
         csv_file.map_or(Ok(()), CsvFile::finish)?;
+        summary.start_time = self.subject.find_utc_time(self.coverage.scheduled_periods.start);
         summary.is_complete = self.coverage.is_complete();
         let Some(evidence) = self.evidence else { return Ok(Replay { summary, explanation: None }) };
         let row = requested_row.with_context(|| {

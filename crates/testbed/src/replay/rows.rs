@@ -1,6 +1,7 @@
 //! Holds a period's step and actuation until the checker's verdict on it, which is at most some thousand periods later.
 
 use crate::checker::{Miss, Step};
+use quorumloop_controller::{COMMAND_SOURCE, Command};
 use quorumloop_engine::{Record, Timing};
 use quorumloop_wire::{LoopId, Period, ReplicaSet, Time};
 use std::collections::BTreeMap;
@@ -20,11 +21,19 @@ pub struct Actuation {
 pub struct Row {
     /// From time 0.
     pub period: Period,
+    pub absolute_period: Period,
     pub miss: Option<Miss>,
     /// `None` if the replicas skipped the period.
     pub step: Option<Step>,
     /// `None` if the actuator recorded nothing.
     pub actuation: Option<Actuation>,
+}
+
+impl Row {
+    /// The operator command that was part of the decided input.
+    pub fn find_command(&self) -> Option<Command> {
+        Command::decode(&self.step.as_ref()?.readings[COMMAND_SOURCE])
+    }
 }
 
 pub struct RowQueue {
@@ -73,7 +82,13 @@ impl RowQueue {
         discard_before(&mut self.actuations, period);
         let actuation = self.actuations.values().next().filter(|(first_period, _)| *first_period <= period);
         let actuation = actuation.map(|(_, actuation)| actuation.clone());
-        Row { period: period - self.periods.start, miss, step: self.steps.remove(&period), actuation }
+        Row {
+            period: period - self.periods.start,
+            absolute_period: period,
+            miss,
+            step: self.steps.remove(&period),
+            actuation,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use super::rows::Row;
 use crate::checker::{Reexecution, Step};
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
+use chrono::{DateTime, Utc};
 use quorumloop_wire::{LoopId, Period};
 use std::fmt;
 use std::ops::Range;
@@ -11,6 +12,8 @@ use std::ops::Range;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     pub loop_id: LoopId,
+    /// Time 0; `None` in a simulation.
+    pub start_time: Option<DateTime<Utc>>,
     pub period_count: u64,
     pub missed_count: u64,
     /// The first runs of consecutive misses with one cause.
@@ -57,7 +60,8 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { loop_id, period_count, missed_count, reproduced_count, skipped_count, difference_count, .. } = *self;
-        writeln!(formatter, "loop {loop_id}: {period_count} periods, {missed_count} missed")?;
+        let start = self.start_time.map(|time| format!(" from {time}")).unwrap_or_default();
+        writeln!(formatter, "loop {loop_id}: {period_count} periods{start}, {missed_count} missed")?;
         let mut unlisted_count = missed_count;
         for (Range { start, end }, cause) in &self.miss_runs {
             let periods =

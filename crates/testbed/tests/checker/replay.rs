@@ -94,6 +94,11 @@ fn an_applied_period_shows_who_got_which_frame_and_who_computed_a_wrong_result()
 }
 
 #[test]
+fn an_absolute_period_number_names_the_same_period() {
+    assert_eq!(explain_period(&FAULTY_RUN, FAULTY_RUN.first_period + 55), explain_period(&FAULTY_RUN, 55));
+}
+
+#[test]
 fn a_state_that_the_inputs_do_not_give_is_a_difference() {
     let trace = FAULTY_RUN.edit_records(|origin, record| match record {
         Record::Decision(decision) if origin.period == 30 => decision.state_hash ^= 1,
@@ -138,4 +143,12 @@ fn bad_arguments_are_errors_that_name_the_value() {
         expect_line(&format!("{:#}", replay_loop(directory, loop_id, period, csv_path).unwrap_err()), &[expected]);
     }
     assert_eq!(replay_loop(directory, 0, None, None).unwrap().summary.period_count, 100);
+}
+
+#[test]
+fn an_operator_command_is_shown_and_re_executed() {
+    let command = "command = [{ at_ms = 20, values = [100, 0, 1], sequence = 7 }]";
+    let text = explain_period(&Trace::simulate_text(&(format_scenario(40, 4, &[]) + command)), 10);
+    expect_line(&text, &["command", "sequence=7 values=[100.0, 0.0, 1.0]"]);
+    expect_line(&text, &["re-execution reproduces"]);
 }
