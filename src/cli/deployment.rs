@@ -88,15 +88,15 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
     Ok(ExitCode::SUCCESS)
 }
 
+/// Sends the log to standard error, unless the program has set its own subscriber. `RUST_LOG` selects the level.
+pub fn start_logging() {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    _ = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr).try_init();
+}
+
 impl NodeArguments {
-    /// Also sends the log to standard error, unless the program has set its own subscriber.
     pub fn open_daemon(self, kind: NodeKind, registry: &Registry) -> Result<Daemon> {
-        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-        _ = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_target(false)
-            .with_writer(std::io::stderr)
-            .try_init();
+        start_logging();
         let Self { name, configuration, key_file, data_directory } = self;
         let options =
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };

@@ -3,6 +3,7 @@
 mod benchmark;
 mod check_controller;
 mod deployment;
+mod operations;
 mod progress;
 mod replay;
 mod testbed;
@@ -46,6 +47,14 @@ enum Command {
     Sensor(deployment::NodeArguments),
     /// Run an actuator node until SIGTERM
     Actuator(deployment::NodeArguments),
+    /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
+    Preflight(operations::PreflightArguments),
+    /// Show the state of every node and site; exit with 1 unless all is well
+    Status(operations::StatusArguments),
+    /// Give a replica a new key and address in the configuration, to replace its host
+    Replace(operations::ReplaceArguments),
+    /// Merge the recordings of deployed nodes into one
+    Merge(operations::MergeArguments),
     /// The node's name is an argument only so that process listings show it
     #[command(name = CHILD_COMMAND, hide = true)]
     Child { name: String },
@@ -65,6 +74,10 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),
         Command::Sensor(arguments) => deployment::run_sensor(arguments, registry),
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry),
+        Command::Preflight(arguments) => operations::check_host(arguments, registry),
+        Command::Status(arguments) => operations::show_status(arguments, registry),
+        Command::Replace(arguments) => operations::replace_host(arguments, registry),
+        Command::Merge(arguments) => operations::merge_directory(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
     result.unwrap_or_else(|error| {

@@ -1,5 +1,6 @@
 //! The command `replay`.
 
+use super::operations::with_recording;
 use super::testbed::LibraryArguments;
 use anyhow::Result;
 use clap::Args;
@@ -32,7 +33,8 @@ pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<Exi
     let ReplayArguments { directory, loop_id, period, csv_path, library } = arguments;
     let registry = &library.select_registry(registry)?;
     let request = Request { loop_id, period, csv_path: csv_path.as_deref() };
-    let Replay { summary, explanation } = replay_directory(&directory, registry, request)?;
+    let Replay { summary, explanation } =
+        with_recording(&directory, registry, |directory| replay_directory(directory, registry, request))?;
     let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
     match writeln!(io::stdout(), "{explanation}{summary}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),

@@ -1,9 +1,11 @@
 //! The commands `run`, `simulate`, `check` and `export`.
 
+use super::operations::with_recording;
 use super::progress::ProgressDisplay;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::{Registration, Registry, TRACE_EVENT_KIND};
+use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::launcher::{Plan, count_cores, get_default_loop_count, run_scenario};
 use quorumloop_testbed::monitor::{Monitor, check_directory};
 use quorumloop_testbed::report::Report;
@@ -62,7 +64,7 @@ impl LibraryArguments {
 
 #[derive(Args)]
 pub struct CheckArguments {
-    /// The output directory of a run or a simulation
+    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     #[command(flatten)]
@@ -71,7 +73,7 @@ pub struct CheckArguments {
 
 #[derive(Args)]
 pub struct ExportArguments {
-    /// The output directory of a run or a simulation
+    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// Only these loops, such as 0,5,88
@@ -156,12 +158,15 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
     let registry = &arguments.library.select_registry(registry)?;
-    Ok(print_report(&check_directory(&arguments.directory, registry)?, &arguments.directory))
+    let report = with_recording(&arguments.directory, registry, |directory| check_directory(directory, registry))?;
+    Ok(print_report(&report, &arguments.directory))
 }
 
 pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
     let registry = &arguments.library.select_registry(registry)?;
     let (directory, loops) = (&arguments.directory, arguments.loops.as_deref());
-    quorumloop_testbed::export::export_directory(directory, registry, loops, std::io::stdout().lock())?;
+    with_recording(directory, registry, |directory| {
+        export_directory(directory, registry, loops, std::io::stdout().lock())
+    })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -17,7 +17,7 @@ pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
 pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
 /// Consecutive loops on the same nodes. They share datagrams, signatures and, within a node, a lock.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Shard {
     pub id: ShardId,
     pub loops: Range<LoopId>,

@@ -11,7 +11,7 @@ mod storage;
 mod system;
 
 pub use host::{SystemHost, read_system_clock};
-pub use network::{Network, NetworkError};
+pub use network::{Network, NetworkError, SOCKET_BUFFER_SIZE};
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, draw_random_bytes};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};

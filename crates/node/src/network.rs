@@ -16,7 +16,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
-const SOCKET_BUFFER_SIZE: usize = 1 << 20;
+pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
 /// One send is limited to 65,507 bytes.
 const SEGMENT_COUNT_MAX: usize = 44;
 

@@ -87,8 +87,9 @@ impl Draft {
 
 /// Writes nothing unless the configuration is valid and none of its files exists.
 pub fn create_deployment(directory: &Path, blueprint: &Blueprint, registry: &Registry) -> Result<Configuration> {
-    let shard_count_max = blueprint.sites.len() * blueprint.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX);
-    let port_spacing = shard_count_max.clamp(1, u16::MAX.into()).next_multiple_of(PORT_SPACING);
+    let shard_count_max =
+        blueprint.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX).saturating_mul(blueprint.sites.len());
+    let port_spacing = (shard_count_max.min(u16::MAX.into()) + blueprint.replicas.len()).next_multiple_of(PORT_SPACING);
     let mut draft = Draft { port_spacing, ..Draft::default() };
     let (text, path) = (draft.format_file(blueprint)?, directory.join(FILE_NAME));
     let configuration = Configuration::parse(&text, &path, registry)?;

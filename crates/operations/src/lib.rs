@@ -9,8 +9,16 @@ mod daemon;
 pub mod init;
 pub mod keys;
 pub mod management;
+pub mod metrics;
+pub mod observer;
+pub mod preflight;
+pub mod recording;
+mod replacement;
+pub mod report;
 mod server;
+pub mod status;
 
 pub use address::Address;
 pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 pub use daemon::{Daemon, DaemonOptions};
+pub use replacement::replace_replica;

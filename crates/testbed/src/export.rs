@@ -2,7 +2,7 @@
 
 use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
 use crate::entry::Entry;
-use crate::manifest::{Manifest, Setup};
+use crate::manifest::{Manifest, NodeKeys, Setup};
 use crate::recording::RecordingReader;
 use crate::scenario::find_replica_number;
 use anyhow::{Context, Result, bail};
@@ -11,7 +11,7 @@ use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
 use quorumloop_wire::{
     Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
-    SignedBatch, Time, decode_floats,
+    SignedBatch, Time, VerifyingKey, decode_floats,
 };
 use serde::{Serialize, Serializer};
 use serde_json::ser::Formatter;
@@ -217,6 +217,17 @@ impl<W: Write> Printer<'_, W> {
     }
 }
 
+/// A node has several keys only if its host was replaced.
+fn find_signing_key<'a>(setup: &'a Setup, node_id: NodeId, batch: &SignedBatch) -> &'a [u8] {
+    let has_signed = |keys: &&NodeKeys| {
+        let parts =
+            batch.compute_root(&mut MerkleTree::default()).ok().zip(VerifyingKey::new(node_id, &(*keys).into()).ok());
+        parts.is_some_and(|(root, key)| root.verify_signature(&setup.cluster.id, node_id, &key))
+    };
+    let keys = setup.get_alternative_keys(node_id).find(has_signed);
+    &keys.unwrap_or(&setup.manifest.nodes[usize::from(node_id)]).signing_key
+}
+
 fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, index: usize) -> SignedVote<'a> {
     let signed = SignedBatch::parse(&batch.payload).expect("the payload was parsed before it was stored");
     let leaf_index = usize::from(signed.proof.first_index) + index;
@@ -224,7 +235,7 @@ fn create_signed_vote<'a>(setup: &'a Setup, node_id: NodeId, batch: &'a Batch, i
     SignedVote {
         replica: get_replica_number(node_id),
         node_id,
-        public_key: Hex(&setup.cluster.public_keys[usize::from(node_id)].signing),
+        public_key: Hex(find_signing_key(setup, node_id, &signed)),
         cluster_id: Hex(&setup.cluster.id),
         slot: OutputStatement::parse(statement).ok().and_then(|vote| vote.early_slot),
         statement: Hex(statement),

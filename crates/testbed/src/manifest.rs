@@ -1,10 +1,10 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
-use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_replica_node};
+use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Registration, Registry};
-use quorumloop_engine::{Cluster, place_loops};
-use quorumloop_wire::{ClusterId, PublicKey, SecretKey, Time};
+use quorumloop_engine::{Cluster, Shard, place_loops};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -45,6 +45,30 @@ pub struct Manifest {
     pub shard_count_min: usize,
     /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
     pub monotonic_offset: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deployment: Option<Deployment>,
+}
+
+/// What a scenario cannot say about a recording that was merged from deployed nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deployment {
+    /// By node id.
+    pub node_names: Vec<String>,
+    pub shards: Vec<Shard>,
+    /// Keys that a node had before or after its host was replaced.
+    pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+}
+
+impl From<PublicKey> for NodeKeys {
+    fn from(key: PublicKey) -> Self {
+        Self { signing_key: key.signing, exchange_key: key.exchange }
+    }
+}
+
+impl From<&NodeKeys> for PublicKey {
+    fn from(keys: &NodeKeys) -> Self {
+        Self { signing: keys.signing_key, exchange: keys.exchange_key }
+    }
 }
 
 /// A manifest, interpreted.
@@ -65,8 +89,7 @@ impl Manifest {
         shard_count_min: usize,
         monotonic_offset: Option<Time>,
     ) -> Self {
-        let public_keys = secret_keys.iter().map(SecretKey::derive_public_key);
-        let nodes = public_keys.map(|key| NodeKeys { signing_key: key.signing, exchange_key: key.exchange }).collect();
+        let nodes = secret_keys.iter().map(|key| key.derive_public_key().into()).collect();
         Self {
             version: VERSION,
             driver,
@@ -77,6 +100,7 @@ impl Manifest {
             nodes,
             shard_count_min,
             monotonic_offset,
+            deployment: None,
         }
     }
 
@@ -124,6 +148,17 @@ impl Setup {
         Self::from_scenario(manifest, scenario)
     }
 
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        let name = self.manifest.deployment.as_ref().and_then(|x| x.node_names.get(usize::from(node)));
+        name.cloned().unwrap_or_else(|| get_node_name(node))
+    }
+
+    /// The keys that `node` had besides the one in the cluster.
+    pub fn get_alternative_keys(&self, node: NodeId) -> impl Iterator<Item = &NodeKeys> {
+        let keys = self.manifest.deployment.iter().flat_map(|deployment| &deployment.alternative_keys);
+        keys.filter(move |(owner, _)| *owner == node).map(|(_, keys)| keys)
+    }
+
     fn from_scenario(manifest: Manifest, scenario: Scenario) -> Result<Self> {
         let registration = scenario.registration.clone();
         ensure!(
@@ -136,14 +171,23 @@ impl Setup {
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
         let sources = vec![SENSOR_NODE; registration.program.get_description().sources.len()];
+        let shards = match &manifest.deployment {
+            Some(deployment) => deployment.shards.clone(),
+            None => place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
+        };
+        let loop_count = shards.iter().try_fold(0, |start, x| (x.loops.start == start).then_some(x.loops.end));
+        ensure!(
+            loop_count == Some(scenario.loop_count as LoopId),
+            "{FILE_NAME}: the shards do not hold the loops in order"
+        );
         let cluster = Cluster::new(
             manifest.cluster_id,
             registration.program.clone(),
             scenario.timing,
             scenario.mode,
             scenario.candidate_limit,
-            place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
-            manifest.nodes.iter().map(|x| PublicKey { signing: x.signing_key, exchange: x.exchange_key }).collect(),
+            shards,
+            manifest.nodes.iter().map(PublicKey::from).collect(),
         )?
         .with_early_votes(scenario.early_votes);
         let cluster = Cluster { ride_through: scenario.ride_through, ..cluster };

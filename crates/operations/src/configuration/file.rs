@@ -14,6 +14,7 @@ pub struct RootTable {
     #[serde(with = "hex")]
     pub cluster_id: ClusterId,
     pub controller: String,
+    pub controller_library: Option<PathBuf>,
     pub period_us: f64,
     pub delay_bound_us: f64,
     pub candidate_limit: Option<usize>,

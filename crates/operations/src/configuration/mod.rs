@@ -57,6 +57,8 @@ pub struct Site {
 #[derive(Clone, Debug)]
 pub struct Configuration {
     pub path: PathBuf,
+    /// The TOML source.
+    pub text: String,
     pub cluster: Arc<Cluster>,
     pub registration: Registration,
     /// By node id.
@@ -81,25 +83,65 @@ impl fmt::Display for NodeKind {
 }
 
 impl Configuration {
+    /// Loads the `controller_library`, if the file names one.
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse(&text, path, registry)
+        let text = read_text(path)?;
+        let convert_text = || {
+            let table = RootTable::parse(&text)?;
+            let registration = match &table.controller_library {
+                Some(library) => {
+                    &Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library))?
+                }
+                None => registry.get(&table.controller)?,
+            };
+            Self::convert_table(table, &text, path, registration)
+        };
+        convert_text().with_context(|| path.display().to_string())
     }
 
-    /// `path` names the text in errors, and relative paths in the text start at its directory.
+    /// `path` names the text in errors, and relative paths in the text start at its directory. The text may come from
+    /// a recording, so no library is loaded: `registry` must have the controller.
     pub fn parse(text: &str, path: &Path, registry: &Registry) -> Result<Self> {
-        let result = RootTable::parse(text).and_then(|table| Self::convert_table(table, path, registry));
-        result.with_context(|| path.display().to_string())
+        let convert_table = |table: RootTable| {
+            let registration = registry.get(&table.controller)?;
+            Self::convert_table(table, text, path, registration)
+        };
+        RootTable::parse(text).and_then(convert_table).with_context(|| path.display().to_string())
     }
 
-    fn convert_table(table: RootTable, path: &Path, registry: &Registry) -> Result<Self> {
-        let registration = registry.get(&table.controller)?.clone();
+    /// Parses an edited version of this configuration's file.
+    pub fn parse_revision(&self, text: &str) -> Result<Self> {
+        let convert_table = |table| Self::convert_table(table, text, &self.path, &self.registration);
+        RootTable::parse(text).and_then(convert_table).with_context(|| self.path.display().to_string())
+    }
+
+    /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
+    pub fn find_incompatibility(&self, other: &Self) -> Option<&'static str> {
+        let (left, right) = (&self.cluster, &other.cluster);
+        let differences = [
+            ("cluster_id", left.id != right.id),
+            ("controller", left.program.get_fingerprint() != right.program.get_fingerprint()),
+            ("period_us", left.settings.timing.period_ns != right.settings.timing.period_ns),
+            ("delay_bound_us", left.settings.timing != right.settings.timing),
+            ("the list of nodes", !self.nodes.iter().map(|x| &x.name).eq(other.nodes.iter().map(|x| &x.name))),
+            ("the placement of loops", left.shards != right.shards),
+        ];
+        differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
+    }
+
+    fn convert_table(table: RootTable, text: &str, path: &Path, registration: &Registration) -> Result<Self> {
+        let name = &registration.program.get_description().name;
+        ensure!(
+            table.controller == *name,
+            "controller is {:?}, but the loaded controller is {name:?}",
+            table.controller
+        );
         let timing = convert_timing(&table)?;
         let candidate_limit = table.candidate_limit.unwrap_or(DEFAULT_CANDIDATE_LIMIT);
         check_range("candidate_limit", candidate_limit, 1..=64)?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
-        check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=4096)?;
+        check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=256)?;
         check_range("the number of [[site]] tables", table.site.len(), 1..=8192)?;
 
         let nodes = list_nodes(&table)?;
@@ -113,7 +155,8 @@ impl Configuration {
         Ok(Self {
             path: path.into(),
             cluster: Arc::new(cluster),
-            registration,
+            text: text.into(),
+            registration: registration.clone(),
             nodes,
             sites,
             operator_public_key: table.operator_public_key,
@@ -144,6 +187,12 @@ impl Configuration {
         let peers = self.cluster.get_shards_of(node_id).flat_map(|shard| shard.get_peers(node_id));
         peers.collect::<std::collections::BTreeSet<_>>().into_iter().map(|peer| self.get_node(peer))
     }
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // Follows a byte order mark, and otherwise assumes UTF-8.
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into())
 }
 
 fn convert_timing(table: &RootTable) -> Result<Timing> {

@@ -9,7 +9,7 @@ use quorumloop_engine::{Shard, place_loops};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{HashMap, HashSet};
 
-const LOOP_COUNT_MAX: usize = 1_000_000;
+const LOOP_COUNT_MAX: usize = 100_000;
 
 /// Each site continues the round robin over the replica nodes where the previous site left it.
 pub fn place_sites(

@@ -45,8 +45,8 @@ pub fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &Publi
 }
 
 pub fn check_ports(nodes: &[NodeConfiguration], cluster: &Cluster) -> Result<()> {
-    // The TCP port after the first is the default for metrics.
-    let count_ports = |node: &NodeConfiguration| cluster.get_shards_of(node.id).count().max(2);
+    // One port per shard, and one for probes.
+    let count_ports = |node: &NodeConfiguration| cluster.get_shards_of(node.id).count() + 1;
     let mut ranges: Vec<_> = nodes.iter().map(|x| (x, usize::from(x.address.port) + count_ports(x) - 1)).collect();
     ranges.sort_by_key(|(node, _)| &node.address);
     for (index, &(NodeConfiguration { name, address, .. }, last_port)) in ranges.iter().enumerate() {

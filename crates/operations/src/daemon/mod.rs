@@ -1,25 +1,36 @@
 //! A deployed node: the engine's threads, and the normal-priority threads that observe and manage them.
 
+mod alarms;
+mod peers;
 mod scheduling;
+mod supervisor;
+mod telemetry;
+
+pub(crate) use scheduling::plan_workers;
 
 use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
+use crate::metrics::{format_metrics, serve_metrics};
+use crate::preflight::probe::{resolve_probe_address, start_responder};
+use crate::report::ReportRequest;
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, ensure};
+use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
     create_sensor_workers,
 };
-use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors};
-use quorumloop_wire::LoopId;
-use signal_hook::consts::{SIGINT, SIGTERM};
-use std::net::TcpListener;
+use quorumloop_node::{
+    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, read_system_clock,
+};
+use quorumloop_wire::{LoopId, SecretKey, Time};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use supervisor::{Signals, supervise_node};
+use telemetry::Telemetry;
 
 #[derive(Clone, Debug)]
 pub struct DaemonOptions {
@@ -40,27 +51,50 @@ pub struct Daemon {
     open_node: OpenNode,
     scheduling: Scheduling,
     management_listener: TcpListener,
+    metrics_listener: TcpListener,
+    peers: Peers,
+    secret_key: SecretKey,
+    data_directory: PathBuf,
+    signals: Signals,
+    created_at: Time,
 }
 
 impl Daemon {
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
+        let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
         let configuration = Arc::new(Configuration::read_file(&options.configuration_path, registry)?);
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key)?;
-        let addresses = configuration.nodes.iter().map(|x| x.address.resolve_host()).collect::<Result<Vec<_>>>()?;
-        let management_listener = bind_listener(addresses[usize::from(node.id)], "management")?;
+        let peers = Peers::resolve_addresses(&configuration, &node)?;
+        let address = peers.get_address(node.id);
+        let management_listener = bind_listener(address, "management")?;
+        let metrics_listener = bind_listener(resolve_metrics_address(&node, address)?, "metrics")?;
+        start_responder(resolve_probe_address(&configuration, &node)?, peers.create_host_filter())?;
         let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
         std::fs::create_dir_all(data_directory)
             .with_context(|| format!("cannot create {}", data_directory.display()))?;
 
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let (worker_count, scheduling) = scheduling::plan_workers(&configuration, &node, core_count);
-        let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &addresses);
+        let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
+        let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &peers.get_addresses());
         let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
         let open_node = OpenNode::open(settings, RecordRings::create(cluster, node_id)?)?;
-        Ok(Self { configuration, node, handlers: Handlers::default(), open_node, scheduling, management_listener })
+        Ok(Self {
+            configuration,
+            node,
+            handlers: Handlers::default(),
+            open_node,
+            scheduling,
+            management_listener,
+            metrics_listener,
+            peers,
+            secret_key: secret_key.clone(),
+            data_directory: data_directory.clone(),
+            signals,
+            created_at,
+        })
     }
 
     pub fn get_engine_node(&self) -> &Node {
@@ -127,22 +161,33 @@ impl Daemon {
     }
 
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
-        let is_stopping = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, is_stopping.clone())?;
-        }
-        self.handlers.start_serving(self.management_listener, self.open_node.host.get_node().keyring.clone())?;
-        let report_disk = |alarm| match alarm {
-            Some(error) => tracing::error!("cannot save checkpoints: {error}"),
-            None => tracing::info!("checkpoints are saved again"),
+        let Self { configuration, node, mut handlers, open_node, .. } = self;
+        let host = open_node.host.clone();
+        let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
+        let observer = telemetry.observer.clone();
+        let report_disk = move |alarm: Option<std::io::Error>| {
+            observer.lock_observer().totals.checkpoint_alarm = alarm.map(|error| error.to_string());
         };
-        let runtime = self.open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
-        tracing::info!("{} is running at {}: {}", self.node.name, self.node.address, runtime.policy);
-        while !is_stopping.load(Relaxed) {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        drop(runtime);
-        tracing::info!("{} has stopped", self.node.name);
+        let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
+
+        let observer = telemetry.observer.clone();
+        handlers.add_handler(move |ReportRequest| Ok(observer.create_report()));
+        handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
+        let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
+        let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
+        serve_metrics(self.metrics_listener, move || format_metrics(&configuration, &node, &observer.create_report()))?;
+        tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);
+
+        supervise_node(&host, self.peers, &self.secret_key, &telemetry, &self.signals);
+        // The workers stop first, so that the recording has their last records.
+        drop((runtime, telemetry));
+        tracing::info!("{name} has stopped");
         Ok(())
     }
+}
+
+/// By default, loopback at the port after the node's own.
+fn resolve_metrics_address(node: &NodeConfiguration, address: SocketAddr) -> Result<SocketAddr> {
+    let ip = if address.ip().is_loopback() { address.ip() } else { Ipv4Addr::LOCALHOST.into() };
+    node.metrics_address.as_ref().map_or(Ok(SocketAddr::new(ip, address.port() + 1)), |x| x.resolve_host())
 }

@@ -3,11 +3,12 @@
 //! Ed25519 would take half of the checker's time, so the roots of votes are verified many at a time. See
 //! `journal/checker.md`.
 
+use crate::manifest::Setup;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use quorumloop_engine::{Cluster, Shard};
+use quorumloop_engine::Shard;
 use quorumloop_wire::{
     Certificate, ClusterId, KeyError, MerkleTree, NodeId, Period, Proof, Root, SignedBatch, VerifyingKey,
 };
@@ -21,6 +22,8 @@ const QUEUE_CAPACITY: usize = 64;
 struct Signer {
     node: NodeId,
     key: VerifyingKey,
+    /// Of a replaced host. Their signatures fail the sum of equations, and are then verified one by one.
+    alternative_keys: Vec<VerifyingKey>,
     key_bytes: [u8; 32],
     key_point: EdwardsPoint,
     /// Roots that are verified or queued.
@@ -55,12 +58,17 @@ pub struct SignatureVerifier {
 }
 
 impl SignatureVerifier {
-    pub fn new(cluster: &Cluster, shard: &Shard) -> Result<Self, KeyError> {
+    pub fn new(setup: &Setup, shard: &Shard) -> Result<Self, KeyError> {
+        let cluster = &setup.cluster;
         let signers = shard.replicas.iter().map(|&node| {
             let public_key = &cluster.public_keys[usize::from(node)];
             Ok(Signer {
                 node,
                 key: VerifyingKey::new(node, public_key)?,
+                alternative_keys: setup
+                    .get_alternative_keys(node)
+                    .map(|keys| VerifyingKey::new(node, &keys.into()))
+                    .collect::<Result<_, _>>()?,
                 key_bytes: public_key.signing,
                 key_point: CompressedEdwardsY(public_key.signing)
                     .decompress()
@@ -128,7 +136,8 @@ impl SignatureVerifier {
     }
 
     fn verify_root(&self, replica: usize, root: &Root) -> bool {
-        root.verify_signature(&self.cluster_id, self.signers[replica].node, &self.signers[replica].key)
+        let Signer { node, key, alternative_keys, .. } = &self.signers[replica];
+        std::iter::once(key).chain(alternative_keys).any(|key| root.verify_signature(&self.cluster_id, *node, key))
     }
 
     fn verify_statement(&mut self, replica: usize, proof: &Proof, statement: &[u8]) -> bool {
@@ -160,10 +169,12 @@ mod tests {
         let mut registry = quorumloop_controller::Registry::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let scenario = Scenario::parse("loop_count = 1", "test", &registry).unwrap();
-        let mut cluster = (*Simulator::new(&scenario, &registry).unwrap().setup.cluster).clone();
+        let mut setup = Simulator::new(&scenario, &registry).unwrap().setup.clone();
+        let mut cluster = (*setup.cluster).clone();
         let secret_keys: Vec<_> = (0..cluster.public_keys.len()).map(|node| SecretKey([node as u8; 32])).collect();
         cluster.public_keys = secret_keys.iter().map(SecretKey::derive_public_key).collect();
-        let mut verifier = SignatureVerifier::new(&cluster, &cluster.shards[0]).unwrap();
+        setup.cluster = cluster.clone().into();
+        let mut verifier = SignatureVerifier::new(&setup, &cluster.shards[0]).unwrap();
         for index in 0..12 {
             let (replica, node) = (index % 4, cluster.shards[0].replicas[index % 4]);
             let keyring = Keyring::new(cluster.id, node, &secret_keys[usize::from(node)], []).unwrap();

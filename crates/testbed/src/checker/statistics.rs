@@ -6,7 +6,6 @@ use crate::monitor::Progress;
 use crate::report::{
     Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
 };
-use crate::scenario::get_node_name;
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
@@ -194,7 +193,7 @@ impl Statistics {
             dropped: self.drop_counts.into_iter().map(|(reason, count)| (reason.get_name().into(), count)).collect(),
             alarms: Alarms {
                 stalled_loops: self.stalled_loops.into_iter().collect(),
-                disk: coverage.disk_alarm_nodes.iter().map(|&node| get_node_name(node)).collect(),
+                disk: coverage.disk_alarm_nodes.iter().map(|&node| setup.get_node_name(node)).collect(),
             },
             cpu_core_count: usage.cpu_core_count,
             memory_mib_max: usage.memory_mib_max,
@@ -206,7 +205,11 @@ impl Statistics {
             is_complete: coverage.is_complete(),
             is_recording_over_budget: false,
             miss_attribution: attribution
-                .map(|((stage, node), missed_count)| Attribution { stage, node: get_node_name(node), missed_count })
+                .map(|((stage, node), missed_count)| Attribution {
+                    stage,
+                    node: setup.get_node_name(node),
+                    missed_count,
+                })
                 .collect(),
             missed_periods: missed_periods.map(|(period, loop_count)| MissedPeriod { period, loop_count }).collect(),
             miss_histogram_ms: self.miss_histogram_ms,

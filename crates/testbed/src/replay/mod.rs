@@ -14,7 +14,6 @@ use crate::checker::{Checker, Coverage, Probe, get_true_time};
 use crate::entry::Entry;
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::recording::RecordingReader;
-use crate::scenario::get_node_name;
 use anyhow::{Context, Result};
 use chrono::{DateTime, Utc};
 use csv_file::CsvFile;
@@ -60,7 +59,7 @@ struct Subject<'a> {
 
 impl Subject<'_> {
     fn get_name(&self, node: NodeId) -> String {
-        get_node_name(node)
+        self.setup.get_node_name(node)
     }
 
     /// Returns the tick of `absolute_period`, unless the time is virtual or the run never started.

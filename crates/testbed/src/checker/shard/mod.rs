@@ -91,7 +91,7 @@ impl ShardChecker {
             shard: shard.clone(),
             timing: scenario.timing,
             reporter: Reporter { setup: setup.clone(), periods: 0..0, findings },
-            verifier: SignatureVerifier::new(cluster, shard)?,
+            verifier: SignatureVerifier::new(setup, shard)?,
             loops: loops.collect(),
             nodes: std::array::from_fn(|role| NodeState::new(scenario, shard, role)),
             timeline: Timeline::default(),

@@ -1,0 +1,62 @@
+//! Logs each alarm of a node once when it starts and once when it ends.
+
+use crate::Configuration;
+use crate::report::NodeReport;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct AlarmLog {
+    /// The details of each active alarm, by its subject.
+    alarms: BTreeMap<String, String>,
+}
+
+fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<String, String> {
+    let mut alarms = BTreeMap::new();
+    let get_name = |node_id| &configuration.get_node(node_id).name;
+    for (&id, shard_report) in &report.shards {
+        let shard = &configuration.cluster.shards[usize::from(id)];
+        let loops = format!("on loops {} to {}", shard.loops.start, shard.loops.end - 1);
+        for (&peer, refusal) in shard_report.links.iter().filter_map(|(peer, link)| Some((peer, link.refusal?))) {
+            let details = format!(
+                "{}; this node has {}",
+                refusal.get_description(),
+                report.settings.describe_expectation(refusal)
+            );
+            alarms.insert(format!("refusing {}", get_name(peer)), details);
+        }
+        if shard_report.votes.is_some() && shard_report.controlled_loop_count < shard.loops.len() {
+            alarms.entry("holding safe setpoints".into()).or_insert(format!("no agreed setpoints {loops}"));
+            continue;
+        }
+        for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
+            if votes.contradicting_loop_count > 0 {
+                alarms.entry(format!("{} disagrees", get_name(replica))).or_insert(format!("false setpoints {loops}"));
+            } else if votes.matching_loop_count < shard.loops.len() {
+                let subject = format!("redundancy lost without {}", get_name(replica));
+                alarms.entry(subject).or_insert(format!("no timely votes {loops}"));
+            }
+        }
+    }
+    let stall = (!report.stalled_loops.is_empty()).then(|| format!("loops {:?}", report.stalled_loops));
+    let others = [
+        ("no decisions", stall),
+        ("cannot save checkpoints", report.checkpoint_alarm.clone()),
+        ("cannot record", report.recording_alarm.clone()),
+    ];
+    alarms.extend(others.into_iter().filter_map(|(subject, details)| Some((subject.into(), details?))));
+    alarms
+}
+
+impl AlarmLog {
+    /// `report` must be the node's own.
+    pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) {
+        let alarms = list_alarms(configuration, report);
+        for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
+            tracing::warn!("{subject}: {details}");
+        }
+        for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
+            tracing::info!("cleared: {subject}");
+        }
+        self.alarms = alarms;
+    }
+}

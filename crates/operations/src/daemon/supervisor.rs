@@ -1,0 +1,64 @@
+//! The main thread of a running node: signals, reloads and the log.
+
+use super::alarms::AlarmLog;
+use super::peers::Peers;
+use super::telemetry::Telemetry;
+use quorumloop_node::SystemHost;
+use quorumloop_wire::SecretKey;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ALARM_INTERVAL: Duration = Duration::from_millis(500);
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Signals {
+    is_stopping: Arc<AtomicBool>,
+    needs_reload: Arc<AtomicBool>,
+}
+
+impl Signals {
+    pub fn catch_signals() -> io::Result<Self> {
+        let signals = Self::default();
+        let Self { is_stopping, needs_reload } = &signals;
+        for (signal, flag) in [(SIGINT, is_stopping), (SIGTERM, is_stopping), (SIGHUP, needs_reload)] {
+            signal_hook::flag::register(signal, flag.clone())?;
+        }
+        Ok(signals)
+    }
+}
+
+/// Returns on SIGTERM or SIGINT.
+pub fn supervise_node(
+    host: &SystemHost,
+    mut peers: Peers,
+    secret_key: &SecretKey,
+    telemetry: &Telemetry,
+    signals: &Signals,
+) {
+    let (mut alarm_log, mut logged_at, mut resolved_at) = (AlarmLog::default(), Instant::now(), Instant::now());
+    while !signals.is_stopping.load(Relaxed) {
+        if signals.needs_reload.swap(false, Relaxed) {
+            match peers.reload_configuration(host, secret_key) {
+                Ok(()) => {
+                    telemetry.note_configuration(&peers.configuration);
+                    tracing::info!("reloaded {}", peers.configuration.path.display());
+                }
+                Err(error) => tracing::error!("keeping the previous configuration: {error:#}"),
+            }
+        }
+        if logged_at.elapsed() >= ALARM_INTERVAL {
+            alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
+            logged_at = Instant::now();
+        }
+        if resolved_at.elapsed() >= RESOLVE_INTERVAL {
+            peers.refresh_addresses(host);
+            resolved_at = Instant::now();
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

@@ -1,0 +1,155 @@
+//! A node's report in the Prometheus text format, and the HTTP endpoint for it. `docs/operations.md` lists the metrics.
+
+use crate::report::{Deadlines, LATENCY_BUCKET_COUNT, NodeReport, VoteCounts};
+use crate::server::start_server;
+use crate::{Configuration, NodeConfiguration};
+use quorumloop_wire::NodeId;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+
+const HTTP_REQUEST_SIZE_MAX: u64 = 8192;
+
+struct Exposition<'a> {
+    configuration: &'a Configuration,
+    node: &'a NodeConfiguration,
+    text: String,
+}
+
+impl Exposition<'_> {
+    fn start_family(&mut self, name: &str, help: &str) {
+        let kind = match name {
+            _ if name.ends_with("_total") => "counter",
+            _ if name.ends_with("_latency_seconds") => "histogram",
+            _ => "gauge",
+        };
+        self.text += &format!("# HELP quorumloop_{name} {help}\n# TYPE quorumloop_{name} {kind}\n");
+    }
+
+    /// `labels` is empty or starts with a comma. No value needs escaping: the configuration restricts names.
+    fn add_sample(&mut self, name: &str, labels: &str, value: impl Display) {
+        self.text += &format!("quorumloop_{name}{{node=\"{}\"{labels}}} {value}\n", self.node.name);
+    }
+
+    fn add_family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, impl Display)>) {
+        self.start_family(name, help);
+        samples.into_iter().for_each(|(labels, value)| self.add_sample(name, &labels, value));
+    }
+
+    fn add_value(&mut self, name: &str, help: &str, value: impl Display) {
+        self.add_family(name, help, [(String::new(), value)]);
+    }
+
+    fn add_node_metrics(&mut self, report: &NodeReport) {
+        let labels = format!(",kind=\"{}\",version=\"{}\"", self.node.kind, report.version);
+        self.add_family("node_info", "The kind and the version of the node.", [(labels, 1)]);
+        self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
+        let alarms = [("checkpoints", &report.checkpoint_alarm), ("recording", &report.recording_alarm)];
+        let alarms = alarms.map(|(data, alarm)| (format!(",data=\"{data}\""), u8::from(alarm.is_some())));
+        self.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);
+        self.add_value("lost_blocks_total", "Blocks of records that were lost.", report.counters.lost_block_count);
+    }
+
+    fn add_replica_metrics(&mut self, report: &NodeReport) {
+        let counters = &report.counters;
+        self.add_value("decisions_total", "Slots decided and executed.", counters.decision_count);
+        self.add_value("recovered_slots_total", "Slots that needed a recovery ballot.", counters.recovery_count);
+        self.add_value("rejoins_total", "Times that a loop started to vote.", counters.rejoin_count);
+        self.add_value("self_repairs_total", "Restarts of a loop from its checkpoint.", counters.self_repair_count);
+        self.add_value(
+            "stalled_loops",
+            "Loops that have decided none of the last 128 periods.",
+            report.stalled_loops.len(),
+        );
+    }
+
+    fn add_peer_metrics(&mut self, report: &NodeReport) {
+        let configuration = self.configuration;
+        let format_peer = |peer: NodeId| format!(",peer=\"{}\"", configuration.get_node(peer).name);
+        let mut refusals = BTreeMap::<NodeId, u8>::new();
+        for (&peer, link) in report.shards.values().flat_map(|shard| &shard.links) {
+            *refusals.entry(peer).or_default() |= u8::from(link.refusal.is_some());
+        }
+        let refusals = refusals.into_iter().map(|(peer, is_refused)| (format_peer(peer), is_refused));
+        self.add_family("peer_refused", "1 while the peer's key or settings differ.", refusals);
+        let late_hops = report.peers.iter().map(|(&id, peer)| (format_peer(id), peer.late_hop_count));
+        self.add_family("late_hops_total", "Receptions later than the delay bound.", late_hops);
+        let drops = report.peers.iter().flat_map(|(&id, peer)| {
+            peer.drop_counts
+                .iter()
+                .map(move |(reason, count)| (format!("{},reason=\"{reason}\"", format_peer(id)), count))
+        });
+        self.add_family("dropped_total", "Datagrams and messages that were dropped.", drops);
+    }
+
+    /// Sums `count_loops`, which gets the loop count of a shard and a replica's votes on it, by replica node.
+    fn add_vote_family(
+        &mut self,
+        name: &str,
+        help: &str,
+        report: &NodeReport,
+        count_loops: fn(usize, VoteCounts) -> usize,
+    ) {
+        let (configuration, mut counts) = (self.configuration, BTreeMap::<String, usize>::new());
+        for (&id, shard_report) in &report.shards {
+            let shard = &configuration.cluster.shards[usize::from(id)];
+            for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
+                let labels = format!(",replica=\"{}\"", configuration.get_node(replica).name);
+                *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes);
+            }
+        }
+        self.add_family(name, help, counts);
+    }
+
+    fn add_actuator_metrics(&mut self, report: &NodeReport, deadlines: &Deadlines) {
+        let help = "Loops without a recent timely vote of the replica for the applied value.";
+        self.add_vote_family("replica_absent_loops", help, report, |count, votes| count - votes.matching_loop_count);
+        let help = "Loops on which the replica has recently signed another value than the applied one.";
+        self.add_vote_family("replica_disagreeing_loops", help, report, |_, votes| votes.contradicting_loop_count);
+        self.add_value("applied_periods_total", "Loop periods with setpoints in time.", deadlines.applied_count);
+        self.add_value("missed_periods_total", "Loop periods signalled as missed.", deadlines.missed_count);
+
+        self.start_family("actuation_latency_seconds", "The time from the tick to the application.");
+        let mut count = 0;
+        for (index, bucket_count) in (1..).zip(deadlines.latency_counts) {
+            let bound_s = (report.settings.period_ns * index / LATENCY_BUCKET_COUNT as i64) as f64 / 1e9;
+            count += bucket_count;
+            self.add_sample("actuation_latency_seconds_bucket", &format!(",le=\"{bound_s}\""), count);
+        }
+        self.add_sample("actuation_latency_seconds_bucket", ",le=\"+Inf\"", count);
+        self.add_sample("actuation_latency_seconds_sum", "", deadlines.latency_sum_s);
+        self.add_sample("actuation_latency_seconds_count", "", count);
+    }
+}
+
+/// `report` must be the node's own.
+pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, report: &NodeReport) -> String {
+    let mut exposition = Exposition { configuration, node, text: String::new() };
+    exposition.add_node_metrics(report);
+    exposition.add_peer_metrics(report);
+    match &report.deadlines {
+        Some(deadlines) => exposition.add_actuator_metrics(report, deadlines),
+        None if node.kind == crate::NodeKind::Replica => exposition.add_replica_metrics(report),
+        None => {}
+    }
+    exposition.text
+}
+
+/// Answers `GET /metrics` until the process exits.
+pub(crate) fn serve_metrics(
+    listener: TcpListener,
+    format_body: impl Fn() -> String + Send + Sync + 'static,
+) -> io::Result<()> {
+    start_server("metrics", listener, move |connection| {
+        let lines = BufReader::new(Read::by_ref(connection).take(HTTP_REQUEST_SIZE_MAX)).lines();
+        let header =
+            lines.take_while(|line| !line.as_ref().is_ok_and(String::is_empty)).collect::<io::Result<Vec<_>>>()?;
+        let is_found = header.first().is_some_and(|line| line.split([' ', '?']).take(2).eq(["GET", "/metrics"]));
+        let (status, body) =
+            if is_found { ("200 OK", format_body()) } else { ("404 Not Found", "Use /metrics\n".into()) };
+        let fields =
+            format!("Content-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\nConnection: close", body.len());
+        Ok(connection.write_all(format!("HTTP/1.1 {status}\r\n{fields}\r\n\r\n{body}").as_bytes())?)
+    })
+}

@@ -1,0 +1,184 @@
+//! Reduces a node's records to its [`NodeReport`], from which status, metrics and alarms all derive.
+
+mod deadlines;
+mod votes;
+
+pub use deadlines::RECENT_DURATION_S;
+
+use crate::report::{LinkReport, NodeReport, PeerReport, Refusal, ShardReport, VoteCounts};
+use deadlines::DeadlineCounter;
+use quorumloop_engine::{Block, Clock, DropReason, Node, Record, Shard, WITNESS_PERIODS};
+use quorumloop_wire::{
+    DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root, ShardId, SignedBatch, Time,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use votes::LoopVotes;
+
+/// Evidence that a peer works expires after this many periods, or after [`EVIDENCE_TIMEOUT_MIN`] if that is longer.
+/// Two witness periods are less than twice [`WITNESS_PERIODS`] apart, so one late vote changes nothing.
+const EVIDENCE_PERIODS: Period = 4 * WITNESS_PERIODS;
+const EVIDENCE_TIMEOUT_MIN: Time = 250_000_000;
+/// A false vote counts against a replica for this long, so that a scrape sees even a single one.
+const CONTRADICTION_TIMEOUT: Time = 30_000_000_000;
+
+#[derive(Clone, Copy, Default)]
+struct LinkState {
+    /// Monotonic.
+    heard_at: Option<Time>,
+    refusal: Option<(Refusal, Time)>,
+}
+
+struct ShardState {
+    shard: Shard,
+    links: BTreeMap<NodeId, LinkState>,
+    /// Empty unless the node is the actuator.
+    loops: Vec<LoopVotes>,
+    /// By replica index: the last root of surplus votes whose signature was valid.
+    verified_roots: [Option<Root>; REPLICA_COUNT],
+}
+
+/// Takes the blocks of one node, each shard's in order. It reads no clock, so it also works in virtual time.
+pub struct Observer {
+    node: Node,
+    shards: BTreeMap<ShardId, ShardState>,
+    deadlines: DeadlineCounter,
+    stalled_loops: BTreeSet<LoopId>,
+    tree: MerkleTree,
+    /// Holds the counters and the alarms. [`Self::create_report`] adds what depends on the time.
+    pub totals: NodeReport,
+}
+
+impl Observer {
+    pub fn new(node: &Node) -> Self {
+        let create_state = |shard: &Shard| ShardState {
+            shard: shard.clone(),
+            links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
+            loops: vec![LoopVotes::default(); if shard.actuator == node.get_id() { shard.loops.len() } else { 0 }],
+            verified_roots: [None; _],
+        };
+        Self {
+            node: node.clone(),
+            shards: node.get_shards().map(|shard| (shard.id, create_state(shard))).collect(),
+            deadlines: DeadlineCounter::default(),
+            stalled_loops: BTreeSet::new(),
+            tree: MerkleTree::default(),
+            totals: NodeReport::new(&node.cluster),
+        }
+    }
+
+    pub fn observe_block(&mut self, shard: ShardId, bytes: &[u8]) -> Result<(), DecodeError> {
+        let block = Block::parse(bytes)?;
+        let clock = block.clock;
+        for record in block {
+            self.observe_record(shard, clock, record?);
+        }
+        Ok(())
+    }
+
+    fn observe_record(&mut self, shard: ShardId, clock: Clock, record: Record) {
+        let timing = self.node.cluster.settings.timing;
+        let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
+        match record {
+            Record::Decision(decision) => {
+                self.totals.counters.decision_count += 1;
+                self.totals.counters.recovery_count += u64::from(decision.milestones.needed_recovery);
+                self.stalled_loops.remove(&decision.loop_id);
+            }
+            Record::Stalled { loop_id, .. } => _ = self.stalled_loops.insert(loop_id),
+            Record::Rejoined { .. } => self.totals.counters.rejoin_count += 1,
+            Record::Restarted { .. } => self.totals.counters.self_repair_count += 1,
+            Record::Votes { replica, payload } => state.note_votes(replica, payload, timing.get_period(clock.now)),
+            Record::SurplusVotes { replica, payload }
+                if state.verify_votes(&self.node, replica, payload, &mut self.tree) =>
+            {
+                state.note_votes(replica, payload, timing.get_period(clock.now))
+            }
+            Record::Applied { loop_id, epoch, period, delay, setpoints, .. } => {
+                let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
+                votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
+                let latency = clock.now + delay - timing.get_tick(period);
+                self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
+            }
+            Record::Missed { period_count, .. } => self.deadlines.count_misses(period_count as u64, clock.monotonic),
+            Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
+            Record::LateHop { peer, .. } => self.open_peer(peer).late_hop_count += 1,
+            Record::Dropped { peer, reason, count } => {
+                if let Some(refusal) = find_refusal(reason) {
+                    state.links.entry(peer).or_default().refusal = Some((refusal, clock.monotonic));
+                }
+                *self.open_peer(peer).drop_counts.entry(reason.get_name().into()).or_default() += u64::from(count);
+            }
+            _ => {}
+        }
+    }
+
+    fn open_peer(&mut self, peer: NodeId) -> &mut PeerReport {
+        self.totals.peers.entry(peer).or_default()
+    }
+
+    pub fn create_report(&self, clock: Clock) -> NodeReport {
+        let timing = self.node.cluster.settings.timing;
+        let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
+        let is_within = |period: Period, timeout: Time| (clock.now - timing.get_tick(period)).abs() <= timeout;
+        let report_link = |link: &LinkState| {
+            let is_heard = link.heard_at.is_some_and(|time| clock.monotonic - time <= timeout);
+            let refusal = link.refusal.filter(|(_, time)| !is_heard && clock.monotonic - time <= timeout);
+            LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal) }
+        };
+        let report_shard = |state: &ShardState| {
+            let count_loops =
+                |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|x| predicate(x)).count();
+            let count_votes = |replica: usize| VoteCounts {
+                matching_loop_count: count_loops(&|x| is_within(x.voters[replica].matched_period, timeout)),
+                contradicting_loop_count: count_loops(&|x| {
+                    is_within(x.voters[replica].contradicted_period, CONTRADICTION_TIMEOUT)
+                }),
+            };
+            ShardReport {
+                links: state.links.iter().map(|(&peer, link)| (peer, report_link(link))).collect(),
+                controlled_loop_count: count_loops(&|votes| is_within(votes.get_applied_period(), timeout)),
+                votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
+            }
+        };
+        let is_actuator = self.shards.values().any(|state| !state.loops.is_empty());
+        NodeReport {
+            shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
+            deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
+            stalled_loops: self.stalled_loops.iter().copied().collect(),
+            ..self.totals.clone()
+        }
+    }
+}
+
+impl ShardState {
+    /// The actuator checked only the MAC of surplus votes, and a vote with a bad signature is of no use.
+    fn verify_votes(&mut self, node: &Node, replica: usize, payload: &[u8], tree: &mut MerkleTree) -> bool {
+        let Ok(root) = SignedBatch::parse(payload).and_then(|batch| batch.compute_root(tree)) else { return false };
+        let (signer, verified) = (self.shard.replicas[replica], &mut self.verified_roots[replica]);
+        let is_valid = *verified == Some(root)
+            || root.verify_signature(&node.cluster.id, signer, node.keyring.get_verifying_key(signer));
+        *verified = is_valid.then_some(root);
+        is_valid
+    }
+
+    fn note_votes(&mut self, replica: usize, payload: &[u8], current_period: Period) {
+        let Ok(batch) = SignedBatch::parse(payload) else { return };
+        let votes = batch.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok());
+        // A correct replica's early vote can differ from the decision, and its final vote follows anyway.
+        for vote in votes.filter(|vote| vote.early_slot.is_none()) {
+            if let Some(index) = self.shard.find_loop_index(vote.loop_id) {
+                self.loops[index].note_vote(replica, &vote, current_period);
+            }
+        }
+    }
+}
+
+fn find_refusal(reason: DropReason) -> Option<Refusal> {
+    match reason {
+        DropReason::Unauthenticated => Some(Refusal::Key),
+        DropReason::ControllerDiffers => Some(Refusal::Controller),
+        DropReason::TimingDiffers => Some(Refusal::Timing),
+        DropReason::PlacementDiffers => Some(Refusal::Placement),
+        _ => None,
+    }
+}

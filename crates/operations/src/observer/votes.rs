@@ -1,0 +1,71 @@
+//! Judges each replica of a loop by comparing its signed votes with what the actuator applied.
+
+use quorumloop_engine::hash_state;
+use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT};
+
+#[derive(Clone, Copy, Default)]
+struct Vote {
+    period: Period,
+    value: (Epoch, u64),
+}
+
+impl Vote {
+    fn new(statement: &OutputStatement) -> Self {
+        Self { period: statement.period, value: (statement.epoch, hash_state(statement.setpoints)) }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct VoterHistory {
+    /// The last period for which the replica signed the applied value before the deadline.
+    pub matched_period: Period,
+    /// The last period for which it signed another value.
+    pub contradicted_period: Period,
+    /// Votes that came before the application, by the parity of their period.
+    early_votes: [Vote; 2],
+}
+
+impl VoterHistory {
+    fn compare_vote(&mut self, vote: Vote, applied: Vote, is_timely: bool) {
+        if vote.value != applied.value {
+            self.contradicted_period = vote.period;
+        } else if is_timely {
+            self.matched_period = vote.period;
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct LoopVotes {
+    applied: Vote,
+    /// By replica index.
+    pub voters: [VoterHistory; REPLICA_COUNT],
+}
+
+impl LoopVotes {
+    pub fn get_applied_period(&self) -> Period {
+        self.applied.period
+    }
+
+    pub fn note_vote(&mut self, replica: usize, statement: &OutputStatement, current_period: Period) {
+        let (vote, voter) = (Vote::new(statement), &mut self.voters[replica]);
+        if vote.period == self.applied.period {
+            voter.compare_vote(vote, self.applied, current_period <= vote.period);
+        } else if (current_period..=current_period + 1).contains(&vote.period) {
+            let earlier = std::mem::replace(&mut voter.early_votes[vote.period as usize % 2], vote);
+            if earlier.period == vote.period && earlier.value != vote.value {
+                voter.contradicted_period = current_period;
+            }
+        }
+    }
+
+    pub fn note_application(&mut self, statement: &OutputStatement) {
+        self.applied = Vote::new(statement);
+        for voter in &mut self.voters {
+            let vote = voter.early_votes[statement.period as usize % 2];
+            if vote.period == statement.period {
+                voter.compare_vote(vote, self.applied, true);
+            }
+        }
+    }
+}

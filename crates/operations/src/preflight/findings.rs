@@ -1,0 +1,163 @@
+//! Turns the measurements of `preflight` into verdicts and advice.
+
+use super::probe::ProbeSample;
+use crate::status::write_table;
+use quorumloop_engine::Timing;
+use quorumloop_node::{Polling, SOCKET_BUFFER_SIZE};
+use quorumloop_wire::Time;
+use std::fmt;
+
+/// Agreement, signatures and datagrams of one loop and period on one node, besides the control step.
+const LOOP_OVERHEAD: Time = 3_000;
+/// A fault-free period has 4 hops. Steps and stalls must fit in the rest.
+const HOP_COUNT: Time = 4;
+const LOSS_RATIO_MAX: f64 = 0.001;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Pass,
+    Warn,
+    Fail,
+}
+
+#[derive(Debug)]
+pub struct Finding {
+    pub outcome: Outcome,
+    pub subject: String,
+    pub measurement: String,
+    /// What to change; empty for a pass.
+    pub advice: String,
+}
+
+pub struct Findings {
+    pub timing: Timing,
+    pub findings: Vec<Finding>,
+}
+
+pub struct HostMeasurements {
+    pub core_count: usize,
+    pub worker_count: usize,
+    pub polling: Polling,
+    pub loop_count: usize,
+    pub step_time: Time,
+    pub stalls: Vec<Time>,
+    pub socket_buffer_size: Option<usize>,
+}
+
+#[derive(Default)]
+pub struct LinkMeasurements {
+    pub probe_count: usize,
+    pub samples: Vec<ProbeSample>,
+}
+
+fn compute_percentiles<const COUNT: usize>(mut times: Vec<Time>, percents: [f64; COUNT]) -> [Time; COUNT] {
+    times.sort_unstable();
+    let get_index = |percent: f64| (times.len().saturating_sub(1) as f64 * percent / 100.0).ceil() as usize;
+    percents.map(|percent| times.get(get_index(percent)).copied().unwrap_or(0))
+}
+
+/// Rounds up to 2 significant digits of microseconds.
+fn round_up_us(time: Time) -> u64 {
+    let time_us = time.unsigned_abs().div_ceil(1000).max(1);
+    time_us.next_multiple_of(10_u64.pow(time_us.ilog10().saturating_sub(1)))
+}
+
+fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, String)>) -> Finding {
+    let (outcome, advice) = problem.unwrap_or((Outcome::Pass, String::new()));
+    Finding { outcome, subject: subject.into(), measurement, advice }
+}
+
+pub fn judge_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
+    let HostMeasurements { core_count, worker_count, loop_count, .. } = host;
+    let hop_time = HOP_COUNT * timing.delay_bound_ns;
+    let work_time = (host.step_time + LOOP_OVERHEAD) * loop_count.div_ceil(worker_count.min(core_count)) as Time;
+    let polling = format!("{:?}", host.polling).to_lowercase();
+    let work = format!("{loop_count} loops take about {} us per period", work_time / 1000);
+    let cores = format!("{core_count} cores, {worker_count} workers, {polling} polling; {work}");
+    let overload = (hop_time + work_time > timing.period_ns).then(|| {
+        (
+            Outcome::Fail,
+            format!("add cores or hosts, or set period_us to at least {}", round_up_us(hop_time + work_time)),
+        )
+    });
+    let single_worker =
+        (worker_count < 2).then(|| (Outcome::Warn, "with 4 cores a second worker can hide stalls".into()));
+
+    let [typical, rare, worst] = compute_percentiles(host.stalls, [99.0, 99.9, 100.0]);
+    let stalls = format!("p99 {} us, p99.9 {} us, max {} us", typical / 1000, rare / 1000, worst / 1000);
+    let describe_remedy = |stall| {
+        format!("give the node cores of its own, or set period_us to at least {}", round_up_us(hop_time + stall))
+    };
+    let stall_problem = [(Outcome::Fail, rare), (Outcome::Warn, worst)]
+        .into_iter()
+        .find_map(|(outcome, stall)| (hop_time + stall > timing.period_ns).then(|| (outcome, describe_remedy(stall))));
+
+    let buffers =
+        host.socket_buffer_size.map_or("the limit cannot be read".into(), |size| format!("at most {size} bytes"));
+    let buffer_problem = host.socket_buffer_size.is_none_or(|size| size < SOCKET_BUFFER_SIZE).then(|| {
+        (
+            Outcome::Warn,
+            format!("sysctl -w net.core.rmem_max={SOCKET_BUFFER_SIZE} net.core.wmem_max={SOCKET_BUFFER_SIZE}"),
+        )
+    });
+    vec![
+        create_finding("cores", cores, overload.or(single_worker)),
+        create_finding("scheduler stalls", stalls, stall_problem),
+        create_finding("socket buffers", buffers, buffer_problem),
+    ]
+}
+
+/// A hop takes half the round trip, at its 99th percentile, plus the clock offset.
+pub fn judge_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -> Finding {
+    let subject = &format!("link to {peer_name}");
+    // The quickest probe waited least in either direction, so it gives the best estimate of the offset.
+    let Some(quickest) = link.samples.iter().min_by_key(|sample| sample.round_trip) else {
+        let advice = "run preflight or the node there at the same time; allow its UDP ports and an MTU of 1500";
+        return create_finding(subject, "no answer".into(), Some((Outcome::Fail, advice.into())));
+    };
+    let [median, slow] = compute_percentiles(link.samples.iter().map(|x| x.round_trip).collect(), [50.0, 99.0]);
+    let (offset, lost_count) =
+        (quickest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
+    let measurement = format!(
+        "round trip p50 {} us, p99 {} us; clock offset {:+} us; {lost_count} of {} probes lost",
+        median / 1000,
+        slow / 1000,
+        quickest.clock_offset / 1000,
+        link.probe_count
+    );
+    let bound_us = round_up_us(slow / 2 + offset);
+    let problem = if slow / 2 + offset <= timing.delay_bound_ns {
+        let is_lossy = lost_count as f64 > LOSS_RATIO_MAX * link.probe_count as f64;
+        is_lossy.then(|| (Outcome::Warn, "find the cause of the loss: each lost datagram can cost a deadline".into()))
+    } else if offset > slow / 2 {
+        Some((Outcome::Fail, format!("synchronize the clocks of this host and {peer_name} with PTP or chrony")))
+    } else {
+        let period_us = (8 * bound_us).max(timing.period_ns as u64 / 1000);
+        Some((
+            Outcome::Fail,
+            format!("set delay_bound_us to at least {bound_us} and period_us to at least {period_us}"),
+        ))
+    };
+    create_finding(subject, measurement, problem)
+}
+
+impl Findings {
+    pub fn has_failure(&self) -> bool {
+        self.findings.iter().any(|finding| finding.outcome == Outcome::Fail)
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let format_row =
+            |x: &Finding| [format!("{:?}", x.outcome).to_lowercase(), x.subject.clone(), x.measurement.clone()];
+        write_table(formatter, ["RESULT", "CHECK", "MEASURED"], self.findings.iter().map(format_row))?;
+        writeln!(formatter)?;
+        for finding in self.findings.iter().filter(|finding| finding.outcome != Outcome::Pass) {
+            writeln!(formatter, "{}: {}", finding.subject, finding.advice)?;
+        }
+        let [period_us, bound_us] = [self.timing.period_ns, self.timing.delay_bound_ns].map(|time| time as f64 / 1e3);
+        let verb = if self.has_failure() { "cannot" } else { "can" };
+        write!(formatter, "This host {verb} hold period_us = {period_us} and delay_bound_us = {bound_us}.")
+    }
+}

@@ -1,0 +1,98 @@
+//! Measures round trips and clock offsets with UDP probes, which a running node and `preflight` both answer.
+//!
+//! A probe has the size of the largest datagram, so it also tests the MTU. An answer is no larger than its request, and
+//! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
+
+use crate::{Configuration, NodeConfiguration};
+use anyhow::{Context, Result};
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+const REQUEST: Time = Time::from_le_bytes(*b"QLPROBE?");
+const ANSWER: Time = Time::from_le_bytes(*b"QLPROBE!");
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A probe's first words: its type, the sender's monotonic time, and the responder's shared clock.
+type Words = [Time; 3];
+
+#[derive(Clone, Copy, Debug)]
+pub struct ProbeSample {
+    pub round_trip: Time,
+    /// The peer's clock minus this host's, if both directions took equally long.
+    pub clock_offset: Time,
+}
+
+fn encode_probe(words: Words) -> [u8; DATAGRAM_SIZE_MAX] {
+    let mut bytes = [0; DATAGRAM_SIZE_MAX];
+    bytes[..size_of::<Words>()].copy_from_slice(words.map(Time::to_le_bytes).as_flattened());
+    bytes
+}
+
+fn receive_probe(socket: &UdpSocket) -> io::Result<(Option<Words>, SocketAddr)> {
+    let mut bytes = [0; DATAGRAM_SIZE_MAX];
+    let (size, sender) = socket.recv_from(&mut bytes)?;
+    let words = std::array::from_fn(|index| Time::from_le_bytes(bytes.as_chunks().0[index]));
+    Ok(((size == DATAGRAM_SIZE_MAX).then_some(words), sender))
+}
+
+/// The UDP port after those of the node's shards.
+pub fn resolve_probe_address(configuration: &Configuration, node: &NodeConfiguration) -> Result<SocketAddr> {
+    let address = node.address.resolve_host()?;
+    Ok(SocketAddr::new(address.ip(), address.port() + configuration.cluster.get_shards_of(node.id).count() as u16))
+}
+
+/// Answers the probes of the hosts that `is_allowed` until the process exits. Returns the monotonic time of the last.
+pub fn start_responder(
+    address: SocketAddr,
+    is_allowed: impl Fn(IpAddr) -> bool + Send + 'static,
+) -> Result<Arc<AtomicI64>> {
+    let socket =
+        UdpSocket::bind(address).with_context(|| format!("cannot use the UDP address {address} for probes"))?;
+    let answered_at = Arc::new(AtomicI64::new(0));
+    let published = answered_at.clone();
+    std::thread::Builder::new().name("probes".into()).spawn(move || {
+        loop {
+            if let Ok((Some([REQUEST, sent_at, _]), sender)) = receive_probe(&socket)
+                && is_allowed(sender.ip())
+            {
+                let clock = read_system_clock();
+                _ = socket.send_to(&encode_probe([ANSWER, sent_at, clock.now]), sender);
+                published.store(clock.monotonic, Relaxed);
+            }
+        }
+    })?;
+    Ok(answered_at)
+}
+
+pub struct Prober(UdpSocket);
+
+impl Prober {
+    pub fn connect(local: IpAddr, remote: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind((local, 0))?;
+        socket.connect(remote)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        Ok(Self(socket))
+    }
+
+    /// Returns `None` if the probe or its answer is lost.
+    pub fn send_probe(&self) -> Option<ProbeSample> {
+        let sent = read_system_clock();
+        self.0.send(&encode_probe([REQUEST, sent.monotonic, 0])).ok()?;
+        loop {
+            if let (Some([ANSWER, sent_at, peer_time]), _) = receive_probe(&self.0).ok()?
+                && sent_at == sent.monotonic
+            {
+                let round_trip = read_system_clock().monotonic - sent_at;
+                return Some(ProbeSample {
+                    round_trip,
+                    clock_offset: peer_time.saturating_sub(sent.now + round_trip / 2),
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
+
+use super::source::{Source, TimedEntry};
+use super::{DIRECTORY_NAME, list_segments};
+use crate::{Configuration, NodeKind, init};
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, Record};
+use quorumloop_testbed::entry::{Entry, ProcessChange, Usage};
+use quorumloop_testbed::manifest::{Deployment, Driver, Manifest, NodeKeys};
+use quorumloop_testbed::recording::{RecordingWriter, decode_entries};
+use quorumloop_testbed::scenario::Scenario;
+use quorumloop_wire::{NodeId, Period, Time};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::path::{Path, PathBuf};
+
+/// Levels of directories that are searched for recordings.
+const SEARCH_DEPTH: usize = 4;
+/// The keys that mean the same in a configuration and in a scenario.
+const SCENARIO_KEYS: [&str; 6] =
+    ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
+
+/// Returns the segments of each node's recording in or below `directory`.
+pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
+    let (mut recordings, mut directories) = (Vec::new(), vec![(directory.to_owned(), 0)]);
+    while let Some((directory, depth)) = directories.pop() {
+        if let Ok(segments) = list_segments(&directory.join(DIRECTORY_NAME)) {
+            recordings.push(segments.into_iter().map(|(_, path)| path).collect());
+        } else if depth < SEARCH_DEPTH {
+            directories.extend(directory.read_dir().into_iter().flatten().flatten().map(|x| (x.path(), depth + 1)));
+        }
+    }
+    recordings.sort();
+    recordings
+}
+
+/// Returns one of the segments' configurations, and each other key that a node has in any of them.
+fn read_configurations(
+    recordings: &[Vec<PathBuf>],
+    registry: &Registry,
+) -> Result<(Configuration, Vec<(NodeId, NodeKeys)>)> {
+    let paths = recordings.iter().flatten().map(|segment| segment.join(init::FILE_NAME));
+    let texts: BTreeMap<_, _> = paths.filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path))).collect();
+    let mut configurations = texts.iter().map(|(text, path)| Configuration::parse(text, path, registry));
+    let first = configurations.next().context("there is no recording of a deployed node")??;
+    let mut alternative_keys = Vec::new();
+    for other in configurations {
+        let other = other?;
+        if let Some(name) = first.find_incompatibility(&other) {
+            bail!("{} and {} cannot be merged: {name} differs", first.path.display(), other.path.display());
+        }
+        let changed_nodes = other.nodes.iter().filter(|node| node.public_key != first.get_node(node.id).public_key);
+        alternative_keys.extend(changed_nodes.map(|node| (node.id, node.public_key.into())));
+    }
+    Ok((first, alternative_keys))
+}
+
+struct Merger<'a> {
+    configuration: &'a Configuration,
+    writer: RecordingWriter,
+    /// Earlier blocks are dropped, because some node has deleted its records of that time.
+    start_time: Time,
+    first_period: Option<Period>,
+    last_actuator_period: Period,
+}
+
+impl Merger<'_> {
+    /// Clocks differ between hosts, so a shift by a period keeps frames before decisions and those before applications.
+    fn get_order(&self, entry: &TimedEntry) -> Result<Time> {
+        let node = self.configuration.nodes.get(usize::from(entry.node));
+        let shift = match node.with_context(|| format!("the configuration has no node {}", entry.node))?.kind {
+            NodeKind::Sensor => -1,
+            NodeKind::Replica => 0,
+            NodeKind::Actuator => 1,
+        };
+        Ok(entry.time + shift * self.configuration.cluster.settings.timing.period_ns)
+    }
+
+    /// Time 0 comes shortly after the first application, so that it follows every block that is already written.
+    fn write_entry(&mut self, entry: Entry) -> Result<()> {
+        if let Entry::Block { node, bytes, .. } = entry {
+            let mut block = Block::parse(bytes)?;
+            let period = self.configuration.cluster.settings.timing.get_period(block.clock.now);
+            if block.clock.now < self.start_time {
+                return Ok(());
+            }
+            if self.configuration.get_node(node).kind == NodeKind::Actuator {
+                self.last_actuator_period = period;
+                if self.first_period.is_none() && block.any(|record| matches!(record, Ok(Record::Applied { .. }))) {
+                    self.writer.push_entry(&Entry::Start { first_period: *self.first_period.insert(period + 4) })?;
+                }
+            }
+        }
+        self.writer.push_entry(&entry)
+    }
+
+    fn merge_sources(&mut self, sources: &mut [Source]) -> Result<()> {
+        let mut heads = BinaryHeap::new();
+        let mut advanced: Vec<_> = (0..sources.len()).collect();
+        loop {
+            for index in advanced.drain(..) {
+                heads.extend(
+                    sources[index].peek_entry().map(|x| self.get_order(x)).transpose()?.map(|x| Reverse((x, index))),
+                );
+            }
+            let Some(Reverse((_, index))) = heads.pop() else { return Ok(()) };
+            let entry = sources[index].take_entry().expect("the source has a head");
+            decode_entries(&entry.bytes, |entry| self.write_entry(entry))?;
+            advanced.push(index);
+        }
+    }
+}
+
+/// Writes `manifest.json` and `recording.bin`. They cover the time from when every recording has started until the
+/// last record of an actuator node. A node counts as stopped wherever it has no records.
+pub fn merge_recordings(recordings: &[Vec<PathBuf>], output_directory: &Path, registry: &Registry) -> Result<()> {
+    let (configuration, alternative_keys) = &read_configurations(recordings, registry)?;
+    let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
+    let truncated = sources.iter_mut().filter_map(Source::peek_entry).filter(|first| !first.is_creation);
+    let truncated: BTreeMap<_, _> = truncated.map(|first| (first.node, first.time)).collect();
+    let start_time = truncated.values().copied().max().unwrap_or(0);
+    let writer = RecordingWriter::create(output_directory, u64::MAX >> 20)?;
+    let mut merger = Merger { configuration, writer, start_time, first_period: None, last_actuator_period: 0 };
+    for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {
+        merger.write_entry(Entry::Process { node: node.id, change: ProcessChange::Killed, at: 0 })?;
+    }
+    merger.merge_sources(&mut sources)?;
+    merger.write_entry(Entry::End(Usage::default()))?;
+    merger.writer.flush_chunk()?;
+
+    let period_count = merger.first_period.map_or(0, |first_period| merger.last_actuator_period - first_period);
+    ensure!(period_count > 0, "the recordings share no time in which an actuator node applied setpoints");
+    let scenario =
+        Scenario::parse_recorded(&format_scenario(configuration, period_count)?, &configuration.registration)?;
+    let cluster = &configuration.cluster;
+    let deployment = Deployment {
+        node_names: configuration.nodes.iter().map(|node| node.name.clone()).collect(),
+        shards: cluster.shards.clone(),
+        alternative_keys: alternative_keys.clone(),
+    };
+    let manifest = Manifest {
+        nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),
+        deployment: Some(deployment),
+        ..Manifest::new(Driver::Run, &scenario, cluster.id, &[], 1, None)
+    };
+    manifest.write_to(output_directory)
+}
+
+/// A scenario without faults, with the deployment's settings.
+fn format_scenario(configuration: &Configuration, period_count: i64) -> Result<String> {
+    let mut table: toml::Table = configuration.text.parse()?;
+    let replica_node_count = table["replica"].as_array().map_or(0, Vec::len) as i64;
+    table.retain(|key, _| SCENARIO_KEYS.contains(&key));
+    let duration_ms = configuration.cluster.settings.timing.get_tick(period_count) as f64 / 1e6;
+    table.insert("duration_ms".into(), duration_ms.into());
+    table.insert("loop_count".into(), configuration.sites.last().map_or(0, |site| site.loops.end).into());
+    table.insert("replica_node_count".into(), replica_node_count.into());
+    Ok(table.to_string())
+}

@@ -1,0 +1,170 @@
+//! What one node says about itself and its peers. A faulty node can say anything here.
+
+use crate::management::Request;
+use quorumloop_engine::{Cluster, hash_state};
+use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Latency buckets divide the period equally.
+pub const LATENCY_BUCKET_COUNT: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub struct ReportRequest;
+
+impl Request for ReportRequest {
+    const NAME: &'static str = "report";
+    type Response = NodeReport;
+}
+
+/// Missing fields take their defaults, so that `status` works across versions during an upgrade.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeReport {
+    pub version: String,
+    pub settings: SharedSettings,
+    pub shards: BTreeMap<ShardId, ShardReport>,
+    pub peers: BTreeMap<NodeId, PeerReport>,
+    pub counters: Counters,
+    /// Only from an actuator node.
+    pub deadlines: Option<Deadlines>,
+    pub stalled_loops: Vec<LoopId>,
+    /// Why checkpoints cannot be saved.
+    pub checkpoint_alarm: Option<String>,
+    /// Why the recording cannot be written.
+    pub recording_alarm: Option<String>,
+}
+
+/// What must be equal on all nodes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SharedSettings {
+    pub controller: String,
+    pub period_ns: Time,
+    pub delay_bound_ns: Time,
+    pub placement: String,
+    pub public_keys: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ShardReport {
+    pub links: BTreeMap<NodeId, LinkReport>,
+    /// The loops for which this actuator node has recently applied setpoints.
+    pub controlled_loop_count: usize,
+    /// By replica index; only from an actuator node.
+    pub votes: Option<[VoteCounts; REPLICA_COUNT]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub is_heard: bool,
+    /// Datagrams arrive from the peer's address, but none is accepted.
+    pub refusal: Option<Refusal>,
+}
+
+/// What differs between a node and the peer that it refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    Key,
+    Controller,
+    Timing,
+    Placement,
+}
+
+/// The loops on which a replica has recently signed the applied value in time, and those on which it signed another.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VoteCounts {
+    pub matching_loop_count: usize,
+    pub contradicting_loop_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PeerReport {
+    pub late_hop_count: u64,
+    /// By reason.
+    pub drop_counts: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Counters {
+    pub decision_count: u64,
+    pub recovery_count: u64,
+    pub rejoin_count: u64,
+    pub self_repair_count: u64,
+    pub lost_block_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Deadlines {
+    pub applied_count: u64,
+    pub missed_count: u64,
+    pub latency_counts: [u64; LATENCY_BUCKET_COUNT],
+    pub latency_sum_s: f64,
+    pub recent_missed_count: u64,
+    /// The least time that a recent application had left before its deadline.
+    pub recent_margin_us: Option<i64>,
+}
+
+impl NodeReport {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), settings: SharedSettings::new(cluster), ..Self::default() }
+    }
+}
+
+impl SharedSettings {
+    pub fn new(cluster: &Cluster) -> Self {
+        let (description, timing) = (cluster.program.get_description(), cluster.settings.timing);
+        let (name, version, fingerprint) = (&description.name, description.version, cluster.fingerprint);
+        let loop_count = cluster.shards.last().map_or(0, |shard| shard.loops.end);
+        let keys: Vec<_> = cluster.public_keys.iter().flat_map(|key| key.signing).collect();
+        Self {
+            controller: format!("{name} version {version} (hash {:08x})", fingerprint.controller),
+            period_ns: timing.period_ns,
+            delay_bound_ns: timing.delay_bound_ns,
+            placement: format!(
+                "{loop_count} loops in {} shards (hash {:04x})",
+                cluster.shards.len(),
+                fingerprint.placement
+            ),
+            public_keys: format!("hash {:016x}", hash_state(&keys)),
+        }
+    }
+
+    /// Each setting's name, its value, and the refusal that a difference causes.
+    fn list_settings(&self) -> [(&'static str, String, Refusal); 5] {
+        [
+            ("controller", self.controller.clone(), Refusal::Controller),
+            ("period_us", (self.period_ns as f64 / 1e3).to_string(), Refusal::Timing),
+            ("delay_bound_us", (self.delay_bound_ns as f64 / 1e3).to_string(), Refusal::Timing),
+            ("placement", self.placement.clone(), Refusal::Placement),
+            ("set of public keys", self.public_keys.clone(), Refusal::Key),
+        ]
+    }
+
+    pub fn describe_differences(&self, expected: &Self) -> impl Iterator<Item = String> {
+        let pairs = self.list_settings().into_iter().zip(expected.list_settings()).filter(|(x, y)| x.1 != y.1);
+        pairs.map(|((name, value, _), (_, expected, _))| format!("its {name} is {value}, expected {expected}"))
+    }
+
+    /// Says what a refused peer must have instead.
+    pub fn describe_expectation(&self, refusal: Refusal) -> String {
+        let settings = self.list_settings().into_iter().filter(|setting| setting.2 == refusal);
+        settings.map(|(name, value, _)| format!("{name} = {value}")).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Refusal {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Key => "its key or cluster_id differs",
+            Self::Controller => "its controller differs",
+            Self::Timing => "its period_us or delay_bound_us differs",
+            Self::Placement => "its placement of loops differs",
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The state of the whole fleet, from the reports of all its nodes.
+
+mod table;
+mod verdict;
+
+pub(crate) use table::write_table;
+pub use verdict::State;
+
+use crate::management::send_requests;
+use crate::report::{NodeReport, ReportRequest, SharedSettings};
+use crate::{Configuration, NodeConfiguration, NodeKind, Site};
+use anyhow::Result;
+use quorumloop_engine::Shard;
+use quorumloop_wire::{LoopId, NodeId};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use verdict::Testimony;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Serialize)]
+pub struct FleetStatus {
+    /// Every replica is voting, every loop is controlled, and no node has a warning.
+    pub is_healthy: bool,
+    /// By node id.
+    pub nodes: Vec<NodeStatus>,
+    pub sites: Vec<SiteStatus>,
+    /// Loops for which 2 or more replicas have raised the stall alarm.
+    pub stalled_loops: Vec<LoopId>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub kind: NodeKind,
+    pub address: String,
+    pub state: State,
+    pub loop_count: usize,
+    /// Only for a replica node.
+    pub voting_loop_count: Option<usize>,
+    /// The node's own claim.
+    pub version: Option<String>,
+    pub warnings: Vec<String>,
+    /// Why stopping the node now would cost deadlines; `None` if it would not.
+    pub stop_hazard: Option<String>,
+}
+
+/// The counts are `None` if the site's actuator node did not answer.
+#[derive(Debug, Serialize)]
+pub struct SiteStatus {
+    pub name: String,
+    pub loop_count: usize,
+    pub controlled_loop_count: Option<usize>,
+    pub applied_count: Option<u64>,
+    pub missed_count: Option<u64>,
+    pub recent_missed_count: Option<u64>,
+    pub recent_margin_us: Option<i64>,
+}
+
+pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
+    let nodes: Vec<_> = configuration.nodes.iter().collect();
+    FleetStatus::new(configuration, &send_requests(configuration, &nodes, &ReportRequest, REQUEST_TIMEOUT))
+}
+
+impl FleetStatus {
+    /// `responses` has one entry per node, by id.
+    pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
+        let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
+        let (testimony, settings) = (Testimony(&reports), SharedSettings::new(&configuration.cluster));
+        let judge_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
+            let mut status = NodeStatus::new(configuration, node, response, &settings);
+            match node.kind {
+                NodeKind::Replica => status.judge_replica(configuration, node.id, testimony),
+                NodeKind::Sensor => status.judge_sensor(configuration, node.id, testimony),
+                NodeKind::Actuator => {}
+            }
+            status
+        };
+        let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(judge_node).collect();
+        let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)]);
+        let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
+        let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
+            && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count));
+        Self { is_healthy, nodes, sites, stalled_loops: find_stalled_loops(&reports) }
+    }
+}
+
+fn find_stalled_loops(reports: &[Option<&NodeReport>]) -> Vec<LoopId> {
+    let mut witnesses = BTreeMap::<LoopId, (usize, usize)>::new();
+    for (node_index, report) in reports.iter().enumerate() {
+        for &loop_id in report.iter().flat_map(|report| &report.stalled_loops) {
+            witnesses.entry(loop_id).or_insert((node_index, node_index)).1 = node_index;
+        }
+    }
+    witnesses.into_iter().filter(|(_, (first, last))| first != last).map(|(loop_id, _)| loop_id).collect()
+}
+
+impl NodeStatus {
+    fn new(
+        configuration: &Configuration,
+        node: &NodeConfiguration,
+        response: &Result<NodeReport>,
+        settings: &SharedSettings,
+    ) -> Self {
+        let warnings = match response {
+            Err(error) => vec![format!("no answer: {error:#}")],
+            Ok(report) => (report.settings.describe_differences(settings))
+                .chain(report.checkpoint_alarm.iter().map(|cause| format!("cannot save checkpoints: {cause}")))
+                .chain(report.recording_alarm.iter().map(|cause| format!("cannot record: {cause}")))
+                .collect(),
+        };
+        Self {
+            name: node.name.clone(),
+            kind: node.kind,
+            address: node.address.to_string(),
+            state: if response.is_ok() { State::Running } else { State::Unreachable },
+            loop_count: configuration.cluster.get_shards_of(node.id).map(|shard| shard.loops.len()).sum(),
+            voting_loop_count: None,
+            version: response.as_ref().ok().map(|report| report.version.clone()),
+            warnings,
+            stop_hazard: Some(format!("no other node can take over from this {}", node.kind)),
+        }
+    }
+
+    fn judge_replica(&mut self, configuration: &Configuration, node_id: NodeId, testimony: Testimony) {
+        let (mut worst, mut voting_loop_count) = ((State::Voting, ""), 0);
+        let shards = configuration.cluster.get_shards_of(node_id);
+        for shard in shards.clone() {
+            let replica = shard.replicas.iter().position(|&id| id == node_id).expect("the node is a replica");
+            worst = worst.max(testimony.judge_replica(shard, replica));
+            voting_loop_count += testimony.find_votes(shard, replica).map_or(0, |votes| votes.matching_loop_count);
+        }
+        (self.state, self.voting_loop_count) = (worst.0, Some(voting_loop_count));
+        self.warnings.splice(..0, (worst.0 != State::Voting).then(|| worst.1.into()));
+        self.stop_hazard = shards.filter_map(|shard| find_stop_hazard(configuration, shard, node_id, testimony)).next();
+    }
+
+    fn judge_sensor(&mut self, configuration: &Configuration, node_id: NodeId, testimony: Testimony) {
+        let is_silent = |shard: &Shard| {
+            let links = shard.replicas.iter().filter_map(|&replica| testimony.find_link(shard, replica, node_id));
+            links.filter(|link| !link.is_heard).count() >= 2
+        };
+        if configuration.cluster.get_shards_of(node_id).any(is_silent) {
+            self.state = State::Unreachable;
+            self.warnings.insert(0, "the replicas get no frames from it".into());
+        }
+    }
+}
+
+/// The other three replicas must all be voting and hear each other. A liar can only make the answer more cautious.
+fn find_stop_hazard(
+    configuration: &Configuration,
+    shard: &Shard,
+    node: NodeId,
+    testimony: Testimony,
+) -> Option<String> {
+    let others = shard.replicas.iter().copied().enumerate().filter(|&(_, other)| other != node);
+    let get_name = |node_id| &configuration.get_node(node_id).name;
+    let absence = others.clone().find_map(|(replica, other)| {
+        let (state, reason) = testimony.judge_replica(shard, replica);
+        (state != State::Voting).then(|| format!("{} is not voting: {reason}", get_name(other)))
+    });
+    let pairs = others.clone().flat_map(|(_, witness)| others.clone().map(move |(_, peer)| (witness, peer)));
+    absence.or_else(|| {
+        let is_heard = |witness, peer| testimony.find_link(shard, witness, peer).is_some_and(|link| link.is_heard);
+        let (witness, peer) = pairs.into_iter().find(|&(witness, peer)| witness != peer && !is_heard(witness, peer))?;
+        Some(format!("{} does not confirm that it hears {}", get_name(witness), get_name(peer)))
+    })
+}
+
+impl SiteStatus {
+    fn new(site: &Site, report: Option<&NodeReport>) -> Self {
+        let deadlines = report.and_then(|report| report.deadlines.as_ref());
+        Self {
+            name: site.name.clone(),
+            loop_count: site.loops.len(),
+            controlled_loop_count: report.map(|x| x.shards.values().map(|shard| shard.controlled_loop_count).sum()),
+            applied_count: deadlines.map(|x| x.applied_count),
+            missed_count: deadlines.map(|x| x.missed_count),
+            recent_missed_count: deadlines.map(|x| x.recent_missed_count),
+            recent_margin_us: deadlines.and_then(|x| x.recent_margin_us),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The fleet's status as text.
+
+use super::{FleetStatus, NodeStatus, SiteStatus, State};
+use crate::NodeKind;
+use crate::observer::RECENT_DURATION_S;
+use std::fmt::{self, Display, Formatter};
+
+const CELL_LENGTH_MAX: usize = 240;
+const STALLED_LOOP_COUNT_MAX: usize = 20;
+
+fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Cells can hold a faulty node's text, which must not move the cursor or imitate another row.
+pub(crate) fn write_table<const WIDTH: usize>(
+    formatter: &mut Formatter,
+    header: [&str; WIDTH],
+    rows: impl Iterator<Item = [String; WIDTH]>,
+) -> fmt::Result {
+    let clean_cell = |cell: String| cell.chars().filter(|x| !x.is_control()).take(CELL_LENGTH_MAX).collect::<String>();
+    let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).map(|row| row.map(clean_cell)).collect();
+    let widths: [_; WIDTH] = std::array::from_fn(|index| rows.iter().map(|row| row[index].len()).max().unwrap_or(0));
+    for row in rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(formatter, "{}", line.trim_end())?;
+    }
+    Ok(())
+}
+
+fn format_node(node: &NodeStatus) -> [String; 6] {
+    let loops = node.voting_loop_count.map_or(String::new(), |count| format!("{count}/"));
+    [
+        node.name.clone(),
+        node.address.clone(),
+        format!("{:?}", node.state).to_lowercase(),
+        format!("{loops}{}", node.loop_count),
+        format_optional(node.version.as_ref()),
+        node.warnings.join("; "),
+    ]
+}
+
+fn format_site(site: &SiteStatus) -> [String; 6] {
+    [
+        site.name.clone(),
+        format!("{}/{}", format_optional(site.controlled_loop_count), site.loop_count),
+        format_optional(site.applied_count),
+        format_optional(site.missed_count),
+        format_optional(site.recent_missed_count),
+        format_optional(site.recent_margin_us.map(|margin_us| format!("{margin_us} us"))),
+    ]
+}
+
+impl Display for FleetStatus {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        let (replicas, devices): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| node.kind == NodeKind::Replica);
+        // With several sites, the second table represents the sensor and actuator nodes that are well.
+        let devices = devices.into_iter().filter(|node| self.sites.len() == 1 || !node.warnings.is_empty());
+        let rows = replicas.iter().copied().chain(devices).map(format_node);
+        write_table(formatter, ["NODE", "ADDRESS", "STATE", "LOOPS", "VERSION", "WARNINGS"], rows)?;
+        writeln!(formatter)?;
+        let [missed, margin] = ["MISSED", "MARGIN"].map(|name| format!("{name} ({RECENT_DURATION_S} s)"));
+        let header = ["SITE", "LOOPS", "APPLIED", "MISSED", &missed, &margin];
+        write_table(formatter, header, self.sites.iter().map(format_site))?;
+        if let count @ 1.. = self.stalled_loops.len() {
+            writeln!(
+                formatter,
+                "\n{count} stalled loops: {:?}",
+                &self.stalled_loops[..count.min(STALLED_LOOP_COUNT_MAX)]
+            )?;
+        }
+        let voting_count = replicas.iter().filter(|node| node.state == State::Voting).count();
+        let verdict = if self.is_healthy { "Healthy" } else { "Degraded" };
+        write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())
+    }
+}

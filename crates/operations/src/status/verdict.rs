@@ -1,0 +1,56 @@
+//! Judges one replica of one shard. Its own report plays no part, and no single peer can change the verdict.
+
+use crate::report::{LinkReport, NodeReport, VoteCounts};
+use quorumloop_engine::Shard;
+use quorumloop_wire::NodeId;
+use serde::Serialize;
+
+/// In order of severity. A replica node has the worst state of its shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// A sensor or actuator node answers.
+    Running,
+    /// The actuator gets the replica's signature on the applied value in time, and its peers hear it.
+    Voting,
+    /// The actuator node did not answer, so the replica's votes cannot be judged.
+    Unknown,
+    /// Others hear the replica, but its votes are absent or late.
+    Recovering,
+    Unreachable,
+    /// It signed other values than those applied, or its peers refuse its key or its settings.
+    Disagreeing,
+}
+
+/// The reports by node id; `None` for a node that did not answer.
+#[derive(Clone, Copy)]
+pub struct Testimony<'a>(pub &'a [Option<&'a NodeReport>]);
+
+impl Testimony<'_> {
+    pub fn find_link(self, shard: &Shard, witness: NodeId, peer: NodeId) -> Option<LinkReport> {
+        self.0[usize::from(witness)]?.shards.get(&shard.id)?.links.get(&peer).copied()
+    }
+
+    pub fn find_votes(self, shard: &Shard, replica: usize) -> Option<VoteCounts> {
+        Some(self.0[usize::from(shard.actuator)]?.shards.get(&shard.id)?.votes?[replica])
+    }
+
+    /// Returns the state and, unless that is [`State::Voting`], the reason.
+    pub fn judge_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
+        let node = shard.replicas[replica];
+        let peers = shard.replicas.iter().filter(|&&peer| peer != node);
+        let links: Vec<_> = peers.filter_map(|&peer| self.find_link(shard, peer, node)).collect();
+        let refusals: Vec<_> = links.iter().filter_map(|link| link.refusal).collect();
+        let deaf_count = links.iter().filter(|link| !link.is_heard).count();
+        let is_heard_by_actuator = self.find_link(shard, shard.actuator, node).is_some_and(|link| link.is_heard);
+        match self.find_votes(shard, replica) {
+            _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
+            Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
+            _ if deaf_count >= 2 => (State::Unreachable, "its peers do not hear it"),
+            None => (State::Unknown, "the actuator node does not answer"),
+            Some(votes) if votes.matching_loop_count == shard.loops.len() => (State::Voting, ""),
+            _ if deaf_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
+            _ => (State::Recovering, "its votes are absent or late"),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The commands `status`, `preflight`, `replace` and `merge`.
+
+use super::deployment::{ConfigurationArguments, start_logging};
+use super::testbed::LibraryArguments;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
+use quorumloop_operations::recording::{find_node_recordings, merge_recordings};
+use quorumloop_operations::status::{FleetStatus, fetch_status};
+use quorumloop_operations::{Configuration, replace_replica};
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const WAIT_INTERVAL: Duration = Duration::from_millis(100);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+    /// Print one JSON object instead of tables
+    #[arg(long)]
+    json: bool,
+    /// Repeat every second
+    #[arg(long, conflicts_with_all = ["safe_to_stop", "wait_s"])]
+    watch: bool,
+    /// Exit with 0 only if every loop of this replica stays controlled without it
+    #[arg(long, value_name = "NAME")]
+    safe_to_stop: Option<String>,
+    /// Wait this long for the exit status to become 0
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait_s: u32,
+}
+
+#[derive(Args)]
+pub struct PreflightArguments {
+    /// The node that this host will run
+    name: String,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+    /// How long to wait for each peer to run preflight or its node
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait_s: u32,
+    /// How long to measure the links, and then the scheduler
+    #[arg(long, value_name = "SECONDS", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=3600))]
+    duration_s: u32,
+}
+
+#[derive(Args)]
+pub struct ReplaceArguments {
+    /// The replica whose host is replaced
+    name: String,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+    /// The new host, as HOST or HOST:PORT [default: unchanged]
+    #[arg(long)]
+    address: Option<String>,
+}
+
+#[derive(Args)]
+pub struct MergeArguments {
+    /// A directory with copies of the nodes' data directories
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Where to write the merged recording
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    library: LibraryArguments,
+}
+
+fn format_status(status: &FleetStatus, is_json: bool) -> Result<String> {
+    Ok(if is_json { serde_json::to_string(status)? } else { status.to_string() })
+}
+
+/// Ends when standard output is closed. The file is read anew each time, so that a replaced host shows.
+fn watch_status(arguments: &StatusArguments, registry: &Registry) -> Result<ExitCode> {
+    let prefix = if std::io::stdout().is_terminal() && !arguments.json { CLEAR_SCREEN } else { "" };
+    loop {
+        let status = fetch_status(&Configuration::read_file(&arguments.configuration.path, registry)?);
+        if writeln!(std::io::stdout(), "{prefix}{}", format_status(&status, arguments.json)?).is_err() {
+            return Ok(ExitCode::SUCCESS);
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<ExitCode> {
+    if arguments.watch {
+        return watch_status(&arguments, registry);
+    }
+    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
+    let node = arguments.safe_to_stop.map(|name| configuration.get_node_by_name(&name)).transpose()?;
+    let deadline = Instant::now() + Duration::from_secs(arguments.wait_s.into());
+    loop {
+        let status = fetch_status(&configuration);
+        let node = node.map(|node| &status.nodes[usize::from(node.id)]);
+        let is_success = node.map_or(status.is_healthy, |node| node.stop_hazard.is_none());
+        if is_success || Instant::now() >= deadline {
+            let text = match node.filter(|_| !arguments.json).map(|node| (&node.name, &node.stop_hazard)) {
+                Some((name, None)) => format!("It is safe to stop {name}."),
+                Some((name, Some(hazard))) => format!("It is not safe to stop {name}: {hazard}."),
+                None => format_status(&status, arguments.json)?,
+            };
+            // The exit status holds the verdict even if the reader has closed the pipe.
+            _ = writeln!(std::io::stdout(), "{text}");
+            return Ok(ExitCode::from(u8::from(!is_success)));
+        }
+        std::thread::sleep(WAIT_INTERVAL);
+    }
+}
+
+pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<ExitCode> {
+    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
+    let node = configuration.get_node_by_name(&arguments.name)?;
+    let [peer_timeout, duration] = [arguments.wait_s, arguments.duration_s].map(|x| Duration::from_secs(x.into()));
+    eprintln!("Measuring. Each peer must run preflight or its node within {peer_timeout:?}.");
+    let findings = run_preflight(&configuration, node, &PreflightOptions { peer_timeout, duration })?;
+    println!("{findings}");
+    Ok(ExitCode::from(u8::from(findings.has_failure())))
+}
+
+pub fn replace_host(arguments: ReplaceArguments, registry: &Registry) -> Result<ExitCode> {
+    let ReplaceArguments { name, configuration: ConfigurationArguments { path }, address } = arguments;
+    let key_path = replace_replica(&Configuration::read_file(&path, registry)?, &name, address.as_deref())?;
+    println!("Updated {} and wrote the new key {}.", path.display(), key_path.display());
+    println!("Copy the configuration to every host and reload its node (SIGHUP). Then start {name} with the new key.");
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn merge_directory(arguments: MergeArguments, registry: &Registry) -> Result<ExitCode> {
+    let MergeArguments { directory, output_directory, library } = arguments;
+    let registry = &library.select_registry(registry)?;
+    let recordings = find_node_recordings(&directory);
+    ensure!(!recordings.is_empty(), "{} holds no data directory with a recording", directory.display());
+    std::fs::create_dir_all(&output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    start_logging();
+    merge_recordings(&recordings, &output_directory, registry)?;
+    println!("Merged {} recordings into {}.", recordings.len(), output_directory.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Passes `directory` to `read_directory` or, if it holds the data directories of deployed nodes, a temporary merge.
+pub fn with_recording<T>(
+    directory: &Path,
+    registry: &Registry,
+    read_directory: impl FnOnce(&Path) -> Result<T>,
+) -> Result<T> {
+    let is_merged = directory.join(quorumloop_testbed::recording::FILE_NAME).exists();
+    let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
+    if recordings.is_empty() {
+        return read_directory(directory);
+    }
+    let merged = tempfile::tempdir().context("cannot create a temporary directory for the merged recording")?;
+    start_logging();
+    merge_recordings(&recordings, merged.path(), registry)?;
+    read_directory(merged.path())
+}
