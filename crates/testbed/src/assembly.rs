@@ -70,7 +70,7 @@ pub fn assemble_workers(
 ) -> Vec<Box<dyn Worker>> {
     let (scenario, clock_offset) = (&setup.scenario, host.read_clock().get_offset());
     let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
-        let noise_scale = scenario.find_load(loop_id).map_or(1.0, |load| load.noise_scale);
+        let noise_scale = scenario.get_noise_scale(loop_id);
         let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed: scenario.seed, noise_scale });
         let (scenario, origin) = (scenario.clone(), origin.clone());
         let sensors = SimulatedSensors::new(plant, scenario.timing);

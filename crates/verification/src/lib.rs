@@ -1,5 +1,6 @@
 //! Checks the production state machines of `quorumloop-protocol`. `docs/verification.md` is the manual.
 
+pub mod campaign;
 pub mod exhaustive;
 pub mod fuzzing;
 mod proposal;

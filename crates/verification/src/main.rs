@@ -1,6 +1,7 @@
 //! The long runs of the checks whose short runs are tests. Exits with 1 on a violation and 2 on bad usage.
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
+use quorumloop_verification::campaign::{Family, run_cases};
 use quorumloop_verification::exhaustive::{Bound, explore_slot};
 use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
 use std::num::NonZeroUsize;
@@ -11,6 +12,8 @@ use std::process::ExitCode;
 enum Command {
     /// Runs seeded fault schedules and prints each scenario's maxima and violations.
     Swarm(SwarmOptions),
+    /// Runs seeded random scenarios through the simulator and the checker, and prints each that fails as a file.
+    Campaign(CampaignOptions),
     /// Prints every fault, message and decision of one schedule.
     Trace { scenario: String, seed: u64 },
     /// Searches one slot with one Byzantine replica exhaustively.
@@ -43,6 +46,20 @@ struct SwarmOptions {
     /// Stops at the first violation.
     #[arg(long)]
     fail_fast: bool,
+}
+
+#[derive(clap::Args)]
+struct CampaignOptions {
+    /// Default: all.
+    families: Vec<Family>,
+    /// Scenarios per family.
+    #[arg(long, default_value_t = 1000)]
+    scenario_count: u64,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Default: the number of cores.
+    #[arg(long)]
+    thread_count: Option<NonZeroUsize>,
 }
 
 fn choose_thread_count(requested: Option<NonZeroUsize>) -> usize {
@@ -90,9 +107,23 @@ fn run_swarm(options: &SwarmOptions) -> Result<bool, String> {
     Ok(failure_count == 0)
 }
 
+fn run_campaign(options: &CampaignOptions) -> bool {
+    let seeds = options.first_seed..options.first_seed.saturating_add(options.scenario_count);
+    let mut has_passed = true;
+    for &family in if options.families.is_empty() { Family::value_variants() } else { &options.families } {
+        let mut summary = run_cases(family, seeds.clone(), choose_thread_count(options.thread_count));
+        let failures = std::mem::take(&mut summary.failures);
+        println!("{family:?}: failure_count={} {summary:?}", failures.len());
+        failures.iter().for_each(|(seed, text)| println!("\n# {family:?}, seed {seed}\n{text}"));
+        has_passed &= failures.is_empty();
+    }
+    has_passed
+}
+
 fn run_command(command: Command) -> Result<bool, String> {
     match command {
         Command::Swarm(options) => run_swarm(&options),
+        Command::Campaign(options) => Ok(run_campaign(&options)),
         Command::Explore { ballot_count, input_count, thread_count } => {
             let result = explore_slot(Bound { ballot_count, input_count }, choose_thread_count(thread_count));
             println!("{result:?}");

@@ -25,7 +25,7 @@ pub fn get_loop_mask(shard: &Shard, fault: &Fault) -> LoopMask {
 
 pub fn is_lie(kind: &FaultKind) -> bool {
     use FaultKind::*;
-    matches!(kind, Equivocate { .. } | Withhold | FalseOutput | FalseCheckpoint | Replay | Flood { .. })
+    matches!(kind, Equivocate { .. } | Withhold | DelayVotes | FalseOutput | FalseCheckpoint | Replay | Flood { .. })
 }
 
 /// True if the fault can keep a frame of the loop from a replica or change it.

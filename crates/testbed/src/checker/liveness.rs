@@ -9,6 +9,7 @@ use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow};
 use super::{ACTUATOR_ROLE, LoopMask, Miss, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
+use crate::scenario::Scenario;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::ops::Range;
@@ -26,8 +27,6 @@ pub struct Liveness {
     faults: FaultCursor,
     is_down: [bool; ROLE_COUNT],
     evidence: EvidenceWindow,
-    /// Some step takes longer than a period, so its record may never come.
-    has_overlong_step: bool,
     /// The last periods that each of these conditions affects.
     actuator_clock_until: Period,
     sensor_down_until: Period,
@@ -35,22 +34,27 @@ pub struct Liveness {
     consumed_periods: Range<Period>,
 }
 
+/// True if a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
+fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
+    let (tick, period_ns) = (scenario.timing.get_tick(period), scenario.timing.period_ns);
+    let mut loads = scenario.loads.iter().filter(|load| load.extra_step_time > period_ns);
+    loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
+}
+
 impl Liveness {
-    pub fn new(setup: &Setup, shard: &Shard, first_period: Period) -> Self {
+    pub fn new(shard: &Shard, first_period: Period) -> Self {
         let loops = shard.loops.clone().map(|_| LoopState {
             condition: Condition::HEALTHY,
             recovery: Recovery::new(),
             consecutive_miss_count: 0,
             attributor: Attributor::default(),
         });
-        let scenario = &setup.scenario;
         Self {
             first_period,
             loops: loops.collect(),
             faults: FaultCursor::default(),
             is_down: [false; _],
             evidence: EvidenceWindow::default(),
-            has_overlong_step: scenario.loads.iter().any(|load| load.extra_step_time > scenario.timing.period_ns),
             actuator_clock_until: 0,
             sensor_down_until: 0,
             consumed_periods: 0..0,
@@ -90,7 +94,7 @@ impl Liveness {
         context: &mut Context,
     ) {
         self.update_conditions(setup, shard, period, facts.is_down);
-        if self.has_overlong_step {
+        if has_overlong_step(&setup.scenario, period - self.first_period) {
             facts.timing_evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
         let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);

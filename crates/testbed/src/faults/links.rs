@@ -1,13 +1,14 @@
 //! Loss, delay, jitter and duplication, applied by the sender.
 
-use super::Injector;
 use super::forgery::get_statement_loop;
+use super::timing::draw_adversarial_delay;
 use super::transport::{decode_messages, decode_samples};
+use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
-use quorumloop_engine::Host;
+use quorumloop_engine::{Host, Node};
 use quorumloop_wire::{
-    DATAGRAM_SIZE_MAX, DatagramBuffer, Kind, LoopId, MerkleTree, NodeId, ShardId, SignedBatch, Time,
+    DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId, SignedBatch, Time, parse_datagram,
 };
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -59,16 +60,53 @@ impl DelayQueue {
     }
 }
 
-/// Sends `datagrams` through each of the link `faults` in turn.
-pub fn impair_datagrams<'a>(
-    injector: &Injector,
-    faults: impl Iterator<Item = &'a Fault> + Clone,
-    random: &mut Rng,
-    shard: ShardId,
-    peer: NodeId,
-    datagrams: &[u8],
-    host: &mut dyn Host,
-) {
+/// The destination and header of one send.
+#[derive(Clone, Copy)]
+pub struct Route<'a> {
+    pub injector: &'a Injector,
+    pub active: &'a ActiveFaults,
+    pub peer: NodeId,
+    pub header: Header,
+}
+
+impl<'a> Route<'a> {
+    pub fn new(
+        injector: &'a Injector,
+        active: &'a ActiveFaults,
+        shard: ShardId,
+        peer: NodeId,
+        caused_at: Time,
+    ) -> Self {
+        let node = &injector.node;
+        let header = Header { sender: node.get_id(), shard, fingerprint: node.cluster.fingerprint, caused_at };
+        Self { injector, active, peer, header }
+    }
+
+    /// The faults that decide whether and when a datagram arrives.
+    pub fn get_link_faults(self) -> impl Iterator<Item = &'a Fault> + Clone {
+        self.active.0.iter().filter(move |fault| match &fault.kind {
+            FaultKind::Link(link) => link.recipients.contains(&self.peer),
+            kind => *kind == FaultKind::DelayVotes,
+        })
+    }
+
+    fn get_loop_faults(self, loop_id: LoopId) -> impl Iterator<Item = &'a Fault> + Clone {
+        self.get_link_faults().filter(move |fault| fault.loops.contains(loop_id))
+    }
+
+    pub fn has_same_link_faults(self, first_loop: LoopId, second_loop: LoopId) -> bool {
+        self.get_link_faults().all(|fault| fault.loops.contains(first_loop) == fault.loops.contains(second_loop))
+    }
+}
+
+/// Sends `datagrams` through each link fault of `loop_id` in turn.
+pub fn impair_datagrams(route: Route, loop_id: LoopId, random: &mut Rng, datagrams: &[u8], host: &mut dyn Host) {
+    let (Route { injector, peer, header: Header { shard, .. }, .. }, faults) = (route, route.get_loop_faults(loop_id));
+    let held_time = if faults.clone().any(|fault| fault.kind == FaultKind::DelayVotes) {
+        draw_adversarial_delay(injector.scenario.timing, host.read_clock().now, random)
+    } else {
+        0
+    };
     let links = faults.filter_map(|fault| if let FaultKind::Link(link) = &fault.kind { Some(link) } else { None });
     let is_random = links.clone().any(|link| link.loss > 0.0 || link.jitter > 0 || link.duplicate > 0.0);
     for datagrams in datagrams.chunks(if is_random { DATAGRAM_SIZE_MAX } else { usize::MAX }) {
@@ -76,7 +114,7 @@ pub fn impair_datagrams<'a>(
             if links.clone().any(|link| random.f64() < link.loss) {
                 continue;
             }
-            match links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum() {
+            match held_time + links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum::<Time>() {
                 0 => host.send_datagrams(shard, peer, datagrams),
                 delay => {
                     let due_at = host.read_clock().monotonic.saturating_add(delay);
@@ -103,8 +141,31 @@ pub fn draw_lost_faults<'a>(
     faults.clone().all(|fault| find_loss(fault).is_some()).then(|| faults.filter(is_lost).collect())
 }
 
+/// Takes some loops' parts out of datagrams, and seals them anew.
+pub struct Splitter {
+    buffer: DatagramBuffer,
+    nonces: NonceSequence,
+}
+
+impl Splitter {
+    pub fn new(node: &Node, worker_index: usize) -> Self {
+        // The engine's workers use the nonce streams from 0, and their transports those from 128.
+        let nonces = NonceSequence::new(node.nonce_seed.wrapping_add((256 + worker_index as u128) << 64));
+        Self { buffer: DatagramBuffer::new(32 + 2 * node.get_shard_size_max()), nonces }
+    }
+
+    pub fn select_loops(&mut self, route: Route, datagrams: &[u8], is_selected: impl Fn(LoopId) -> bool) -> &[u8] {
+        self.buffer.clear();
+        for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
+            split_payload(kind, payload, &is_selected, &mut self.buffer);
+        }
+        let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+        self.buffer.seal_datagrams(&route.header, key, &mut self.nonces)
+    }
+}
+
 /// Copies the parts of `payload` whose loop `is_selected`. Signed statements keep their signature, with a new proof.
-pub fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
+fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
     let mut bytes = Vec::with_capacity(payload.len());
     match kind {
         Kind::Messages => {

@@ -6,12 +6,13 @@ mod flood;
 mod forgery;
 mod links;
 mod replay;
+mod timing;
 mod transport;
 
 pub use links::{DelayQueue, Delayed};
 
 use crate::scenario::{Fault, FaultKind, Scenario};
-use crate::timeline::Origin;
+use crate::timeline::{Origin, get_scenario_time};
 use quorumloop_controller::{StepContext, StepError};
 use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time};
@@ -61,6 +62,12 @@ impl Injector {
         action(&mut FaultyHost { host, state: &mut state })
     }
 
+    fn spend_extra_step_time(&self, loop_id: LoopId, host: &mut dyn Host) {
+        let now = host.read_clock().monotonic;
+        let end = now + self.scenario.get_extra_step_time(loop_id, get_scenario_time((self.origin)(), now));
+        while host.read_clock().monotonic < end {}
+    }
+
     fn create_state(self: &Arc<Self>, worker_index: usize) -> WorkerState {
         let transport = Transport::new(&self.node, self.scenario.seed, worker_index);
         WorkerState {
@@ -75,7 +82,7 @@ impl Injector {
 
 /// The faults in force, with the kind of each.
 #[derive(Default)]
-struct ActiveFaults(Vec<Fault>);
+pub struct ActiveFaults(Vec<Fault>);
 
 impl ActiveFaults {
     fn get_kinds(&self, loop_id: LoopId) -> impl Iterator<Item = &FaultKind> {
@@ -200,9 +207,8 @@ impl Host for FaultyHost<'_> {
             return Err(StepError::Panic { message: "injected fault".into() });
         }
         let result = self.host.execute_step(step);
-        if let Some(load) = state.injector.scenario.find_load(loop_id).filter(|_| !state.injector.is_simulated) {
-            let end = self.host.read_clock().monotonic + load.extra_step_time;
-            while self.host.read_clock().monotonic < end {}
+        if !state.injector.is_simulated {
+            state.injector.spend_extra_step_time(loop_id, self.host);
         }
         for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
             if let FaultKind::CorruptState { interval_periods } = fault.kind

@@ -3,15 +3,15 @@
 use super::equivocation::{Equivocator, alter_readings, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
-use super::links::{draw_lost_faults, impair_datagrams, split_payload};
+use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
 use super::replay::Replayer;
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
 use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
 use quorumloop_wire::{
-    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, Message, NodeId, NonceSequence, Period, Reader, ReplicaSet,
-    Sample, ShardId, Time, parse_datagram,
+    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, Message, NodeId, NonceSequence, Period, Reader,
+    ReplicaSet, Sample, ShardId, Time, parse_datagram,
 };
 
 const BUFFER_DATAGRAM_COUNT: usize = 256;
@@ -68,33 +68,7 @@ pub struct Transport {
     pub forger: Forger,
     replayer: Replayer,
     flooder: Flooder,
-    /// For the loops of a datagram that have the same link faults.
-    split_buffer: DatagramBuffer,
-}
-
-/// The destination and header of one send.
-#[derive(Clone, Copy)]
-struct Route<'a> {
-    injector: &'a Injector,
-    active: &'a ActiveFaults,
-    peer: NodeId,
-    header: Header,
-}
-
-impl<'a> Route<'a> {
-    fn new(injector: &'a Injector, active: &'a ActiveFaults, shard: ShardId, peer: NodeId, caused_at: Time) -> Self {
-        let node = &injector.node;
-        let header = Header { sender: node.get_id(), shard, fingerprint: node.cluster.fingerprint, caused_at };
-        Self { injector, active, peer, header }
-    }
-
-    fn get_link_faults(&self) -> impl Iterator<Item = &'a Fault> + Clone + use<'a> {
-        let peer = self.peer;
-        self.active
-            .0
-            .iter()
-            .filter(move |x| matches!(&x.kind, FaultKind::Link(link) if link.recipients.contains(&peer)))
-    }
+    splitter: Splitter,
 }
 
 impl Transport {
@@ -110,7 +84,7 @@ impl Transport {
             forger: Forger::default(),
             replayer: Replayer::default(),
             flooder: Flooder::default(),
-            split_buffer: DatagramBuffer::new(32 + 2 * node.get_shard_size_max()),
+            splitter: Splitter::new(node, worker_index),
         }
     }
 
@@ -224,7 +198,7 @@ impl Transport {
                 .seal_datagrams(&route.header, node.keyring.get_outgoing_key(peer), &mut self.nonces)
                 .to_vec();
             Flooder::damage_datagram(&mut datagram, &mut self.random);
-            impair_datagrams(injector, route.get_link_faults(), &mut self.random, shard.id, peer, &datagram, host);
+            impair_datagrams(route, shard.loops.start, &mut self.random, &datagram, host);
         }
         self.flooder.get_due_time()
     }
@@ -240,54 +214,27 @@ impl Transport {
         }
     }
 
+    /// Splits `datagrams` if their loops have different link faults.
     fn send_over_link(&mut self, route: Route, datagrams: &[u8], host: &mut dyn Host) {
-        let (Route { injector, peer, header, .. }, faults) = (route, route.get_link_faults());
+        let Route { injector, peer, header, .. } = route;
         let loops = injector.node.cluster.shards[usize::from(header.shard)].loops.clone();
-        let get_loop_faults = |loop_id| faults.clone().filter(move |fault| fault.loops.contains(loop_id));
-        let have_same_faults = |first, second| {
-            get_loop_faults(first).map(std::ptr::from_ref).eq(get_loop_faults(second).map(std::ptr::from_ref))
-        };
-        if faults.clone().all(|fault| fault.loops.0.is_none())
-            || loops.clone().all(|id| have_same_faults(loops.start, id))
+        let first_loop = loops.start;
+        if route.get_link_faults().all(|fault| fault.loops.0.is_none())
+            || loops.clone().all(|loop_id| route.has_same_link_faults(first_loop, loop_id))
         {
-            return impair_datagrams(
-                injector,
-                get_loop_faults(loops.start),
-                &mut self.random,
-                header.shard,
-                peer,
-                datagrams,
-                host,
-            );
+            return impair_datagrams(route, first_loop, &mut self.random, datagrams, host);
         }
         // Mere loss leaves the other loops in their datagrams, and usually leaves the datagrams as they are.
-        if let Some(lost) = draw_lost_faults(faults.clone(), &mut self.random) {
-            if lost.is_empty() {
-                return host.send_datagrams(header.shard, peer, datagrams);
-            }
-            self.split_buffer.clear();
-            for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
-                split_payload(kind, payload, |id| !lost.iter().any(|x| x.loops.contains(id)), &mut self.split_buffer);
-            }
-            let key = injector.node.keyring.get_outgoing_key(peer);
-            return host.send_datagrams(
-                header.shard,
-                peer,
-                self.split_buffer.seal_datagrams(&header, key, &mut self.nonces),
-            );
+        if let Some(lost) = draw_lost_faults(route.get_link_faults(), &mut self.random) {
+            let is_kept = |loop_id| !lost.iter().any(|fault| fault.loops.contains(loop_id));
+            let kept = if lost.is_empty() { datagrams } else { self.splitter.select_loops(route, datagrams, is_kept) };
+            return host.send_datagrams(header.shard, peer, kept);
         }
         // The loops that have the same faults travel together.
-        for first in loops.clone().filter(|&id| !(loops.start..id).any(|earlier| have_same_faults(earlier, id))) {
-            let buffer = &mut self.split_buffer;
-            buffer.clear();
-            for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
-                split_payload(kind, payload, |loop_id| have_same_faults(first, loop_id), buffer);
-            }
-            if !buffer.is_empty() {
-                let part =
-                    buffer.seal_datagrams(&header, injector.node.keyring.get_outgoing_key(peer), &mut self.nonces);
-                impair_datagrams(injector, get_loop_faults(first), &mut self.random, header.shard, peer, part, host);
-            }
+        let is_first_of_group = |&id: &LoopId| !(first_loop..id).any(|earlier| route.has_same_link_faults(earlier, id));
+        for loop_id in loops.filter(is_first_of_group) {
+            let part = self.splitter.select_loops(route, datagrams, |other| route.has_same_link_faults(loop_id, other));
+            impair_datagrams(route, loop_id, &mut self.random, part, host);
         }
     }
 }

@@ -85,6 +85,8 @@ enum Execution {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LoadTable {
+    at_ms: Option<f64>,
+    duration_ms: Option<f64>,
     loops: Option<Vec<LoopId>>,
     extra_step_us: Option<f64>,
     noise_scale: Option<f64>,
@@ -105,6 +107,7 @@ enum KindName {
     SlowDisk,
     Equivocate,
     Withhold,
+    DelayVotes,
     FalseOutput,
     FalseCheckpoint,
     Replay,
@@ -157,6 +160,10 @@ fn check_optional<T: PartialOrd + Display>(
 /// Converts to nanoseconds from the unit that ends `key`.
 pub(super) fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Time> {
     Ok((check_range(key, value, range)? * if key.ends_with("_ms") { 1e6 } else { 1e3 }).round() as Time)
+}
+
+fn convert_duration(duration_ms: Option<f64>) -> Checked<Time> {
+    duration_ms.map_or(Ok(Time::MAX), |value| convert_time("duration_ms", value, 0.001..=DURATION_MS_MAX))
 }
 
 /// Validates each table of an array, and names the one that fails.
@@ -281,7 +288,13 @@ impl Scenario {
     }
 
     fn convert_load(&self, table: LoadTable) -> Checked<Load> {
+        if table.noise_scale.is_some() && table.at_ms.or(table.duration_ms).is_some() {
+            return Err("noise_scale applies to the whole run, so it cannot have at_ms or duration_ms".into());
+        }
+        let start = table.at_ms.map(|at_ms| self.convert_start(at_ms)).transpose()?;
+        let end = convert_duration(table.duration_ms)?.saturating_add(start.unwrap_or(0));
         Ok(Load {
+            interval: start.unwrap_or(Time::MIN)..end,
             loops: self.convert_loops(table.loops)?,
             extra_step_time: convert_time("extra_step_us", table.extra_step_us.unwrap_or(0.0), 0.0..=1e6)?,
             noise_scale: check_range("noise_scale", table.noise_scale.unwrap_or(1.0), 0.0..=1e6)?,
@@ -317,14 +330,17 @@ impl Scenario {
         };
         let has_loops = matches!(
             table.kind,
-            Link | CorruptState | PanicStep | Equivocate | Withhold | FalseOutput | FalseCheckpoint | DivergentSensor
+            Link | CorruptState
+                | PanicStep
+                | Equivocate
+                | Withhold
+                | DelayVotes
+                | FalseOutput
+                | FalseCheckpoint
+                | DivergentSensor
         );
         let loops = self.convert_loops(table.loops.take_if(|_| has_loops))?;
-        let duration = match table.duration_ms.take_if(|_| !matches!(table.kind, Restart)) {
-            Some(duration_ms) => convert_time("duration_ms", duration_ms, 0.001..=DURATION_MS_MAX)?,
-            None if matches!(table.kind, Restart) => 0,
-            None => Time::MAX,
-        };
+        let duration = if matches!(table.kind, Restart) { 0 } else { convert_duration(table.duration_ms.take())? };
         table.check_keys_taken()?;
 
         let shortest_repeat_ms = self.duration as f64 / 1e6 / FAULT_COUNT_MAX as f64;
@@ -389,6 +405,7 @@ impl Scenario {
             KindName::PanicStep => FaultKind::PanicStep,
             KindName::FullDisk => FaultKind::FullDisk,
             KindName::Withhold => FaultKind::Withhold,
+            KindName::DelayVotes => FaultKind::DelayVotes,
             KindName::FalseOutput => FaultKind::FalseOutput,
             KindName::FalseCheckpoint => FaultKind::FalseCheckpoint,
             KindName::Replay => FaultKind::Replay,

@@ -64,6 +64,8 @@ impl Loops {
 
 #[derive(Clone, Debug)]
 pub struct Load {
+    /// Starts at [`Time::MIN`] if the load is there before time 0.
+    pub interval: Range<Time>,
     pub loops: Loops,
     pub extra_step_time: Time,
     pub noise_scale: f64,
@@ -110,6 +112,8 @@ pub enum FaultKind {
         variant_count: u32,
     },
     Withhold,
+    /// Each message reaches each peer at once, just before one of its timeouts, or just after.
+    DelayVotes,
     FalseOutput,
     FalseCheckpoint,
     Replay,
@@ -155,6 +159,7 @@ impl FaultKind {
             Self::SlowDisk(_) => "slow_disk",
             Self::Equivocate { .. } => "equivocate",
             Self::Withhold => "withhold",
+            Self::DelayVotes => "delay_votes",
             Self::FalseOutput => "false_output",
             Self::FalseCheckpoint => "false_checkpoint",
             Self::Replay => "replay",
@@ -178,8 +183,16 @@ impl Scenario {
         usize::from(get_replica_node(self.replica_node_count))
     }
 
-    /// The last `[[load]]` that names the loop applies.
-    pub fn find_load(&self, loop_id: LoopId) -> Option<&Load> {
-        self.loads.iter().rfind(|load| load.loops.contains(loop_id))
+    /// Of the loads that cover the loop at `time`, the last applies.
+    fn find_load(&self, loop_id: LoopId, time: Time) -> Option<&Load> {
+        self.loads.iter().rfind(|load| load.loops.contains(loop_id) && load.interval.contains(&time))
+    }
+
+    pub fn get_extra_step_time(&self, loop_id: LoopId, time: Time) -> Time {
+        self.find_load(loop_id, time).map_or(0, |load| load.extra_step_time)
+    }
+
+    pub fn get_noise_scale(&self, loop_id: LoopId) -> f64 {
+        self.find_load(loop_id, Time::MIN).map_or(1.0, |load| load.noise_scale)
     }
 }

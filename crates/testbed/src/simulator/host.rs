@@ -2,11 +2,13 @@
 
 use super::{CLOCK_OFFSET, Transmission};
 use crate::scenario::Scenario;
-use quorumloop_controller::StepError;
+use crate::timeline::get_scenario_time;
+use quorumloop_controller::{StepContext, StepError};
 use quorumloop_engine::{Clock, Host, LinkSet, Reception, Step, Work};
 use quorumloop_node::CheckpointFile;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 // Costs in nanoseconds, near those of a current server core.
 const RECEIVE_COST: Time = 1_000;
@@ -19,7 +21,7 @@ const STEP_COST: Time = 1_500;
 /// What the kernel holds for one socket.
 const SOCKET_BUFFER_SIZE: usize = 1 << 20;
 /// What one receive returns at most.
-const SEGMENT_COUNT_MAX: usize = 44;
+pub const SEGMENT_COUNT_MAX: usize = 44;
 
 #[derive(Default)]
 pub struct Socket {
@@ -46,12 +48,16 @@ impl Socket {
 pub struct Effects {
     pub transmissions: Vec<Transmission>,
     pub blocks: Vec<(ShardId, Vec<u8>)>,
+    /// Each step, with its interval from time 0.
+    pub steps: Vec<(StepContext, Range<Time>)>,
     pub wakes_workers: bool,
 }
 
 pub struct VirtualHost<'a> {
     /// Monotonic.
     pub now: Time,
+    /// The monotonic time of time 0, once it is set.
+    pub origin: Option<Time>,
     pub scenario: &'a Scenario,
     /// By shard id and link index.
     pub sockets: &'a mut [Vec<Socket>],
@@ -104,7 +110,10 @@ impl Host for VirtualHost<'_> {
     }
 
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
-        self.now += STEP_COST + self.scenario.find_load(step.context.loop_id).map_or(0, |load| load.extra_step_time);
+        let (context, started_at) = (step.context, get_scenario_time(self.origin, self.now));
+        let duration = STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at);
+        self.effects.steps.push((context, started_at..started_at + duration));
+        self.now += duration;
         step.execute()
     }
 

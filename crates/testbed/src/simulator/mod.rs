@@ -7,17 +7,20 @@ use crate::assembly::assemble_workers;
 use crate::entry::{Entry, ProcessChange, Usage};
 use crate::faults::{Delayed, Injector};
 use crate::manifest::{Driver, Manifest, Setup};
+use crate::monitor::Monitor;
+use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
 use crate::timeline::{self, Origin, ProcessAction, StartDetector};
 use anyhow::Result;
 use fastrand::Rng;
-use host::{Effects, Socket, VirtualHost};
-use quorumloop_controller::Registry;
+use host::{Effects, SEGMENT_COUNT_MAX, Socket, VirtualHost};
+use quorumloop_controller::{Registry, StepContext};
 use quorumloop_engine::{Node, Poll, Worker};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey, ShardId, Time};
 use std::collections::{BTreeMap, HashMap};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
@@ -99,6 +102,26 @@ pub struct Simulator {
     start_detector: StartDetector,
     /// The workers' total busy time from time 0.
     busy_time: Time,
+    step_subscriber: Option<Sender<ExecutedStep>>,
+}
+
+/// One execution of a control step. The recording has only those whose result was kept.
+#[derive(Clone, Debug)]
+pub struct ExecutedStep {
+    pub node: NodeId,
+    pub worker_index: usize,
+    pub context: StepContext,
+    /// From time 0.
+    pub interval: Range<Time>,
+}
+
+/// Simulates and checks `scenario` without writing a file. `observe_entry` sees the recording.
+pub fn simulate_scenario(
+    scenario: &Scenario,
+    registry: &Registry,
+    observe_entry: impl FnMut(&Entry),
+) -> Result<Report> {
+    Simulator::new(scenario, registry)?.run_and_check(observe_entry)
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
@@ -126,7 +149,24 @@ impl Simulator {
             arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
+            step_subscriber: None,
         })
+    }
+
+    pub fn subscribe_to_steps(&mut self) -> Receiver<ExecutedStep> {
+        let (sender, receiver) = channel();
+        self.step_subscriber = Some(sender);
+        receiver
+    }
+
+    /// As [`simulate_scenario`].
+    pub fn run_and_check(self, mut observe_entry: impl FnMut(&Entry)) -> Result<Report> {
+        let mut monitor = Monitor::new(&self.setup, None, 0)?;
+        self.run_to_end(&mut |entry| {
+            observe_entry(&entry);
+            monitor.push_entry(entry)
+        })?;
+        monitor.finish()
     }
 
     /// Passes the whole recording to `sink`.
@@ -236,6 +276,7 @@ impl Simulator {
         let effects = &mut Effects::default();
         let host = &mut VirtualHost {
             now: self.now,
+            origin: origin(),
             scenario: &setup.scenario,
             sockets: &mut [],
             checkpoints: &mut checkpoints,
@@ -260,7 +301,7 @@ impl Simulator {
     }
 
     fn save_checkpoints(&mut self, sink: Sink) -> Result<()> {
-        let time = self.origin.get().map_or(-1, |origin| self.now - origin);
+        let time = timeline::get_scenario_time(self.origin.get().copied(), self.now);
         for node in 0..self.machines.len() as NodeId {
             let is_faulty = timeline::find_disk_fault(&self.setup.scenario, node, time).is_some();
             let had_alarm = std::mem::replace(&mut self.machines[usize::from(node)].has_disk_alarm, is_faulty);
@@ -315,15 +356,16 @@ impl Simulator {
         if machine.is_paused {
             return Ok(());
         }
-        let mut host = VirtualHost { now: self.now, scenario: &self.setup.scenario, sockets, checkpoints, effects };
+        let (origin, scenario) = (self.origin.get().copied(), &self.setup.scenario);
+        let mut host = VirtualHost { now: self.now, origin, scenario, sockets, checkpoints, effects };
         let poll = worker.worker.poll(&mut host);
         worker.busy_until = host.now + POLL_COST;
-        if self.origin.get().is_some_and(|&origin| self.now >= origin) {
+        if timeline::get_scenario_time(origin, self.now) >= 0 {
             self.busy_time += worker.busy_until - self.now;
         }
         let mut delayed = Vec::new();
         while let Some(Delayed { due_at, shard, peer, datagrams }) = injector.delay_queue.pop_due(Time::MAX - 1) {
-            let parts = datagrams.chunks(44 * DATAGRAM_SIZE_MAX);
+            let parts = datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX);
             delayed.extend(parts.map(|part| Transmission { sent_at: due_at, shard, peer, datagrams: part.into() }));
         }
         self.wake_worker(node, worker_index, if let Poll::Idle { wake_at, .. } = poll { wake_at } else { self.now });
@@ -339,6 +381,9 @@ impl Simulator {
         for transmission in delayed {
             let arrival = transmission.sent_at + self.random.i64(HOP_TIME);
             self.schedule_event(arrival, Event::Deliver { sender: node, transmission });
+        }
+        for (context, interval) in effects.steps.drain(..) {
+            self.step_subscriber.as_ref().map(|x| x.send(ExecutedStep { node, worker_index, context, interval }));
         }
         for (shard, bytes) in effects.blocks.drain(..) {
             let entry = Entry::Block { node, shard, bytes: &bytes };

@@ -104,7 +104,7 @@ impl ShardChecker {
 
     pub fn start_periods(&mut self, first_period: Period) {
         let setup = &self.reporter.setup;
-        self.liveness = Some(Liveness::new(setup, &self.shard, first_period));
+        self.liveness = Some(Liveness::new(&self.shard, first_period));
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
         self.timeline.open_periods = self.reporter.periods.clone();
         // The driver sets time 0 after a timeout even if some replicas are not voting yet.

@@ -1,0 +1,107 @@
+//! Draws single faults. Each is the keys of one `[[fault]]` table, without its times.
+
+use crate::random::Random;
+
+const HOUR_US: i64 = 3_600_000_000;
+
+pub fn format_replica(replica: usize) -> String {
+    format!("'replica{replica}'")
+}
+
+/// A fault that only lies, and that `loops` can restrict.
+pub fn draw_loop_lie(random: &mut Random, node: &str) -> String {
+    let kind = match random.draw_index(6) {
+        0 | 1 => format!("'equivocate', variant_count = {}", random.draw_item(&[1, 2, 3, 3, 7, 64])),
+        2 => "'withhold'".into(),
+        3 => "'false_output'".into(),
+        4 => "'false_checkpoint'".into(),
+        _ => "'delay_votes'".into(),
+    };
+    format!("kind = {kind}, node = {node}")
+}
+
+pub fn draw_lie(random: &mut Random, node: &str) -> String {
+    match random.draw_index(8) {
+        0 => format!("kind = 'replay', node = {node}"),
+        1 => format!("kind = 'flood', node = {node}, rate_per_s = {}", random.draw_item(&[1000, 10_000, 50_000])),
+        _ => draw_loop_lie(random, node),
+    }
+}
+
+/// A fault of the controller's execution.
+pub fn draw_step_fault(random: &mut Random, node: &str) -> String {
+    match random.draw_index(3) {
+        0 => format!("kind = 'panic_step', node = {node}"),
+        1 => format!("kind = 'corrupt_state', node = {node}"),
+        _ => format!("kind = 'corrupt_state', node = {node}, interval_periods = {}", random.draw_item(&[1, 5, 16, 30])),
+    }
+}
+
+pub fn draw_restart(random: &mut Random, node: &str) -> String {
+    format!("kind = 'restart', node = {node}, disk = '{}'", random.draw_item(&["intact", "empty", "old", "corrupt"]))
+}
+
+/// A crash, a pause or a restart.
+pub fn draw_stop(random: &mut Random, node: &str) -> String {
+    match random.draw_index(3) {
+        0 => format!("kind = 'crash', node = {node}"),
+        1 => format!("kind = 'pause', node = {node}"),
+        _ => draw_restart(random, node),
+    }
+}
+
+/// The sizes lie around the delay bound, the period, the limits of 16 and 128 periods, and far beyond.
+pub fn draw_clock_step(random: &mut Random, node: &str) -> String {
+    let scale_us = random.draw_item(&[300, 2000, 8000, 40_000, 300_000, HOUR_US]);
+    let offset_us = random.draw_item(&[-1, 1]) * random.draw_number(scale_us / 3..=scale_us);
+    format!("kind = 'clock_offset', node = {node}, offset_us = {offset_us}")
+}
+
+/// The keys of a `link` fault, without its ends.
+pub fn draw_impairment(random: &mut Random) -> String {
+    let delay_us = random.draw_item(&[100, 400, 1500, 8000]);
+    let keys = match random.draw_index(5) {
+        0 => "loss = 1".into(),
+        1 => format!("loss = {}", random.draw_item(&[0.02, 0.2, 0.6])),
+        2 => format!("delay_us = {}", random.draw_number(0..=delay_us)),
+        3 => format!("jitter_us = {delay_us}"),
+        _ => format!("loss = 0.1, jitter_us = {delay_us}, duplicate = 0.3"),
+    };
+    format!("kind = 'link', {keys}")
+}
+
+/// Impairs links that all start or end at `replica`.
+pub fn draw_replica_link(random: &mut Random, replica: usize) -> String {
+    let (node, impairment) = (format_replica(replica), draw_impairment(random));
+    let peers: Vec<_> = (1..4).map(|offset| format_replica((replica + offset) % 4)).collect();
+    match random.draw_index(5) {
+        0 => format!("{impairment}, from = [{node}]"),
+        1 => format!("{impairment}, to = [{node}]"),
+        2 => format!("{impairment}, from = [{node}], to = [{}]", peers[random.draw_index(3)]),
+        3 => format!("{impairment}, from = [{}], to = [{node}]", peers[random.draw_index(3)]),
+        _ => format!("kind = 'partition', sides = [[{node}], [{}]]", peers.join(", ")),
+    }
+}
+
+pub fn draw_network_fault(random: &mut Random) -> String {
+    let mut nodes: Vec<_> = (0..4).map(format_replica).collect();
+    random.shuffle_items(&mut nodes);
+    let (first, second) = nodes.split_at(1 + random.draw_index(3));
+    let (first, second) = (first.join(", "), second.join(", "));
+    match random.draw_index(4) {
+        0 => format!("kind = 'partition', sides = [[{first}], [{second}]]"),
+        1 => format!("kind = 'partition', sides = [[{first}, 'sensors'], [{second}, 'actuators']]"),
+        2 => format!("{}, from = [{first}], to = [{second}]", draw_impairment(random)),
+        _ => draw_impairment(random),
+    }
+}
+
+/// Sources that disagree, or that reach only some replicas in time. Neither may cost a deadline.
+pub fn draw_source_fault(random: &mut Random) -> String {
+    if random.draw_chance(40) {
+        return "kind = 'divergent_sensor'".into();
+    }
+    let (first, count) = (random.draw_index(4), 1 + random.draw_index(4));
+    let recipients: Vec<_> = (0..count).map(|offset| format_replica((first + offset) % 4)).collect();
+    format!("{}, from = ['sensors'], to = [{}]", draw_impairment(random), recipients.join(", "))
+}

@@ -1,0 +1,209 @@
+//! Combines faults into scenario files. No family includes a combination that `docs/promises.md` lists as unsafe.
+
+use super::faults::*;
+use crate::random::Random;
+use quorumloop_wire::{Period, REPLICA_COUNT};
+use std::ops::Range;
+
+const PERIOD_US: i64 = 2000;
+/// Between the end of one replica's fault and the start of another's.
+const HANDOVER_PERIODS: Period = 60;
+const RECOVERY_PERIODS: Period = 250;
+/// Periods at the end in which a recovered loop must not miss.
+const TRAILING_PERIODS: Period = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// One faulty replica at a time, with any faults and any sources. No deadline may be missed.
+    SingleFault,
+    /// A different faulty replica per loop. No deadline may be missed.
+    FaultPerLoop,
+    /// Any number of stops, failed steps, overloads and network faults, without a liar.
+    Outage,
+    /// A liar, and either other replicas' pauses and network faults or one restart.
+    Liar,
+    /// Stops and clock steps of the sensor and actuator nodes, beside one faulty replica.
+    Devices,
+    /// A clock step on one replica, while another is stopped.
+    Clock,
+}
+
+pub struct Case {
+    /// A scenario file.
+    pub text: String,
+    /// No deadline may be missed from this period on.
+    pub first_reliable_period: Period,
+}
+
+struct Generator {
+    random: Random,
+    loop_count: usize,
+    faults: Vec<String>,
+    loads: Vec<String>,
+    /// The first period after the last fault.
+    end_period: Period,
+}
+
+impl Case {
+    pub fn generate(family: Family, seed: u64) -> Self {
+        let mut random = Random::new(seed ^ (family as u64) << 56);
+        let loop_count = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
+        let mut generator = Generator { random, loop_count, faults: Vec::new(), loads: Vec::new(), end_period: 0 };
+        match family {
+            Family::SingleFault => generator.add_single_faults(),
+            Family::FaultPerLoop => generator.add_faults_per_loop(),
+            Family::Outage => generator.add_outage(),
+            Family::Liar => generator.add_liar(),
+            Family::Devices => generator.add_device_faults(),
+            Family::Clock => generator.add_clock_faults(),
+        }
+        let is_within_limit = matches!(family, Family::SingleFault | Family::FaultPerLoop);
+        let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
+        generator.add_source_faults(recovered_period);
+        let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
+        Self { text, first_reliable_period: if is_within_limit { 0 } else { recovered_period } }
+    }
+}
+
+impl Generator {
+    /// Starts at any phase of one of `starts`. The durations lie around the protocol's timeouts.
+    fn draw_interval_us(&mut self, starts: Range<Period>) -> Range<i64> {
+        let start_us = self.random.draw_number(starts.start * PERIOD_US..=starts.end * PERIOD_US - 1);
+        let period_count = self.random.draw_item(&[1, 4, 20, 40, 80, 160]);
+        start_us..start_us + self.random.draw_number(period_count * PERIOD_US / 3..=period_count * PERIOD_US)
+    }
+
+    fn format_times(&mut self, interval_us: Range<i64>) -> String {
+        self.end_period = self.end_period.max(interval_us.end / PERIOD_US + 1);
+        let [at_ms, duration_ms] = [interval_us.start, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
+        format!("at_ms = {at_ms}, duration_ms = {duration_ms}")
+    }
+
+    /// Adds the fault that `draw_keys` returns, to start within `starts`.
+    fn add_fault(&mut self, starts: Range<Period>, draw_keys: impl FnOnce(&mut Random) -> String) {
+        let (keys, interval_us) = (draw_keys(&mut self.random), self.draw_interval_us(starts));
+        let times = self.format_times(interval_us);
+        let times = if keys.contains("'restart'") { times.split(',').next().unwrap_or_default() } else { &times };
+        self.faults.push(format!("{keys}, {times}"));
+    }
+
+    fn draw_replicas(&mut self) -> [usize; REPLICA_COUNT] {
+        let mut replicas = std::array::from_fn(|replica| replica);
+        self.random.shuffle_items(&mut replicas);
+        replicas
+    }
+
+    /// Adds up to 3 faults of any kind to one replica.
+    fn add_faulty_replica(&mut self, starts: Range<Period>) {
+        let replica = self.random.draw_index(REPLICA_COUNT);
+        let node = &format_replica(replica);
+        for _ in 0..=self.random.draw_index(3) {
+            self.add_fault(starts.clone(), |random| match random.draw_index(10) {
+                0..4 => draw_lie(random, node),
+                4 | 5 => draw_stop(random, node),
+                6 => draw_step_fault(random, node),
+                7 => draw_clock_step(random, node),
+                _ => draw_replica_link(random, replica),
+            });
+        }
+    }
+
+    fn add_single_faults(&mut self) {
+        self.add_faulty_replica(0..20);
+        let first_period = self.end_period + HANDOVER_PERIODS;
+        self.add_faulty_replica(first_period..first_period + 20);
+        if self.random.draw_chance(10) {
+            let (kind, replica) = (self.random.draw_item(&["full_disk", "slow_disk"]), self.draw_replicas()[0]);
+            self.add_fault(0..20, |_| format!("kind = '{kind}', node = {}", format_replica(replica)));
+        }
+    }
+
+    fn add_faults_per_loop(&mut self) {
+        for (loop_id, node) in self.draw_replicas().map(format_replica).iter().enumerate() {
+            for _ in 0..=self.random.draw_index(2) {
+                let draw_keys = if self.random.draw_chance(25) { draw_step_fault } else { draw_loop_lie };
+                self.add_fault(0..20, |random| format!("{}, loops = [{loop_id}]", draw_keys(random, node)));
+            }
+        }
+    }
+
+    fn add_outage(&mut self) {
+        for _ in 0..self.random.draw_number(2..=6) {
+            let node = &format_replica(self.random.draw_index(REPLICA_COUNT));
+            match self.random.draw_index(12) {
+                0..7 => self.add_fault(0..100, |random| draw_stop(random, node)),
+                7 => self.add_fault(0..100, |_| format!("kind = 'panic_step', node = {node}")),
+                8 => self.add_overload(),
+                _ => self.add_fault(0..100, draw_network_fault),
+            }
+        }
+    }
+
+    fn add_overload(&mut self) {
+        let (interval_us, extra_step_us) = (self.draw_interval_us(0..100), self.random.draw_number(500..=6000));
+        let times = self.format_times(interval_us);
+        self.loads.push(format!("extra_step_us = {extra_step_us}, {times}"));
+    }
+
+    fn add_liar(&mut self) {
+        let [liar, others @ ..] = &self.draw_replicas().map(format_replica);
+        for _ in 0..=self.random.draw_index(3) {
+            self.add_fault(0..40, |random| draw_lie(random, liar));
+        }
+        if self.random.draw_chance(40) {
+            return self.add_fault(0..60, |random| draw_stop(random, &others[0]));
+        }
+        for _ in 0..=self.random.draw_index(3) {
+            let node = &others[self.random.draw_index(others.len())];
+            match self.random.draw_index(3) {
+                0 => self.add_fault(0..60, |_| format!("kind = 'pause', node = {node}")),
+                _ => self.add_fault(0..60, draw_network_fault),
+            }
+        }
+    }
+
+    fn add_device_faults(&mut self) {
+        for _ in 0..=self.random.draw_index(3) {
+            let node = self.random.draw_item(&["'sensors'", "'actuators'"]);
+            let draw_keys = if self.random.draw_chance(50) { draw_stop } else { draw_clock_step };
+            self.add_fault(0..100, |random| draw_keys(random, node));
+        }
+        if self.random.draw_chance(50) {
+            self.add_faulty_replica(0..100);
+        }
+    }
+
+    fn add_clock_faults(&mut self) {
+        let [stepped, stopped, ..] = &self.draw_replicas().map(format_replica);
+        self.add_fault(0..60, |random| draw_clock_step(random, stepped));
+        for _ in 0..=self.random.draw_index(2) {
+            let node = self.random.draw_item(&[stepped, stopped, stopped]);
+            self.add_fault(0..60, |random| draw_stop(random, node));
+        }
+    }
+
+    /// They start before `end_period`, and may last past the end of the scenario.
+    fn add_source_faults(&mut self, end_period: Period) {
+        for _ in 0..self.random.draw_index(4) {
+            let starts = 0..self.random.draw_item(&[20, end_period]);
+            self.add_fault(starts, draw_source_fault);
+        }
+    }
+
+    fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
+        let format_tables = |tables: &[String]| tables.iter().map(|x| format!("  {{ {x} }},\n")).collect::<String>();
+        let random = &mut self.random;
+        format!(
+            "seed = {seed}\nduration_ms = {}\nloop_count = {}\ncontroller = 'droop'\nexecution = '{}'\n\
+             candidate_limit = {}\nworker_count = {}\nshard_count = {}\nload = [\n{}]\nfault = [\n{}]\n",
+            period_count * PERIOD_US / 1000,
+            self.loop_count,
+            random.draw_item(&["eager", "eager", "eager", "sequential"]),
+            random.draw_item(&[1, 2, 8, 8]),
+            random.draw_item(&[1, 2, 2, 3]),
+            random.draw_item(&[1, 1, 2]),
+            format_tables(&self.loads),
+            format_tables(&self.faults),
+        )
+    }
+}

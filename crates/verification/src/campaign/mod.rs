@@ -1,0 +1,80 @@
+//! Seeded random scenarios on the full stack: the engine in the simulator, with the checker on its recording.
+//!
+//! The checker excuses a miss that has a cause. Each [`Family`] is built so that no cause exists in some periods, and
+//! requires that those have no miss at all, which tests the checker's excuses too.
+
+mod faults;
+mod generator;
+
+pub use generator::{Case, Family};
+
+use quorumloop_controller::Registry;
+use quorumloop_testbed::report::Report;
+use quorumloop_testbed::scenario::Scenario;
+use quorumloop_testbed::simulator::simulate_scenario;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub case_count: u64,
+    pub loop_period_count: u64,
+    pub missed_count: u64,
+    pub rejoin_periods_max: i64,
+    /// By seed: the reason, as comments, followed by the scenario. `quorumloop simulate` reads the whole text.
+    pub failures: BTreeMap<u64, String>,
+}
+
+/// Runs one case of `family` per seed.
+pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summary {
+    let mut registry = Registry::default();
+    quorumloop_inverter::register_controllers(&mut registry);
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let take_seed = || seeds.lock().expect("no holder panics").next();
+    let run_remaining_cases = || {
+        while let Some(seed) = take_seed() {
+            let case = Case::generate(family, seed);
+            let result = run_case(&case, &registry);
+            summary.lock().expect("no holder panics").add_result(seed, &case, result);
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_remaining_cases)));
+    summary.into_inner().expect("no holder panics")
+}
+
+fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
+    let scenario = Scenario::parse(&case.text, "the generated scenario", registry).map_err(|x| x.to_string())?;
+    let report = catch_unwind(AssertUnwindSafe(|| simulate_scenario(&scenario, registry, |_| ())))
+        .map_err(|_| "the simulation panicked")?
+        .map_err(|error| format!("{error:#}"))?;
+    let (first_period, mut missed_periods) = (case.first_reliable_period, report.missed_periods.iter());
+    let reason = if report.violation_count > 0 {
+        "a promise was violated".into()
+    } else if report.unverified_count > 0 {
+        "checks lacked their records".into()
+    } else if let Some(missed) = missed_periods.find(|missed| missed.period >= first_period) {
+        format!("period {} was missed, expected no miss from period {first_period} on", missed.period)
+    } else {
+        return Ok(report);
+    };
+    Err(format!("{reason}\n{report}"))
+}
+
+impl Summary {
+    fn add_result(&mut self, seed: u64, case: &Case, result: Result<Report, String>) {
+        self.case_count += 1;
+        match result {
+            Ok(report) => {
+                self.loop_period_count += report.loop_period_count;
+                self.missed_count += report.missed_count;
+                self.rejoin_periods_max = self.rejoin_periods_max.max(report.rejoin_periods_max);
+            }
+            Err(reason) => {
+                let comments: String = reason.lines().map(|line| format!("# {line}\n")).collect();
+                self.failures.insert(seed, comments + &case.text);
+            }
+        }
+    }
+}
