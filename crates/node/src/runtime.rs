@@ -17,7 +17,7 @@ const WAKE_MARGIN: Time = 150_000;
 /// Bounds the time to notice a stop request.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
 /// A write that takes longer raises the disk alarm.
-const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
+pub const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
 const FIFO_PRIORITY: i32 = 10;
 
 /// What a worker does when it has no work. `journal/polling.md` has the measurements.

@@ -1,6 +1,7 @@
 //! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
 //! and the same wrapper serves real processes and the simulator.
 
+mod corruption;
 mod equivocation;
 mod flood;
 mod forgery;
@@ -13,9 +14,10 @@ pub use links::{DelayQueue, Delayed};
 
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::timeline::{Origin, get_scenario_time};
-use quorumloop_controller::{StepContext, StepError};
+use corruption::Corrupter;
+use quorumloop_controller::StepError;
 use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
-use quorumloop_wire::{LoopId, NodeId, Period, ShardId, Time};
+use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use std::sync::Arc;
 use transport::Transport;
 
@@ -27,6 +29,7 @@ pub struct Injector {
     faults: Vec<Fault>,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
+    corrupter: Corrupter,
     pub delay_queue: DelayQueue,
 }
 
@@ -41,8 +44,8 @@ impl Injector {
             _ => fault.node == Some(node.get_id()),
         };
         let faults = scenario.faults.iter().filter(is_injected).cloned().collect();
-        let (node, scenario) = (node.clone(), scenario.clone());
-        Arc::new(Self { node, scenario, origin, faults, is_simulated, delay_queue: DelayQueue::default() })
+        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario.seed));
+        Arc::new(Self { node, scenario, origin, faults, is_simulated, corrupter, delay_queue: DelayQueue::default() })
     }
 
     /// Leaves the workers of a node without faults or synthetic load as they are.
@@ -116,14 +119,6 @@ impl WorkerState {
         let edges = faults.iter().flat_map(|fault| [fault.interval.start, fault.interval.end]);
         self.changes_at = edges.filter(|&edge| edge > time).min().map_or(Time::MAX, |edge| edge.saturating_add(origin));
         self.origin = origin;
-    }
-
-    /// Returns true if `step` is the first at or after the fault's start, or after a multiple of `interval` from it.
-    fn is_corruption_due(&self, fault: &Fault, interval: Option<Period>, step: &Step, clock: Clock) -> bool {
-        let timing = self.injector.scenario.timing;
-        let first_period = timing.get_period(self.origin + fault.interval.start + clock.get_offset()) + 1;
-        let count_due = |period: Period| (period - first_period).div_euclid(interval.unwrap_or(Period::MAX)).max(-1);
-        count_due(step.context.period) > count_due(step.context.previous_period)
     }
 }
 
@@ -212,9 +207,10 @@ impl Host for FaultyHost<'_> {
         }
         for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
             if let FaultKind::CorruptState { interval_periods } = fault.kind
-                && state.is_corruption_due(fault, interval_periods, step, self.host.read_clock())
             {
-                flip_state_bit(step, state.injector.scenario.seed);
+                let start = state.origin + fault.interval.start + self.host.read_clock().get_offset();
+                let first_period = state.injector.scenario.timing.get_period(start) + 1;
+                state.injector.corrupter.corrupt_state(step, first_period, interval_periods);
             }
         }
         result
@@ -227,28 +223,4 @@ impl Host for FaultyHost<'_> {
     fn note_work(&mut self, work: Work) {
         self.host.note_work(work);
     }
-}
-
-/// Flips a random bit that still matters a few steps later. Most of a state is overwritten by every step.
-fn flip_state_bit(step: &mut Step, seed: u64) {
-    let advance_state = |state: &[u8]| {
-        let (mut state, mut setpoints) = (state.to_vec(), step.setpoints.to_vec());
-        for offset in 1..=4 {
-            let period = step.context.period + offset;
-            let context = StepContext { period, previous_period: period - 1, is_state_lost: false, ..step.context };
-            _ = step.program.execute_step(&context, step.frames, &mut state, &mut setpoints);
-        }
-        state
-    };
-    let mut random =
-        fastrand::Rng::with_seed(seed ^ step.context.period as u64 ^ u64::from(step.context.loop_id) << 40);
-    let flip_bit = |_| {
-        let mut state = step.state.to_vec();
-        state[random.usize(..step.state.len())] ^= 1 << random.u8(..8);
-        state
-    };
-    let expected = advance_state(step.state);
-    let flipped =
-        (0..64).map(flip_bit).enumerate().find(|(attempt, state)| *attempt == 63 || advance_state(state) != expected);
-    step.state.copy_from_slice(&flipped.expect("the last attempt is taken").1);
 }

@@ -5,7 +5,7 @@ use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
 use crate::scenario::FaultKind;
-use crate::timeline::{Origin, find_disk_fault};
+use crate::timeline::{Origin, find_disk_fault, get_scenario_time};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
 use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Scheduling, read_system_clock};
@@ -72,7 +72,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
     let scheduling = Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: false };
     let inject_disk_fault = move || {
-        let time = origin().map_or(-1, |origin| read_system_clock().monotonic - origin);
+        let time = get_scenario_time(origin(), read_system_clock().monotonic);
         match find_disk_fault(&setup.scenario, node_id, time) {
             Some(FaultKind::SlowDisk(delay)) => std::thread::sleep(Duration::from_nanos(*delay as u64)),
             Some(_) => return Err(io::ErrorKind::StorageFull.into()),

@@ -2,6 +2,7 @@
 
 use super::commands::CommandTable;
 use super::events::EventTable;
+use super::faults::{FaultTable, end_faults_at_restarts};
 use super::*;
 use quorumloop_controller::{Registry, RideThroughSettings};
 use std::fmt::Display;
@@ -10,8 +11,7 @@ use std::path::Path;
 
 const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
-const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
-const FAULT_COUNT_MAX: usize = 100_000;
+pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{origin}: {reason}")]
@@ -92,64 +92,16 @@ struct LoadTable {
     noise_scale: Option<f64>,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum KindName {
-    Crash,
-    Restart,
-    Pause,
-    Link,
-    Partition,
-    ClockOffset,
-    CorruptState,
-    PanicStep,
-    FullDisk,
-    SlowDisk,
-    Equivocate,
-    Withhold,
-    DelayVotes,
-    FalseOutput,
-    FalseCheckpoint,
-    Replay,
-    Flood,
-    DivergentSensor,
-}
-
-/// The keys of every kind. Validation takes those of one kind, and reports any that is left.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FaultTable {
-    kind: KindName,
-    #[serde(default)]
-    at_ms: f64,
-    duration_ms: Option<f64>,
-    repeat_ms: Option<f64>,
-    node: Option<String>,
-    loops: Option<Vec<LoopId>>,
-    disk: Option<Disk>,
-    from: Option<Vec<String>>,
-    to: Option<Vec<String>>,
-    sides: Option<Vec<Vec<String>>>,
-    loss: Option<f64>,
-    delay_us: Option<f64>,
-    jitter_us: Option<f64>,
-    duplicate: Option<f64>,
-    offset_us: Option<f64>,
-    interval_periods: Option<i64>,
-    variant_count: Option<u32>,
-    rate_per_s: Option<f64>,
-}
-
 pub(super) type Checked<T> = Result<T, String>;
 
-fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked<T> {
+pub(super) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked<T> {
     if range.contains(&value) {
         return Ok(value);
     }
     Err(format!("{key} = {value} is out of range: expected {} to {}", range.start(), range.end()))
 }
 
-fn check_optional<T: PartialOrd + Display>(
+pub(super) fn check_optional<T: PartialOrd + Display>(
     key: &str,
     value: Option<T>,
     range: RangeInclusive<T>,
@@ -162,7 +114,7 @@ pub(super) fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) ->
     Ok((check_range(key, value, range)? * if key.ends_with("_ms") { 1e6 } else { 1e3 }).round() as Time)
 }
 
-fn convert_duration(duration_ms: Option<f64>) -> Checked<Time> {
+pub(super) fn convert_duration(duration_ms: Option<f64>) -> Checked<Time> {
     duration_ms.map_or(Ok(Time::MAX), |value| convert_time("duration_ms", value, 0.001..=DURATION_MS_MAX))
 }
 
@@ -300,133 +252,6 @@ impl Scenario {
             noise_scale: check_range("noise_scale", table.noise_scale.unwrap_or(1.0), 0.0..=1e6)?,
         })
     }
-
-    fn get_node_ids(&self) -> Range<NodeId> {
-        0..self.get_node_count() as NodeId
-    }
-
-    fn convert_node(&self, key: &str, name: &str) -> Checked<NodeId> {
-        self.get_node_ids().find(|&id| get_node_name(id).eq_ignore_ascii_case(name)).ok_or_else(|| {
-            let last = self.replica_node_count - 1;
-            format!("{key} = {name:?} is not a node: expected replica0 to replica{last}, sensors or actuators")
-        })
-    }
-
-    pub(super) fn convert_nodes(&self, key: &str, names: Option<Vec<String>>) -> Checked<Vec<NodeId>> {
-        names.map_or(Ok(self.get_node_ids().collect()), |names| {
-            names.iter().map(|x| self.convert_node(key, x)).collect()
-        })
-    }
-
-    /// Returns one fault per repetition and, for a partition, per side.
-    fn convert_fault(&self, mut table: FaultTable) -> Checked<Vec<Fault>> {
-        use KindName::*;
-        let kinds = self.take_kinds(&mut table)?;
-        let node = match table.kind {
-            Link | Partition => None,
-            DivergentSensor => Some(SENSOR_NODE),
-            Crash | Restart | Pause | ClockOffset => Some(self.take_node(&mut table, false)?),
-            _ => Some(self.take_node(&mut table, true)?),
-        };
-        let has_loops = matches!(
-            table.kind,
-            Link | CorruptState
-                | PanicStep
-                | Equivocate
-                | Withhold
-                | DelayVotes
-                | FalseOutput
-                | FalseCheckpoint
-                | DivergentSensor
-        );
-        let loops = self.convert_loops(table.loops.take_if(|_| has_loops))?;
-        let duration = if matches!(table.kind, Restart) { 0 } else { convert_duration(table.duration_ms.take())? };
-        table.check_keys_taken()?;
-
-        let shortest_repeat_ms = self.duration as f64 / 1e6 / FAULT_COUNT_MAX as f64;
-        let repeat =
-            table.repeat_ms.map(|value| convert_time("repeat_ms", value, shortest_repeat_ms..=DURATION_MS_MAX));
-        let first_start = self.convert_start(table.at_ms)?;
-        let mut faults = Vec::new();
-        for start in
-            (first_start..self.duration.max(first_start + 1)).step_by(repeat.unwrap_or(Ok(Time::MAX))? as usize)
-        {
-            let end = start.saturating_add(duration);
-            let create_fault = |interval, kind| Fault { interval, node, loops: loops.clone(), kind };
-            faults.extend(kinds.iter().map(|kind| create_fault(start..end, kind.clone())));
-            if matches!(table.kind, Crash) && end < self.duration {
-                faults.push(create_fault(end..end, FaultKind::Restart(Disk::Intact)));
-            }
-        }
-        Ok(faults)
-    }
-
-    fn take_node(&self, table: &mut FaultTable, must_be_replica: bool) -> Checked<NodeId> {
-        let name = table.node.take().ok_or("the key node is missing")?;
-        let node_id = self.convert_node("node", &name)?;
-        if must_be_replica && find_replica_number(node_id).is_none() {
-            return Err(format!("node = {name:?} is not a replica, which this kind requires"));
-        }
-        Ok(node_id)
-    }
-
-    fn take_kinds(&self, table: &mut FaultTable) -> Checked<Vec<FaultKind>> {
-        let take_delay = |key, value: &mut Option<f64>| convert_time(key, value.take().unwrap_or(0.0), 0.0..=60e6);
-        let take_share = |key, value: &mut Option<f64>| check_range(key, value.take().unwrap_or(0.0), 0.0..=1.0);
-        Ok(vec![match table.kind {
-            KindName::Partition => return self.convert_sides(table.sides.take().ok_or("the key sides is missing")?),
-            KindName::Link => FaultKind::Link(Link {
-                senders: self.convert_nodes("from", table.from.take())?,
-                recipients: self.convert_nodes("to", table.to.take())?,
-                loss: take_share("loss", &mut table.loss)?,
-                delay: take_delay("delay_us", &mut table.delay_us)?,
-                jitter: take_delay("jitter_us", &mut table.jitter_us)?,
-                duplicate: take_share("duplicate", &mut table.duplicate)?,
-            }),
-            KindName::Restart => FaultKind::Restart(table.disk.take().unwrap_or_default()),
-            KindName::ClockOffset => {
-                let offset_us = table.offset_us.take().ok_or("the key offset_us is missing")?;
-                FaultKind::ClockOffset(convert_time("offset_us", offset_us, -86_400e6..=86_400e6)?)
-            }
-            KindName::CorruptState => FaultKind::CorruptState {
-                interval_periods: check_optional("interval_periods", table.interval_periods.take(), 1..=1 << 40)?,
-            },
-            KindName::SlowDisk => {
-                FaultKind::SlowDisk(take_delay("delay_us", &mut table.delay_us.take().or(Some(2e6)))?)
-            }
-            KindName::Equivocate => FaultKind::Equivocate {
-                variant_count: check_range("variant_count", table.variant_count.take().unwrap_or(3), 1..=1024)?,
-            },
-            KindName::Flood => FaultKind::Flood {
-                rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(100e3), 1.0..=10e6)?,
-            },
-            KindName::Crash => FaultKind::Crash,
-            KindName::Pause => FaultKind::Pause,
-            KindName::PanicStep => FaultKind::PanicStep,
-            KindName::FullDisk => FaultKind::FullDisk,
-            KindName::Withhold => FaultKind::Withhold,
-            KindName::DelayVotes => FaultKind::DelayVotes,
-            KindName::FalseOutput => FaultKind::FalseOutput,
-            KindName::FalseCheckpoint => FaultKind::FalseCheckpoint,
-            KindName::Replay => FaultKind::Replay,
-            KindName::DivergentSensor => FaultKind::DivergentSensor,
-        }])
-    }
-
-    fn convert_sides(&self, names: Vec<Vec<String>>) -> Checked<Vec<FaultKind>> {
-        check_range("the number of sides", names.len(), 2..=self.get_node_count())?;
-        let sides =
-            names.into_iter().map(|side| self.convert_nodes("sides", Some(side))).collect::<Checked<Vec<_>>>()?;
-        let listed = sides.concat();
-        if let Some((_, &node_id)) = listed.iter().enumerate().find(|(index, id)| listed[..*index].contains(id)) {
-            return Err(format!("sides lists {:?} twice", get_node_name(node_id)));
-        }
-        let isolate_side = |senders: Vec<NodeId>| {
-            let recipients = listed.iter().copied().filter(|id| !senders.contains(id)).collect();
-            FaultKind::Link(Link { senders, recipients, loss: 1.0, ..Link::default() })
-        };
-        Ok(sides.into_iter().map(isolate_side).collect())
-    }
 }
 
 impl ScenarioTable {
@@ -443,45 +268,6 @@ impl ScenarioTable {
                 Err(format!("controller = {name:?}, but controller_library = {path:?} contains {library_name:?}"))
             }
             _ => Ok(registration),
-        }
-    }
-}
-
-impl FaultTable {
-    fn check_keys_taken(&self) -> Checked<()> {
-        let keys = [
-            ("duration_ms", self.duration_ms.is_some()),
-            ("node", self.node.is_some()),
-            ("loops", self.loops.is_some()),
-            ("disk", self.disk.is_some()),
-            ("from", self.from.is_some()),
-            ("to", self.to.is_some()),
-            ("sides", self.sides.is_some()),
-            ("loss", self.loss.is_some()),
-            ("delay_us", self.delay_us.is_some()),
-            ("jitter_us", self.jitter_us.is_some()),
-            ("duplicate", self.duplicate.is_some()),
-            ("offset_us", self.offset_us.is_some()),
-            ("interval_periods", self.interval_periods.is_some()),
-            ("variant_count", self.variant_count.is_some()),
-            ("rate_per_s", self.rate_per_s.is_some()),
-        ];
-        keys.iter()
-            .find(|(_, is_left)| *is_left)
-            .map_or(Ok(()), |(key, _)| Err(format!("the key {key} does not apply to this kind")))
-    }
-}
-
-/// A fault without a duration, and any crash or pause, lasts only until its node is restarted.
-fn end_faults_at_restarts(faults: &mut [Fault]) {
-    let mut next_restarts = std::collections::HashMap::new();
-    for fault in faults.iter_mut().rev().filter(|fault| fault.node.is_some()) {
-        if matches!(fault.kind, FaultKind::Restart(_)) {
-            next_restarts.insert(fault.node, fault.interval.start);
-        } else if let Some(&restart_at) = next_restarts.get(&fault.node)
-            && (fault.interval.end == Time::MAX || matches!(fault.kind, FaultKind::Crash | FaultKind::Pause))
-        {
-            fault.interval.end = fault.interval.end.min(restart_at);
         }
     }
 }

@@ -1,7 +1,11 @@
 //! Runs a scenario in virtual time: the production engine and real signatures, on simulated cores, links and disks.
 //! The result depends only on the scenario.
 
+mod disk;
 mod host;
+mod probe;
+
+pub use probe::{Delivery, ExecutedStep, Probe};
 
 use crate::assembly::assemble_workers;
 use crate::entry::{Entry, ProcessChange, Usage};
@@ -12,15 +16,15 @@ use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
 use crate::timeline::{self, Origin, ProcessAction, StartDetector};
 use anyhow::Result;
+use disk::VirtualDisk;
 use fastrand::Rng;
 use host::{Effects, SEGMENT_COUNT_MAX, Socket, VirtualHost};
-use quorumloop_controller::{Registry, StepContext};
+use quorumloop_controller::Registry;
 use quorumloop_engine::{Node, Poll, Worker};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey, ShardId, Time};
 use std::collections::{BTreeMap, HashMap};
-use std::ops::{Range, RangeInclusive};
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
@@ -82,9 +86,7 @@ struct Machine {
     created_at: Option<Time>,
     process: Option<Process>,
     is_paused: bool,
-    disk: Option<Vec<u8>>,
-    old_disk: Option<Vec<u8>>,
-    has_disk_alarm: bool,
+    disk: VirtualDisk,
 }
 
 /// A scenario that is ready to be simulated.
@@ -102,26 +104,7 @@ pub struct Simulator {
     start_detector: StartDetector,
     /// The workers' total busy time from time 0.
     busy_time: Time,
-    step_subscriber: Option<Sender<ExecutedStep>>,
-}
-
-/// One execution of a control step. The recording has only those whose result was kept.
-#[derive(Clone, Debug)]
-pub struct ExecutedStep {
-    pub node: NodeId,
-    pub worker_index: usize,
-    pub context: StepContext,
-    /// From time 0.
-    pub interval: Range<Time>,
-}
-
-/// Simulates and checks `scenario` without writing a file. `observe_entry` sees the recording.
-pub fn simulate_scenario(
-    scenario: &Scenario,
-    registry: &Registry,
-    observe_entry: impl FnMut(&Entry),
-) -> Result<Report> {
-    Simulator::new(scenario, registry)?.run_and_check(observe_entry)
+    probe: Option<Probe>,
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
@@ -149,28 +132,34 @@ impl Simulator {
             arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
-            step_subscriber: None,
+            probe: None,
         })
     }
 
-    pub fn subscribe_to_steps(&mut self) -> Receiver<ExecutedStep> {
-        let (sender, receiver) = channel();
-        self.step_subscriber = Some(sender);
-        receiver
-    }
-
-    /// As [`simulate_scenario`].
-    pub fn run_and_check(self, mut observe_entry: impl FnMut(&Entry)) -> Result<Report> {
+    /// Checks the run without writing a file. `observe_entry` sees the recording, and `probe` is filled from time 0 on.
+    pub fn run_and_check(mut self, probe: Option<&mut Probe>, mut observe_entry: impl FnMut(&Entry)) -> Result<Report> {
         let mut monitor = Monitor::new(&self.setup, None, 0)?;
-        self.run_to_end(&mut |entry| {
+        self.probe = probe.as_ref().map(|_| Probe::default());
+        self.handle_events(&mut |entry| {
             observe_entry(&entry);
             monitor.push_entry(entry)
         })?;
+        if let Some((output, probe)) = probe.zip(self.probe) {
+            *output = probe;
+        }
         monitor.finish()
     }
 
     /// Passes the whole recording to `sink`.
     pub fn run_to_end(mut self, sink: Sink) -> Result<()> {
+        self.handle_events(sink)
+    }
+
+    fn get_scenario_time(&self) -> Time {
+        timeline::get_scenario_time(self.origin.get().copied(), self.now)
+    }
+
+    fn handle_events(&mut self, sink: Sink) -> Result<()> {
         for node in 0..self.machines.len() as NodeId {
             self.schedule_event(self.now, Event::Act(node, ProcessAction::Start(Disk::Empty)));
         }
@@ -214,9 +203,9 @@ impl Simulator {
         }
         self.schedule_event(origin + scenario.duration + timing.get_tick(timeline::TRAILING_PERIODS), Event::End);
         for node in 0..self.machines.len() as NodeId {
-            self.save_checkpoints_of(node);
-            let machine = &mut self.machines[usize::from(node)];
-            machine.old_disk = machine.disk.clone();
+            self.save_checkpoints_of(node, sink)?;
+            let disk = &mut self.machines[usize::from(node)].disk;
+            disk.old_contents = disk.contents.clone();
             // The workers must learn when their faults start.
             self.wake_workers(node, self.now);
         }
@@ -227,7 +216,7 @@ impl Simulator {
         let machine = &mut self.machines[usize::from(node)];
         let change = match action {
             ProcessAction::Start(disk) => {
-                machine.disk = timeline::select_disk_contents(disk, machine.disk.take(), machine.old_disk.clone());
+                machine.disk.prepare_restart(disk);
                 (machine.created_at, machine.process) = (Some(self.now), None);
                 let boot_at = self.now + self.random.i64(STARTUP_TIME);
                 self.schedule_event(boot_at, Event::Boot(node, self.now));
@@ -238,6 +227,7 @@ impl Simulator {
                 let workers = machine.process.take().into_iter().flat_map(|process| process.workers);
                 workers.filter_map(|worker| worker.next_poll).for_each(|key| _ = self.events.remove(&key));
                 (machine.created_at, machine.is_paused) = (None, false);
+                machine.disk.abort_write(self.now);
                 ProcessChange::Killed
             }
             ProcessAction::Pause | ProcessAction::Resume if machine.is_paused == (action == ProcessAction::Pause) => {
@@ -269,6 +259,7 @@ impl Simulator {
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);
         let saved = machine
             .disk
+            .contents
             .as_ref()
             .and_then(|bytes| CheckpointFile::decode(bytes, &setup.cluster.id).ok())
             .unwrap_or_default();
@@ -293,24 +284,21 @@ impl Simulator {
         Ok(())
     }
 
-    fn save_checkpoints_of(&mut self, node: NodeId) {
-        let machine = &mut self.machines[usize::from(node)];
-        if let Some(process) = machine.process.as_ref().filter(|x| !machine.is_paused && !x.checkpoints.0.is_empty()) {
-            machine.disk = Some(process.checkpoints.encode(&self.setup.cluster.id));
+    fn save_checkpoints_of(&mut self, node: NodeId, sink: Sink) -> Result<()> {
+        let fault = timeline::find_disk_fault(&self.setup.scenario, node, self.get_scenario_time());
+        let Machine { process, is_paused, disk, .. } = &mut self.machines[usize::from(node)];
+        let had_alarm = disk.has_alarm;
+        if let Some(process) = process.as_ref().filter(|process| !*is_paused && !process.checkpoints.0.is_empty()) {
+            disk.save_file(process.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
         }
+        if disk.has_alarm && !had_alarm {
+            sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: self.now + CLOCK_OFFSET })?;
+        }
+        Ok(())
     }
 
     fn save_checkpoints(&mut self, sink: Sink) -> Result<()> {
-        let time = timeline::get_scenario_time(self.origin.get().copied(), self.now);
-        for node in 0..self.machines.len() as NodeId {
-            let is_faulty = timeline::find_disk_fault(&self.setup.scenario, node, time).is_some();
-            let had_alarm = std::mem::replace(&mut self.machines[usize::from(node)].has_disk_alarm, is_faulty);
-            if !is_faulty {
-                self.save_checkpoints_of(node);
-            } else if !had_alarm {
-                sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: self.now + CLOCK_OFFSET })?;
-            }
-        }
+        (0..self.machines.len() as NodeId).try_for_each(|node| self.save_checkpoints_of(node, sink))?;
         self.schedule_event(self.now + SAVE_INTERVAL.as_nanos() as Time, Event::SaveCheckpoints);
         Ok(())
     }
@@ -336,7 +324,11 @@ impl Simulator {
     }
 
     fn deliver_datagrams(&mut self, sender: NodeId, Transmission { shard, peer, datagrams, .. }: Transmission) {
+        let arrived_at = self.get_scenario_time();
         let Some(process) = &mut self.machines[usize::from(peer)].process else { return };
+        if let Some(probe) = self.probe.as_mut().filter(|_| arrived_at >= 0) {
+            probe.deliveries.push(Delivery { sender, recipient: peer, arrived_at, datagrams: datagrams.clone() });
+        }
         let socket = process.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == sender);
         socket.expect("links are symmetric").push_datagrams(datagrams);
         let lane_index = process.node.get_shards().position(|lane| lane.id == shard).expect("the node has the shard");
@@ -383,7 +375,9 @@ impl Simulator {
             self.schedule_event(arrival, Event::Deliver { sender: node, transmission });
         }
         for (context, interval) in effects.steps.drain(..) {
-            self.step_subscriber.as_ref().map(|x| x.send(ExecutedStep { node, worker_index, context, interval }));
+            if let Some(probe) = self.probe.as_mut().filter(|_| interval.start >= 0) {
+                probe.steps.push(ExecutedStep { node, worker_index, context, interval });
+            }
         }
         for (shard, bytes) in effects.blocks.drain(..) {
             let entry = Entry::Block { node, shard, bytes: &bytes };

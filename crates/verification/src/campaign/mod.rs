@@ -11,7 +11,7 @@ pub use generator::{Case, Family};
 use quorumloop_controller::Registry;
 use quorumloop_testbed::report::Report;
 use quorumloop_testbed::scenario::Scenario;
-use quorumloop_testbed::simulator::simulate_scenario;
+use quorumloop_testbed::simulator::Simulator;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -46,7 +46,7 @@ pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summ
 
 fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
     let scenario = Scenario::parse(&case.text, "the generated scenario", registry).map_err(|x| x.to_string())?;
-    let report = catch_unwind(AssertUnwindSafe(|| simulate_scenario(&scenario, registry, |_| ())))
+    let report = catch_unwind(AssertUnwindSafe(|| Simulator::new(&scenario, registry)?.run_and_check(None, |_| ())))
         .map_err(|_| "the simulation panicked")?
         .map_err(|error| format!("{error:#}"))?;
     let (first_period, mut missed_periods) = (case.first_reliable_period, report.missed_periods.iter());

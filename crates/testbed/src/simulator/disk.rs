@@ -1,0 +1,56 @@
+//! A machine's checkpoint file in virtual time, with the alarm that the storage thread of a real node raises.
+
+use crate::scenario::{Disk, FaultKind};
+use crate::timeline::select_disk_contents;
+use quorumloop_node::SAVE_DURATION_MAX;
+use quorumloop_wire::Time;
+
+struct Write {
+    bytes: Vec<u8>,
+    started_at: Time,
+    done_at: Time,
+}
+
+#[derive(Default)]
+pub struct VirtualDisk {
+    pub contents: Option<Vec<u8>>,
+    /// The contents at time 0.
+    pub old_contents: Option<Vec<u8>>,
+    /// The write that a slow disk has not finished.
+    write: Option<Write>,
+    pub has_alarm: bool,
+}
+
+impl VirtualDisk {
+    /// Writes `bytes` under the disk's current `fault`, unless an earlier write is still in progress.
+    pub fn save_file(&mut self, bytes: Vec<u8>, fault: Option<&FaultKind>, now: Time) {
+        if let Some(write) = &self.write {
+            self.has_alarm |= now.min(write.done_at) - write.started_at > SAVE_DURATION_MAX.as_nanos() as Time;
+        }
+        self.finish_write(now);
+        match fault {
+            _ if self.write.is_some() => {}
+            None => (self.contents, self.has_alarm) = (Some(bytes), false),
+            Some(FaultKind::SlowDisk(delay)) => {
+                self.write = Some(Write { bytes, started_at: now, done_at: now + delay });
+            }
+            Some(_) => self.has_alarm = true,
+        }
+    }
+
+    fn finish_write(&mut self, now: Time) {
+        if let Some(write) = self.write.take_if(|write| write.done_at <= now) {
+            self.contents = Some(write.bytes);
+        }
+    }
+
+    /// The process is killed. Writes are atomic, so an unfinished one leaves the old contents.
+    pub fn abort_write(&mut self, now: Time) {
+        self.finish_write(now);
+        (self.write, self.has_alarm) = (None, false);
+    }
+
+    pub fn prepare_restart(&mut self, disk: Disk) {
+        self.contents = select_disk_contents(disk, self.contents.take(), self.old_contents.clone());
+    }
+}

@@ -1,0 +1,124 @@
+//! One lying replica per loop changes no setpoint and costs no deadline.
+
+use crate::fixture::*;
+use quorumloop_engine::Record;
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_wire::{Body, Kind, LoopId, OutputStatement, SignedBatch};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
+
+const KEYS: &str = "duration_ms = 200; loop_count = 4; shard_count = 1";
+static WITHOUT_FAULT: LazyLock<Run> = LazyLock::new(|| Run::simulate_with_probe(KEYS, NO_FAULT));
+
+#[track_caller]
+fn simulate_lies(faults: &[&str]) -> Run {
+    let run = Run::simulate_with_probe(KEYS, faults).expect_no_miss();
+    for loop_id in 0..4 {
+        assert!(run.get_setpoints(loop_id) == WITHOUT_FAULT.get_setpoints(loop_id), "{run}");
+    }
+    run
+}
+
+/// The loops for which `replica` sent its peers different observations in the first period.
+fn get_equivocated_loops(run: &Run, replica: usize) -> Vec<LoopId> {
+    let mut frames: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for (_, message) in run.get_messages(replica) {
+        if let Body::Observation(input) = message.body
+            && input.period == run.first_period
+        {
+            frames.entry(message.loop_id).or_default().insert(input.frames[0]);
+        }
+    }
+    frames.into_iter().filter(|(_, frames)| frames.len() > 1).map(|(loop_id, _)| loop_id).collect()
+}
+
+/// The votes of `replica` that reached the actuator node, each with whether it is for the applied setpoints.
+fn get_votes(run: &Run, replica: usize) -> Vec<(LoopId, bool)> {
+    let applied = [0, 1, 2, 3].map(|loop_id| run.get_setpoints(loop_id));
+    let batches = run.get_datagrams(get_replica_node(replica)).filter(|x| x.2 == Kind::Outputs);
+    let statements = batches.flat_map(|x| SignedBatch::parse(x.3).unwrap().get_statements());
+    let votes = statements.filter_map(|statement| {
+        let vote = OutputStatement::parse(statement).unwrap();
+        let setpoints = applied[vote.loop_id as usize].get(&(vote.period - run.first_period))?;
+        Some((vote.loop_id, quorumloop_wire::decode_floats(vote.setpoints).eq(setpoints.iter().copied())))
+    });
+    votes.collect()
+}
+
+#[test]
+fn equivocation_is_masked() {
+    let run = simulate_lies(&["kind = 'equivocate', node = 'replica0'"]);
+    assert_eq!(get_equivocated_loops(&run, 0), [0, 1, 2, 3]);
+}
+
+#[test]
+fn false_outputs_are_masked_even_under_other_replicas_names() {
+    let run = simulate_lies(&["kind = 'false_output', node = 'replica1'"]);
+    let votes = get_votes(&run, 1);
+    assert!(votes.len() >= 5 * 400 && votes.iter().all(|(_, is_correct)| !is_correct));
+    let is_liars_vote = |(_, record): &(_, Record)| matches!(record, Record::Votes { replica: 1, .. });
+    assert!(run.get_records(ACTUATOR_NODE).any(|x| is_liars_vote(&x)), "no false vote was validly signed");
+    assert!(run.count_drops("malformed") >= 300, "{run}");
+}
+
+#[test]
+fn withholding_is_masked() {
+    let run = simulate_lies(&["kind = 'withhold', node = 'replica2'"]);
+    assert_eq!(get_votes(&run, 2), []);
+    let links: BTreeSet<_> = run.get_messages(2).map(|(x, _)| (x.arrived_at / PERIOD_NS, x.recipient)).collect();
+    assert_eq!(links.iter().filter(|(period, _)| *period < 100).count(), 100, "expected one peer per period");
+}
+
+#[test]
+fn votes_that_are_aimed_at_timeouts_are_masked() {
+    let run = simulate_lies(&["kind = 'delay_votes', node = 'replica2'", "kind = 'equivocate', node = 'replica2'"]);
+    let delayed_count = run.get_hop_times(get_replica_node(2)).filter(|&time| time > 200_000).count();
+    assert!(delayed_count > 100, "only {delayed_count} datagrams were late");
+}
+
+#[test]
+fn replayed_messages_are_dropped() {
+    let run = simulate_lies(&["kind = 'replay', node = 'replica3'"]);
+    assert!(run.count_drops("out_of_range") > 1000 && run.count_drops("invalid_signature") > 0, "{run}");
+}
+
+#[test]
+fn a_flood_is_dropped_and_its_requests_are_rate_limited() {
+    let run = simulate_lies(&["kind = 'flood', node = 'replica0', rate_per_s = 200000"]);
+    for reason in ["unauthenticated", "malformed", "out_of_range", "invalid_signature", "over_budget"] {
+        assert!(run.count_drops(reason) > 0, "nothing was dropped as {reason}\n{run}");
+    }
+    let count_messages = |sender, recipient, is_counted: fn(&Body) -> bool| {
+        let messages = run.get_messages(sender).filter(|(x, _)| x.recipient == get_replica_node(recipient));
+        messages.filter(|(_, message)| is_counted(&message.body)).count()
+    };
+    let request_count = count_messages(0, 1, |body| matches!(body, Body::Fetch(_)));
+    let reply_count = count_messages(1, 0, |body| matches!(body, Body::Checkpoint(part) if part.index == 0));
+    assert!((1..request_count / 20).contains(&reply_count), "{reply_count} replies to {request_count} requests");
+}
+
+#[test]
+fn false_checkpoints_do_not_mislead_a_replica_that_catches_up() {
+    let faults = [
+        "kind = 'false_checkpoint', node = 'replica0'",
+        "kind = 'restart', node = 'replica1', disk = 'empty', at_ms = 70, repeat_ms = 30",
+    ];
+    let run = simulate_lies(&faults);
+    assert!(run.count_drops("invalid_signature") > 0, "{run}");
+    assert!(run.get_messages(0).any(|(_, x)| matches!(x.body, Body::Checkpoint(_)) && x.slot > 1 << 60));
+    run.expect_rejoin(1, 35..35);
+}
+
+#[test]
+fn each_loop_can_have_another_faulty_replica() {
+    let run = simulate_lies(&[
+        "kind = 'equivocate', node = 'replica0', loops = [0]",
+        "kind = 'false_output', node = 'replica1', loops = [1]",
+        "kind = 'withhold', node = 'replica2', loops = [2]",
+        "kind = 'panic_step', node = 'replica3', loops = [3]",
+    ]);
+    assert_eq!(get_equivocated_loops(&run, 0), [0]);
+    assert_eq!(BTreeSet::from_iter(get_votes(&run, 1)), [(0, true), (1, false), (2, true), (3, true)].into());
+    assert_eq!(BTreeSet::from_iter(get_votes(&run, 2)), [(0, true), (1, true), (3, true)].into());
+    assert_eq!(BTreeSet::from_iter(get_votes(&run, 3)), [(0, true), (1, true), (2, true)].into());
+}

@@ -1,0 +1,11 @@
+//! The promises under each fault, on the full stack in virtual time. Each test also shows that its fault took effect.
+
+mod devices;
+mod execution;
+mod fixture;
+mod lies;
+mod outages;
+mod rejoin;
+mod scenario_file;
+mod storage;
+mod timing;

@@ -1,0 +1,114 @@
+//! Past the fault limit: signalled misses, no violation, and service within 250 periods of 3 connected replicas.
+
+use crate::fixture::*;
+use quorumloop_engine::Record;
+use quorumloop_testbed::report::MissCause;
+use quorumloop_testbed::scenario::{get_node_name, get_replica_node};
+use quorumloop_wire::Period;
+
+/// The loops must stop no earlier than period 10, and recover in time from a fault that ends at `end_ms`.
+#[track_caller]
+fn simulate_outage(faults: &[impl AsRef<str>], end_ms: Period, cause: MissCause) -> Run {
+    let recovered_period = end_ms / 2 + RECOVERY_PERIODS_MAX;
+    let keys = format!("duration_ms = {}; loop_count = 2; shard_count = 1", 2 * recovered_period + 40);
+    Run::simulate(&keys, faults).expect_misses(cause, 10..recovered_period)
+}
+
+#[test]
+fn two_against_two_recover_however_long_the_partition_lasts() {
+    for duration_ms in [6, 100, 3000] {
+        let sides = "[['replica0', 'replica1'], ['replica2', 'replica3']]";
+        let fault = format!("kind = 'partition', sides = {sides}, at_ms = 20, duration_ms = {duration_ms}");
+        let run = simulate_outage(&[fault], 20 + duration_ms, MissCause::LinkFault);
+        assert!(run.report.consecutive_miss_max >= duration_ms as u64 / 2, "{run}");
+        assert_eq!(run.report.epoch_change_count, 0, "a partition lost state");
+        assert_eq!(run.report.alarms.stalled_loops.is_empty(), duration_ms < 256, "{run}");
+    }
+}
+
+#[test]
+fn two_restarts_lose_no_state() {
+    let faults =
+        [1, 2].map(|replica| format!("kind = 'restart', node = 'replica{replica}', disk = 'empty', at_ms = 20"));
+    assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 0);
+}
+
+#[test]
+fn three_or_four_restarts_start_a_new_epoch() {
+    for count in [3, 4] {
+        let faults = (0..count).map(|replica| format!("kind = 'restart', node = 'replica{replica}', at_ms = 20"));
+        assert_eq!(simulate_outage(&Vec::from_iter(faults), 20, MissCause::Recovery).report.epoch_change_count, 2);
+    }
+}
+
+#[test]
+fn a_restart_recovers_while_another_replica_is_down_for_good() {
+    let faults =
+        ["kind = 'crash', node = 'replica0'", "kind = 'restart', node = 'replica3', disk = 'empty', at_ms = 20"];
+    assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 0);
+}
+
+#[test]
+fn an_actuator_without_any_replica_signals_every_period() {
+    let format_crash = |replica| format!("kind = 'crash', node = 'replica{replica}', at_ms = 20, duration_ms = 2000");
+    let run = simulate_outage(&[0, 1, 2, 3].map(format_crash), 2020, MissCause::FaultLimit);
+    // The checker requires a signal and the safe default for each of these.
+    assert!(run.report.consecutive_miss_max > 1000);
+}
+
+#[test]
+fn congestion_beside_a_liar_recovers_when_it_ends() {
+    for congestion in ["delay_us = 3000, jitter_us = 5000", "loss = 0.5"] {
+        let faults = [
+            format!("kind = 'link', {congestion}, at_ms = 20, duration_ms = 600"),
+            "kind = 'equivocate', node = 'replica2'".into(),
+            "kind = 'delay_votes', node = 'replica2'".into(),
+            "kind = 'false_output', node = 'replica2'".into(),
+        ];
+        assert!(simulate_outage(&faults, 620, MissCause::LinkFault).report.missed_count > 400);
+    }
+}
+
+#[test]
+fn a_restart_beside_a_liar_that_still_votes_recovers() {
+    let faults = [
+        "kind = 'false_output', node = 'replica0'",
+        "kind = 'false_checkpoint', node = 'replica0'",
+        "kind = 'crash', node = 'replica1', at_ms = 20, duration_ms = 20",
+        "kind = 'link', from = ['replica2'], to = ['actuators'], loss = 1, at_ms = 20, duration_ms = 20",
+    ];
+    let run = simulate_outage(&faults, 40, MissCause::FaultLimit);
+    run.expect_rejoin(1, 10..20);
+}
+
+#[test]
+fn a_liar_that_stalls_a_loop_after_a_restart_raises_an_alarm_that_names_the_loop() {
+    let faults = [
+        "kind = 'equivocate', node = 'replica0', loops = [1], duration_ms = 800",
+        "kind = 'restart', node = 'replica1', at_ms = 20",
+    ];
+    let run = simulate_outage(&faults, 800, MissCause::LiarAndRestart);
+    assert_eq!(run.report.alarms.stalled_loops, [1]);
+    assert_eq!(run.get_setpoints(0).range(..670).count(), 670, "the other loop was affected");
+    let alarms = run.get_records(get_replica_node(2)).filter(|(_, x)| matches!(x, Record::Stalled { loop_id: 1, .. }));
+    assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
+}
+
+#[test]
+fn a_cold_start_works_in_any_order_of_the_nodes() {
+    let mut random = fastrand::Rng::with_seed(1);
+    // The gaps lie below and above the fence, the interval of a RESET, and the timeout of a voter.
+    for gap_ms in [0, 3, 3, 20, 20, 70, 140, 300] {
+        let mut nodes = [0, 1, 2, 3, 4, 5].map(get_node_name);
+        random.shuffle(&mut nodes);
+        let faults = (0..).zip(&nodes).flat_map(|(index, node)| {
+            let at_ms = 40 + index * gap_ms;
+            let start = format!("kind = 'restart', node = '{node}', disk = 'empty', at_ms = {at_ms}");
+            [format!("kind = 'crash', node = '{node}', at_ms = 20"), start]
+        });
+        let run = simulate_outage(&Vec::from_iter(faults), 40 + 5 * gap_ms, MissCause::ActuatorDown);
+        for replica in 0..4 {
+            assert_eq!(run.get_output_periods(replica, 0).last(), Some(run.report.period_count + 7), "{run}");
+        }
+    }
+}
