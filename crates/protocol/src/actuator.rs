@@ -4,7 +4,7 @@ use crate::tally::{Quorum, Tally};
 use crate::{Clock, Rejection, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 
-/// Consecutive misses after which the actuator believes a backward clock step.
+/// Misses after which the actuator believes a backward clock step.
 const DISTRUST_PERIODS: Period = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,10 +24,11 @@ pub struct Actuator {
     open_period: Period,
     /// No period up to this one is ever applied.
     applied_period: Period,
+    /// Misses since the last application on a trusted clock.
     miss_count: i64,
     polled_at: Time,
     /// The clock offset under which setpoints arrived in time. A backward step would extend deadlines, so the
-    /// actuator keeps this offset until it only misses.
+    /// actuator keeps this offset until it has cost [`DISTRUST_PERIODS`] misses.
     trusted_offset: Time,
     /// For the current period and the next, which a replica whose clock is ahead may already send.
     tallies: [Tally; 2],
@@ -94,7 +95,11 @@ impl Actuator {
             return None;
         }
         let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
-        (self.open_period, self.applied_period, self.miss_count) = (period + 1, period, 0);
+        (self.open_period, self.applied_period) = (period + 1, period);
+        // An offset that leaves only part of each period lets some quorums through, and must still be given up.
+        if clock.get_offset() >= self.trusted_offset {
+            self.miss_count = 0;
+        }
         if clock.get_offset() > self.trusted_offset + self.timing.period_ns {
             self.trusted_offset = clock.get_offset();
         }

@@ -137,3 +137,15 @@ fn a_backward_step_is_believed_after_128_misses() {
         device.applied
     );
 }
+
+/// The old clock leaves the first 2 hops of each period, in which only every other quorum arrives.
+#[test]
+fn a_backward_step_is_believed_after_128_misses_that_are_not_consecutive() {
+    let mut device = Device::start_at(START, 0);
+    let (clock, error) = (create_clock(START, 0), TIMING.period_ns - 2 * TIMING.delay_bound_ns);
+    device.actuator = Actuator::new(&create_settings(), Clock { now: clock.now + error, ..clock });
+    for period in START + 1..=START + 400 {
+        device.deliver_quorums(period..=period, 1 + 3 * (period % 2));
+    }
+    assert_eq!((device.missed.len(), device.applied.len()), (128, 400 - 128));
+}

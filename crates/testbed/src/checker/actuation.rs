@@ -7,7 +7,7 @@ use quorumloop_controller::HeldSetpoints;
 use quorumloop_engine::Cluster;
 use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
 
-/// Consecutive misses after which an actuator may follow a backward step of its clock.
+/// Misses after which an actuator may follow a backward step of its clock.
 const DISTRUST_PERIODS: i64 = 128;
 
 pub struct Actuation {
@@ -86,7 +86,11 @@ impl Actuation {
                 context.report_violation(Check::Deadline, period, detail);
             }
         }
-        (self.applied_period, self.miss_count) = (self.applied_period.max(period), 0);
+        self.applied_period = self.applied_period.max(period);
+        // While the clock is below an earlier offset, the misses need not be consecutive.
+        if clock_offset >= self.offsets.1 {
+            self.miss_count = 0;
+        }
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
             // The record of the miss that came with the reset may be lost.
             context.report_absence(Check::SafeDefault, period, format_args!("applied while the actuator was latched"));

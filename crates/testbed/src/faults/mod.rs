@@ -206,8 +206,7 @@ impl Host for FaultyHost<'_> {
             state.injector.spend_extra_step_time(loop_id, self.host);
         }
         for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
-            if let FaultKind::CorruptState { interval_periods } = fault.kind
-            {
+            if let FaultKind::CorruptState { interval_periods } = fault.kind {
                 let start = state.origin + fault.interval.start + self.host.read_clock().get_offset();
                 let first_period = state.injector.scenario.timing.get_period(start) + 1;
                 state.injector.corrupter.corrupt_state(step, first_period, interval_periods);

@@ -77,7 +77,8 @@ fn a_trip_stays_latched_through_the_loss_of_all_state() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("overfrequency.csv");
     std::fs::write(&path, "t,f\n0,60\n0.1,60\n0.2,63\n0.3,63\n0.4,63\n0.5,63\n0.6,60\n0.7,60\n").unwrap();
-    let keys = format!("duration_ms = 1520; loop_count = 2; event = [{{ kind = 'trace', loops = [0], file = {path:?} }}]");
+    let keys =
+        format!("duration_ms = 1520; loop_count = 2; event = [{{ kind = 'trace', loops = [0], file = {path:?} }}]");
     let run = Run::simulate(&keys, &format_power_loss(1000, ["empty"; 4]));
     let run = run.expect_misses(MissCause::Recovery, 500..500 + RECOVERY_PERIODS_MAX);
     let get_modes = |loop_id| Vec::from_iter(run.get_setpoints(loop_id).range(490..).map(|x| Mode::from_value(x.1[2])));
