@@ -207,9 +207,14 @@ impl Host for FaultyHost<'_> {
         }
         for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
             if let FaultKind::CorruptState { interval_periods } = fault.kind {
-                let start = state.origin + fault.interval.start + self.host.read_clock().get_offset();
-                let first_period = state.injector.scenario.timing.get_period(start) + 1;
-                state.injector.corrupter.corrupt_state(step, first_period, interval_periods);
+                let (timing, clock) = (state.injector.scenario.timing, self.host.read_clock());
+                let first_period = timing.get_period(state.origin + fault.interval.start + clock.get_offset()) + 1;
+                state.injector.corrupter.corrupt_state(
+                    step,
+                    timing.get_period(clock.now),
+                    first_period,
+                    interval_periods,
+                );
             }
         }
         result
