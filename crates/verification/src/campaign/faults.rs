@@ -101,7 +101,17 @@ pub fn draw_source_fault(random: &mut Random) -> String {
     if random.draw_chance(40) {
         return "kind = 'divergent_sensor'".into();
     }
+    format!("{}, from = ['sensors'], to = [{}]", draw_impairment(random), draw_replica_list(random))
+}
+
+/// The keys of a `[[command]]` table. A command that reaches only some replicas makes their inputs differ.
+pub fn draw_command(random: &mut Random) -> String {
+    let (at_ms, power_kw) = (random.draw_number(0..=150), random.draw_number(-1000..=1000));
+    format!("at_ms = {at_ms}, values = [{power_kw}, 0, 1], to = [{}]", draw_replica_list(random))
+}
+
+/// One to four replicas.
+fn draw_replica_list(random: &mut Random) -> String {
     let (first, count) = (random.draw_index(4), 1 + random.draw_index(4));
-    let recipients: Vec<_> = (0..count).map(|offset| format_replica((first + offset) % 4)).collect();
-    format!("{}, from = ['sensors'], to = [{}]", draw_impairment(random), recipients.join(", "))
+    Vec::from_iter((0..count).map(|offset| format_replica((first + offset) % 4))).join(", ")
 }

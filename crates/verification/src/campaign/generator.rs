@@ -193,15 +193,20 @@ impl Generator {
     fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
         let format_tables = |tables: &[String]| tables.iter().map(|x| format!("  {{ {x} }},\n")).collect::<String>();
         let random = &mut self.random;
+        let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
         format!(
             "seed = {seed}\nduration_ms = {}\nloop_count = {}\ncontroller = 'droop'\nexecution = '{}'\n\
-             candidate_limit = {}\nworker_count = {}\nshard_count = {}\nload = [\n{}]\nfault = [\n{}]\n",
+             early_votes = {}\ncandidate_limit = {}\nworker_count = {}\nshard_count = {}\n{}\
+             command = [\n{}]\nload = [\n{}]\nfault = [\n{}]\n",
             period_count * PERIOD_US / 1000,
             self.loop_count,
             random.draw_item(&["eager", "eager", "eager", "sequential"]),
+            random.draw_chance(50),
             random.draw_item(&[1, 2, 8, 8]),
             random.draw_item(&[1, 2, 2, 3]),
             random.draw_item(&[1, 1, 2]),
+            random.draw_item(&["", "", "ride_through = {}\n"]),
+            format_tables(&commands),
             format_tables(&self.loads),
             format_tables(&self.faults),
         )
