@@ -8,7 +8,8 @@ use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
 use quorumloop_wire::{
-    DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId, SignedBatch, Time, parse_datagram,
+    DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId, SignedBatch,
+    Time, parse_datagram,
 };
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
