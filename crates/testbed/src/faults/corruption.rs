@@ -1,47 +1,49 @@
 //! Flips bits of a replica's controller state.
 
+use crate::scenario::Scenario;
 use quorumloop_controller::StepContext;
-use quorumloop_engine::Step;
+use quorumloop_engine::{Block, Record, RestartCause, Step, Timing};
 use quorumloop_protocol::CHECKPOINT_PERIODS;
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 const ATTEMPT_COUNT_MAX: usize = 256;
 
 pub struct Corrupter {
     seed: u64,
-    /// By loop: the previous period of the newest step.
-    newest_periods: Mutex<HashMap<LoopId, Period>>,
+    timing: Timing,
+    /// By loop: the period of the last self-repair. The slots that it replays must stay intact.
+    repaired_periods: Mutex<HashMap<LoopId, Period>>,
 }
 
 impl Corrupter {
-    pub fn new(seed: u64) -> Self {
-        Self { seed, newest_periods: Mutex::default() }
+    pub fn new(scenario: &Scenario) -> Self {
+        Self { seed: scenario.seed, timing: scenario.timing, repaired_periods: Mutex::default() }
     }
 
-    /// Corrupts the result of `step` if it is the first to reach `first_period`, or a multiple of `interval` after it.
-    pub fn corrupt_state(
-        &self,
-        step: &mut Step,
-        current_period: Period,
-        first_period: Period,
-        interval: Option<Period>,
-    ) {
-        let StepContext { period, previous_period, .. } = step.context;
+    pub fn note_repairs(&self, block: &[u8]) {
+        let block = Block::parse(block).expect("the engine records valid blocks");
+        for record in block.flatten() {
+            if let Record::Restarted { loop_id, cause: RestartCause::StateDiverged } = record {
+                self.lock_periods().insert(loop_id, self.timing.get_period(block.clock.now));
+            }
+        }
+    }
+
+    /// Corrupts the result of `step` if it is the first after `start`, on the shared clock, or after a multiple of
+    /// `interval` from there.
+    pub fn corrupt_state(&self, step: &mut Step, start: Time, interval: Option<Period>) {
+        let StepContext { loop_id, period, previous_period, .. } = step.context;
+        let first_period = self.timing.get_period(start) + 1;
         let count_due = |period: Period| (period - first_period).div_euclid(interval.unwrap_or(Period::MAX)).max(-1);
-        if !self.is_replayed(&step.context, current_period) && count_due(period) > count_due(previous_period) {
+        if count_due(period) > count_due(previous_period) && self.lock_periods().get(&loop_id) < Some(&period) {
             flip_state_bit(step, self.seed);
         }
     }
 
-    /// True if a self-repair executes the slot again, which must then stay intact. Candidates run within their period.
-    fn is_replayed(&self, context: &StepContext, current_period: Period) -> bool {
-        let mut newest_periods = self.newest_periods.lock().expect("a panic aborts the node");
-        let newest_period = newest_periods.entry(context.loop_id).or_default();
-        let is_repeated = context.previous_period <= *newest_period;
-        *newest_period = context.previous_period.max(*newest_period);
-        is_repeated && context.period < current_period
+    fn lock_periods(&self) -> MutexGuard<'_, HashMap<LoopId, Period>> {
+        self.repaired_periods.lock().expect("a panic aborts the node")
     }
 }
 

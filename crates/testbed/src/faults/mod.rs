@@ -44,7 +44,7 @@ impl Injector {
             _ => fault.node == Some(node.get_id()),
         };
         let faults = scenario.faults.iter().filter(is_injected).cloned().collect();
-        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario.seed));
+        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
         Arc::new(Self { node, scenario, origin, faults, is_simulated, corrupter, delay_queue: DelayQueue::default() })
     }
 
@@ -186,6 +186,9 @@ impl Host for FaultyHost<'_> {
     }
 
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        if self.state.active.has_kind_anywhere(|kind| matches!(kind, FaultKind::CorruptState { .. })) {
+            self.state.injector.corrupter.note_repairs(block);
+        }
         self.host.record_block(shard, block);
     }
 
@@ -207,14 +210,8 @@ impl Host for FaultyHost<'_> {
         }
         for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
             if let FaultKind::CorruptState { interval_periods } = fault.kind {
-                let (timing, clock) = (state.injector.scenario.timing, self.host.read_clock());
-                let first_period = timing.get_period(state.origin + fault.interval.start + clock.get_offset()) + 1;
-                state.injector.corrupter.corrupt_state(
-                    step,
-                    timing.get_period(clock.now),
-                    first_period,
-                    interval_periods,
-                );
+                let start = state.origin + fault.interval.start + self.host.read_clock().get_offset();
+                state.injector.corrupter.corrupt_state(step, start, interval_periods);
             }
         }
         result
