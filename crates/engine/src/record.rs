@@ -259,7 +259,7 @@ impl BlockWriter {
         self.put([flags[0] | flags[1] << 1 | flags[2] << 2, decision.execution_count]);
         for time in [milestones.observed_at, milestones.committed_at, milestones.decided_at] {
             // A stage that was skipped, or is over 4 seconds old, is stored as the maximum age.
-            self.put(u32::try_from(self.now - time).unwrap_or(u32::MAX).to_le_bytes());
+            self.put(u32::try_from((self.now - time).max(0)).unwrap_or(u32::MAX).to_le_bytes());
         }
         self
     }
