@@ -250,6 +250,7 @@ impl ReplicaFuzzer {
             replica.answer_request(peer, sink);
             _ = replica.take_unverified_certificate(peer).map(Certificate::parse);
         }
+        _ = replica.take_early_output();
         replica.repeat_steps();
         replica.save_certificate(|bytes| Certificate::parse(bytes).is_ok());
         assert!(replica.get_wake_time() > self.clock.now);

@@ -98,3 +98,19 @@ fn a_replica_that_is_not_voting_offers_no_early_vote() {
     assert!(node.has_sent(4, |body| matches!(body, Body::Commit(0, _))) && !node.replica.is_voting());
     assert_eq!(take_early_vote(&mut node), None);
 }
+
+/// The value is a finished candidate of slot 1, which decides an earlier period. Slot 2 then commits it.
+#[test]
+fn a_result_from_the_state_before_the_previous_slot_is_not_offered() {
+    let (mut node, period) = (Node::start_voting(0), EPOCH + 2);
+    node.set_time(period, 1);
+    node.replica.store_frame(period, 0, b"true").unwrap();
+    node.apply_rules();
+    node.receive_decision(1, EPOCH + 1);
+    receive_observations(&mut node, 2, &[1, 2]);
+    node.replica.apply_rules(&mut node.recorder);
+    assert!(node.step_count == 1 && node.has_sent(2, |body| matches!(body, Body::Commit(0, _))));
+    assert_eq!(take_early_vote(&mut node), None);
+    node.apply_rules();
+    assert_eq!((take_early_vote(&mut node), node.step_count), (Some((Some(2), period)), 3));
+}

@@ -1,5 +1,6 @@
 //! A bounded exhaustive search of one slot: 3 production [`Slot`](quorumloop_protocol::Slot)s, one Byzantine replica
-//! and a network that may lose any message. It checks agreement and validity.
+//! and a network that may lose any message. It checks agreement and validity, also of what early votes let an
+//! actuator apply.
 //!
 //! Four reductions keep it small. `docs/verification.md` gives the argument for each.
 //!
@@ -8,12 +9,14 @@
 //! - The Byzantine replica sends one status per ballot, to any subset.
 //! - A decision does not change the state: in every state, every decision that the commits allow is tried.
 
+mod learner;
 mod participant;
 mod rounds;
 
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;
+use learner::can_apply;
 use participant::{PREVIOUS_PERIOD, Participant, TIMING};
 use quorumloop_wire::{Ballot, Time};
 use rounds::{FIRST_BALLOT, Rounds, State, StateSet, combine_choices, create_proposal, insert_state};
@@ -33,6 +36,8 @@ pub struct Coverage {
     pub state_count: usize,
     /// States in which some replica can decide.
     pub deciding_count: usize,
+    /// States in which the actuator can apply on early votes.
+    pub applying_count: usize,
     /// States in which correct replicas have committed different values.
     pub conflicting_count: usize,
 }
@@ -84,6 +89,10 @@ impl Search {
         for (votes, state) in self.states.iter().filter(|(votes, _)| prepare_ballot == 0 || !checked.contains(*votes)) {
             let decisions = self.rounds.find_decisions(state, now);
             check_property!(decisions.len() <= 1, "agreement", "decisions={decisions:?}, votes={votes:?}");
+            // Early votes stay in the state, so every later decision is compared with what they allow.
+            let applied = BTreeSet::from_iter(self.rounds.values.iter().copied().filter(|&x| can_apply(votes, x)));
+            let is_decidable = applied.is_subset(&decisions);
+            check_property!(is_decidable, "agreed setpoints", "applied={applied:?}, {decisions:?}, votes={votes:?}");
             let is_valid =
                 |value: &Proposal| value.variants[0] == ABSENT || votes.iter().any(|x| x.observation == *value);
             check_property!(
@@ -95,6 +104,7 @@ impl Search {
             let committed = BTreeSet::from_iter(votes.iter().flat_map(|votes| &votes.commits).map(|commit| commit.1));
             self.coverage.state_count += 1;
             self.coverage.deciding_count += decisions.len();
+            self.coverage.applying_count += applied.len();
             self.coverage.conflicting_count += usize::from(committed.len() > 1);
         }
         Ok(())

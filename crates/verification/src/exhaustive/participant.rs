@@ -37,6 +37,8 @@ pub struct Votes {
     pub observation: Proposal,
     pub prepares: Vec<(Ballot, Proposal)>,
     pub commits: Vec<(Ballot, Proposal)>,
+    /// The value whose result the replica may have sent to the actuator before any decision.
+    pub early_vote: Option<Proposal>,
 }
 
 #[derive(Clone)]
@@ -94,7 +96,11 @@ impl Participant {
             }
             sent.push(Envelope::new(context.index, recipients, body));
         };
-        while self.slot.apply_next_rule(&context, pool, &mut send) {}
+        let mut early_vote = None;
+        while self.slot.apply_next_rule(&context, pool, &mut send) {
+            early_vote = early_vote.or(self.slot.find_initial_commit(self.index).copied());
+        }
+        votes.early_vote = votes.early_vote.or_else(|| early_vote.as_ref().map(Proposal::from_value));
         sent
     }
 

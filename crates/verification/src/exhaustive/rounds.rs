@@ -6,7 +6,7 @@ use quorumloop_protocol::RecoveryPool;
 use quorumloop_wire::{Ballot, Body, History, Period, ReplicaSet, Status, Time};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-const BYZANTINE: usize = 3;
+pub const BYZANTINE: usize = 3;
 /// The first recovery ballot. It follows every observed period.
 pub const FIRST_BALLOT: Ballot = PREVIOUS_PERIOD + 2;
 
@@ -48,7 +48,7 @@ fn list_deliveries(recipient: usize, sent: [&[Envelope]; 3]) -> [[Delivery; 2]; 
 
 pub struct Rounds {
     /// What the Byzantine replica can vote for: the inputs, their merges and a forged frame.
-    values: Vec<Proposal>,
+    pub values: Vec<Proposal>,
     readings: Vec<Envelope>,
 }
 

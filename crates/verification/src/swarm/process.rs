@@ -276,6 +276,12 @@ impl<'a> Process<'a> {
         }
     }
 
+    /// The engine may skip an early vote. Sending each at once gives the actuator the most that it can combine.
+    pub fn take_early_vote(&mut self) -> Option<Packet> {
+        let output = self.replica.take_early_output()?;
+        Some(Packet::new(Kind::EarlyOutputs, None, self.outbox.index, |bytes| output.encode(LOOP_ID, bytes)))
+    }
+
     fn start_steps(&mut self, now: Time) {
         let schedule = self.schedule;
         let is_slow = schedule.scenario.node_fault == NodeFault::SlowSteps && now < schedule.faults_end_at;

@@ -3,7 +3,7 @@
 use super::packet::Packet;
 use super::process::{Executed, compute_setpoints, get_first_checkpoint};
 use super::scenario::{NodeFault, Scenario};
-use super::schedule::Schedule;
+use super::schedule::{ACTUATOR, Schedule};
 use super::sensors::PeriodFrames;
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
@@ -26,6 +26,8 @@ pub struct SafetyChecker<'a> {
     signatures: HashSet<(usize, Checkpoint)>,
     votes: BTreeMap<Period, Vec<Packet>>,
     applied_period: Period,
+    /// By period: the epoch and setpoints that were applied on early votes and that no replica has executed yet.
+    undecided_applications: BTreeMap<Period, (Epoch, Vec<u8>)>,
 }
 
 impl<'a> SafetyChecker<'a> {
@@ -42,6 +44,7 @@ impl<'a> SafetyChecker<'a> {
             signatures: (0..REPLICA_COUNT).map(|signer| (signer, checkpoint)).collect(),
             votes: BTreeMap::new(),
             applied_period: 0,
+            undecided_applications: BTreeMap::new(),
         }
     }
 
@@ -115,7 +118,24 @@ impl<'a> SafetyChecker<'a> {
             let result = *self.results.entry(proposal.period).or_insert(executed);
             let is_same = (result.position, result.state_hash) == (position, executed.state_hash);
             check_property!(is_same, "one result per period", "replica={replica}, {executed:?}, expected={result:?}");
+            self.check_undecided_applications(position.epoch, proposal.period)?;
         }
+        Ok(())
+    }
+
+    /// Once `epoch` has executed `period`, it must have decided all that was applied up to it. Only a new epoch can
+    /// leave an applied value undecided, and [`Self::check_head`] shows that it does not decide that period either.
+    fn check_undecided_applications(&mut self, epoch: Epoch, period: Period) -> Result<(), Violation> {
+        let due = self.undecided_applications.extract_if(..=period, |_, applied| applied.0 == epoch);
+        Vec::from_iter(due)
+            .into_iter()
+            .try_for_each(|(period, (_, setpoints))| self.check_setpoints(period, &setpoints))
+    }
+
+    fn check_setpoints(&self, period: Period, setpoints: &[u8]) -> Result<(), Violation> {
+        let expected = self.results.get(&period).map(|result| compute_setpoints(result.state_hash));
+        let is_agreed = expected.is_some_and(|expected| decode_floats(setpoints).eq(expected));
+        check_property!(is_agreed, "agreed setpoints", "period={period}, expected={expected:?}");
         Ok(())
     }
 
@@ -137,6 +157,7 @@ impl<'a> SafetyChecker<'a> {
     pub fn check_application(
         &mut self,
         now: Time,
+        epoch: Epoch,
         period: Period,
         setpoints: &[u8],
         voters: ReplicaSet,
@@ -146,14 +167,15 @@ impl<'a> SafetyChecker<'a> {
         let lateness = now - self.schedule.settings.timing.get_tick(period + 1);
         check_property!(lateness < 0, "no late setpoint", "period={period}, lateness_ns={lateness}");
 
-        let votes = self.votes.get(&period).into_iter().flatten();
-        let signers: ReplicaSet =
-            votes.filter(|vote| vote.bytes.ends_with(setpoints)).map(|vote| vote.sender).collect();
+        let votes = self.votes.get(&period).into_iter().flatten().filter(|vote| vote.bytes.ends_with(setpoints));
+        let signers: ReplicaSet = votes.clone().map(|vote| vote.sender).collect();
         let is_signed = voters.len() >= 2 && voters.iter().all(|voter| signers.contains(voter));
         check_property!(is_signed, "2 signatures", "period={period}, voters={voters:?}, signers={signers:?}");
-        let expected = self.results.get(&period).map(|result| compute_setpoints(result.state_hash));
-        let is_agreed = expected.is_some_and(|expected| decode_floats(setpoints).eq(expected));
-        check_property!(is_agreed, "agreed setpoints", "period={period}, expected={expected:?}");
-        Ok(())
+        let has_early_vote = votes.clone().any(|vote| vote.decode_vote().early_slot.is_some());
+        if !has_early_vote || self.results.range(period..).any(|(_, result)| result.position.epoch == epoch) {
+            return self.check_setpoints(period, setpoints);
+        }
+        self.undecided_applications.insert(period, (epoch, setpoints.into()));
+        self.check_head(ACTUATOR, CheckpointId { epoch, slot: 0 }, period)
     }
 }

@@ -41,6 +41,8 @@ pub struct Schedule<'a> {
     pub scenario: &'a Scenario,
     /// Seeds the choices that are made during the run.
     pub seed: u64,
+    /// Seeds the choices about early votes, so that the replicas run alike with and without them.
+    pub early_seed: u64,
     pub settings: Settings,
     pub source_count: usize,
     /// The sources that a period waits for. The last source may instead be the operator's command.
@@ -62,12 +64,12 @@ pub struct Schedule<'a> {
     exemptions: Vec<(Time, usize)>,
 }
 
-fn draw_settings(source_count: usize, sensor_count: usize, random: &mut Random) -> Settings {
+fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, random: &mut Random) -> Settings {
     Settings {
         timing: Timing { period_ns: random.draw_item(&[8 * HOP + 2, 10 * HOP]), delay_bound_ns: HOP },
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
-        early_votes: false,
+        early_votes,
         frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], sensor_count),
         // A certificate of the larger state takes 2 messages.
         state_size: random.draw_item(&[8, 8, 8, 1600]),
@@ -81,7 +83,8 @@ impl<'a> Schedule<'a> {
         let source_count = 1 + random.draw_index(SOURCE_COUNT);
         let has_command = source_count > 1 && !scenario.has_consistent_sources && random.draw_chance(25);
         let sensor_count = source_count - usize::from(has_command);
-        let settings = draw_settings(source_count, sensor_count, random);
+        let mut early_random = Random::new(!seed);
+        let settings = draw_settings(source_count, sensor_count, early_random.draw_chance(50), random);
         let timing = settings.timing;
         let offset_max = match scenario.node_fault {
             NodeFault::ClockSkew => random.draw_item(&[2, 8, 24]) * HOP,
@@ -97,6 +100,7 @@ impl<'a> Schedule<'a> {
         let mut schedule = Self {
             scenario,
             seed: random.draw_seed(),
+            early_seed: early_random.draw_seed(),
             settings,
             source_count,
             sensor_count,

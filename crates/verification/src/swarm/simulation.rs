@@ -1,6 +1,7 @@
 //! The event loop of one schedule.
 
 use super::adversary::{Adversary, World};
+use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
 use super::packet::{Class, LOOP_ID, Packet};
@@ -55,6 +56,7 @@ pub struct Simulation<'a> {
     actuator_due_at: Time,
     sensors: Sensors<'a>,
     network: Network<'a>,
+    early_traffic: EarlyVoteTraffic,
     adversary: Option<Adversary<'a>>,
     safety: SafetyChecker<'a>,
     liveness: LivenessChecker<'a>,
@@ -86,6 +88,7 @@ impl<'a> Simulation<'a> {
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork()),
             network: Network::new(schedule, random.fork()),
+            early_traffic: EarlyVoteTraffic::new(schedule),
             adversary: byzantine.map(|index| Adversary::new(schedule, index, random.fork())),
             safety: SafetyChecker::new(schedule),
             liveness: LivenessChecker::new(schedule),
@@ -211,6 +214,7 @@ impl<'a> Simulation<'a> {
         self.safety.record_restart(replica);
         self.events.retain(|_, event| match event {
             Event::Completion(owner, _) => *owner != replica,
+            Event::Arrival(_, packet) if packet.kind == Kind::EarlyOutputs => true,
             Event::Arrival(_, packet) => packet.sender != replica || self.random.draw_chance(50),
             _ => true,
         });
@@ -232,6 +236,7 @@ impl<'a> Simulation<'a> {
         process.poll(now, clock);
         check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
+        let early_vote = process.take_early_vote();
         let (voters, survivors) = (process.replica.get_voters(), self.schedule.get_survivors());
         if self.schedule.scenario.expectation == Expectation::RecoversOrAlarms
             && survivors.contains(&replica)
@@ -248,8 +253,20 @@ impl<'a> Simulation<'a> {
         for effect in effects {
             self.apply_effect(replica, effect, &mut send_count)?;
         }
+        if let Some(vote) = early_vote {
+            check_property!(voters.contains(replica), "no early vote before rejoin", "{vote:?}");
+            self.send_early_vote(vote);
+        }
         self.run_adversary(|adversary, world| adversary.poll_timers(world));
         Ok(())
+    }
+
+    fn send_early_vote(&mut self, vote: Packet) {
+        trace!(self, "send to=actuator {vote:?}");
+        let byzantine = self.schedule.find_byzantine_replica().filter(|_| self.adversary.is_some());
+        for (delay, packet) in self.early_traffic.draw_arrivals(vote, byzantine) {
+            self.push_event(self.now + delay, Event::Arrival(ACTUATOR, packet));
+        }
     }
 
     /// May pause the replica. Returns how many packets it sends before that.
@@ -345,8 +362,8 @@ impl<'a> Simulation<'a> {
         while let Some(action) = self.actuator.poll_action(clock) {
             trace!(self, "actuator {action:?}");
             match action {
-                Action::Apply { period, setpoints, voters, .. } => {
-                    self.safety.check_application(true_time, period, setpoints, voters)?;
+                Action::Apply { epoch, period, setpoints, voters } => {
+                    self.safety.check_application(true_time, epoch, period, setpoints, voters)?;
                     self.liveness.record_application(period, true_time);
                 }
                 Action::SignalMiss { first_period, period_count } => {
