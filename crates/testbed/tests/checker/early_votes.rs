@@ -2,9 +2,8 @@
 
 use crate::fixture::{Origin, Trace, flip_bit, format_scenario};
 use quorumloop_engine::Record;
-use quorumloop_testbed::entry::Entry;
 use quorumloop_testbed::report::Check::*;
-use quorumloop_testbed::scenario::ACTUATOR_NODE;
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 const PERIOD: i64 = 20;
@@ -65,13 +64,13 @@ fn promise_1_rejects_early_votes_of_different_slots() {
 
 #[test]
 fn promise_1_compares_an_application_with_a_later_decision() {
-    let is_in_period = |entry: &&Entry| matches!(**entry, Entry::Block { node, bytes, .. } if HEALTHY.get_origin(node, bytes).period == PERIOD);
-    let entries = HEALTHY.get_entries();
-    let last_block = entries.iter().rfind(is_in_period).unwrap();
-    assert!(!matches!(last_block, Entry::Block { node: ACTUATOR_NODE, .. }), "the application is not first");
-
+    let mut is_decided = false;
     let trace = HEALTHY.edit_records(|origin, record| match record {
-        Record::Applied { setpoints, .. } if origin.period == PERIOD => *setpoints = flip_bit(setpoints, 0),
+        Record::Decision(_) => is_decided |= origin.period == PERIOD,
+        Record::Applied { setpoints, .. } if origin.period == PERIOD => {
+            assert!(!is_decided, "the application must precede every decision");
+            *setpoints = flip_bit(setpoints, 0);
+        }
         _ => {}
     });
     trace.expect_violations(&[VoteQuorum, DecidedOutput]);
@@ -90,4 +89,30 @@ fn promise_1_rejects_an_application_whose_slot_decides_another_period() {
 fn an_application_whose_slot_is_never_decided_is_unverified() {
     let report = HEALTHY.remove_records(is_late_decision).create_report();
     assert_eq!((report.violation_count, report.unverified_count as i64), (0, report.period_count - PERIOD), "{report}");
+}
+
+#[test]
+fn false_and_withheld_early_votes_are_never_counted() {
+    let get_voters = |trace: &Trace| {
+        let mut all_voters = BTreeSet::new();
+        trace.edit_records(|origin, record| match record {
+            Record::Applied { voters, .. } if origin.period > 0 => all_voters.extend(voters.iter()),
+            _ => {}
+        });
+        Vec::from_iter(all_voters)
+    };
+    assert_eq!(get_voters(&HEALTHY), [0, 1, 2, 3]);
+    for kind in ["false_output", "withhold"] {
+        let fault = format!("at_ms = 0, node = 'replica2', kind = '{kind}'");
+        assert_eq!(get_voters(&simulate_early(60, 1, &[SLOW_LINKS, &fault])), [0, 1, 3], "{kind}");
+    }
+}
+
+/// Steps that finish one by one ask for more early roots than a replica may sign.
+#[test]
+fn a_correct_replica_stays_within_the_actuators_budgets() {
+    let settings = "early_votes = true\nshard_count = 1\nload = [{ extra_step_us = 35 }]";
+    let report = Trace::simulate_text(&(format_scenario(100, 16, &[SLOW_LINKS]) + settings)).expect_clean();
+    assert!((1..report.applied_count).contains(&report.early_applied_count), "{}", report.early_applied_count);
+    assert_eq!((report.missed_count, report.dropped.get("over_budget")), (0, None));
 }
