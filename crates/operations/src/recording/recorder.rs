@@ -45,7 +45,6 @@ fn measure_directory(directory: &Path) -> u64 {
 
 impl Segment {
     fn sync_file(&mut self) -> Result<()> {
-        self.writer.flush_chunk()?;
         File::open(self.directory.join(FILE_NAME))?.sync_data()?;
         self.synced_at = Instant::now();
         Ok(())
@@ -98,6 +97,8 @@ impl Recorder {
         };
         segment.size += entries.len() as u64;
         decode_entries(entries, |entry| segment.writer.push_entry(&entry))?;
+        // What the kernel has survives a crash of the process.
+        segment.writer.flush_chunk()?;
         if segment.synced_at.elapsed() >= SYNC_INTERVAL || self.failure.is_some() {
             segment.sync_file()?;
             self.failure = None;
