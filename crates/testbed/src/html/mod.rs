@@ -89,13 +89,21 @@ fn render_header(setup: &Setup, report: &Report) -> Markup {
     }
 }
 
+fn format_ppm(ppm: f64) -> String {
+    if ppm == 0.0 || ppm >= 100.0 {
+        format!("{} ppm", format_count(ppm.round() as u64))
+    } else {
+        format!("{ppm:.2} ppm")
+    }
+}
+
 fn render_figures(report: &Report, period_us: u64) -> Markup {
     let Latency { p50, p999, max, .. } = report.latency_us;
     let format_latency =
         |us: u64| if report.applied_count > 0 { format!("{} µs", format_count(us)) } else { "–".into() };
     let (missed, total) = (format_count(report.missed_count), format_count(report.loop_period_count));
     let figures = [
-        ("Missed deadlines", format!("{:.1} ppm", report.missed_ppm), format!("{missed} of {total}")),
+        ("Missed deadlines", format_ppm(report.missed_ppm), format!("{missed} of {total}")),
         ("Median latency", format_latency(p50), format!("p99.9 is {}", format_latency(p999))),
         ("Smallest margin", format_latency(period_us.saturating_sub(max)), "of the applied setpoints".into()),
         ("Longest rejoin", format!("{} periods", report.rejoin_periods_max), "until a timely output".into()),
