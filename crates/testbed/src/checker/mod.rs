@@ -23,6 +23,7 @@ mod timing_evidence;
 mod votes;
 
 pub(crate) use coverage::{Coverage, get_true_time};
+pub(crate) use epoch_log::Outcome;
 pub(crate) use probe::{Miss, Probe, Reexecution, Step};
 pub(crate) use statistics::Statistics;
 pub(crate) use timing_evidence::ASYNCHRONY_PERIODS;

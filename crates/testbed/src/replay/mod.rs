@@ -94,10 +94,7 @@ struct Results<'a> {
 
 impl Results<'_> {
     fn drain_probe(&mut self, probe: &mut Probe) -> Result<()> {
-        for step in probe.steps.drain(..) {
-            self.summary.note_step(&step, self.rows.periods.start);
-            self.rows.store_step(step);
-        }
+        probe.steps.drain(..).for_each(|step| self.rows.store_step(step));
         for (absolute_period, miss) in probe.verdicts.drain(..) {
             let row = self.rows.take_row(absolute_period, miss);
             self.summary.note_row(&row);
@@ -120,7 +117,7 @@ impl<'a> Replayer<'a> {
         let mut checker = Checker::new(setup, shard.id.into(), shards.len())?;
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
-            rows: RowQueue::new(loop_id, setup.scenario.timing),
+            rows: RowQueue::new(loop_id, &setup.cluster.settings),
             summary: Summary::new(loop_id),
             csv_file: csv_path.map(|path| CsvFile::create(path, subject)).transpose()?,
             requested_period: period,
@@ -144,7 +141,7 @@ impl<'a> Replayer<'a> {
             let time = get_true_time(&self.subject.setup.manifest, block.clock);
             for record in block {
                 let record = record?;
-                self.results.rows.note_record(record, time);
+                self.results.rows.note_record(node, time, record);
                 if let Some(evidence) = &mut self.evidence {
                     evidence.note_record(node, block.clock, time, record);
                 }

@@ -1,9 +1,9 @@
 //! Holds a period's step and actuation until the checker's verdict on it, which is at most some thousand periods later.
 
-use crate::checker::{Miss, Step};
+use crate::checker::{Miss, Outcome, Reexecution, Step};
 use quorumloop_controller::{COMMAND_SOURCE, Command};
-use quorumloop_engine::{Record, Timing};
-use quorumloop_wire::{LoopId, Period, ReplicaSet, Time};
+use quorumloop_engine::{Record, Settings, Timing};
+use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -39,16 +39,21 @@ impl Row {
 pub struct RowQueue {
     loop_id: LoopId,
     timing: Timing,
+    vote_quorum: usize,
     /// The absolute periods that get a row. Empty until the start.
     pub periods: Range<Period>,
     steps: BTreeMap<Period, Step>,
+    /// What each replica node last recorded for a period.
+    decisions: BTreeMap<Period, BTreeMap<NodeId, Outcome>>,
     /// By last period, each with its first period: one record can signal many misses.
     actuations: BTreeMap<Period, (Period, Actuation)>,
 }
 
 impl RowQueue {
-    pub fn new(loop_id: LoopId, timing: Timing) -> Self {
-        Self { loop_id, timing, periods: 0..0, steps: BTreeMap::new(), actuations: BTreeMap::new() }
+    pub fn new(loop_id: LoopId, settings: &Settings) -> Self {
+        let (steps, decisions, actuations) = Default::default();
+        let (timing, vote_quorum) = (settings.timing, settings.get_vote_quorum());
+        Self { loop_id, timing, vote_quorum, periods: 0..0, steps, decisions, actuations }
     }
 
     pub fn store_step(&mut self, step: Step) {
@@ -58,8 +63,13 @@ impl RowQueue {
     }
 
     /// `time` is the true time of the record's block.
-    pub fn note_record(&mut self, record: Record, time: Time) {
+    pub fn note_record(&mut self, node: NodeId, time: Time, record: Record) {
         match record {
+            Record::Decision(decision)
+                if decision.loop_id == self.loop_id && self.periods.contains(&decision.period) =>
+            {
+                self.decisions.entry(decision.period).or_default().insert(node, Outcome::new(&decision));
+            }
             Record::Applied { loop_id, period, voters, delay, setpoints, .. }
                 if loop_id == self.loop_id && self.periods.contains(&period) =>
             {
@@ -76,9 +86,20 @@ impl RowQueue {
         }
     }
 
+    /// The checker compares a step with the first decision recorded. In a deployment, that can be a faulty replica's.
+    fn take_step(&mut self, period: Period) -> Option<Step> {
+        discard_before(&mut self.steps, period);
+        discard_before(&mut self.decisions, period);
+        let mut step = self.steps.remove(&period)?;
+        let matches = self.decisions.get(&period).into_iter().flatten().filter(|(_, x)| **x == step.outcome);
+        if step.reexecution == Reexecution::Differs && matches.count() >= self.vote_quorum {
+            step.reexecution = Reexecution::Reproduced;
+        }
+        Some(step)
+    }
+
     /// Call once for each absolute period, in order.
     pub fn take_row(&mut self, period: Period, miss: Option<Miss>) -> Row {
-        discard_before(&mut self.steps, period);
         discard_before(&mut self.actuations, period);
         let actuation = self.actuations.values().next().filter(|(first_period, _)| *first_period <= period);
         let actuation = actuation.map(|(_, actuation)| actuation.clone());
@@ -86,7 +107,7 @@ impl RowQueue {
             period: period - self.periods.start,
             absolute_period: period,
             miss,
-            step: self.steps.remove(&period),
+            step: self.take_step(period),
             actuation,
         }
     }

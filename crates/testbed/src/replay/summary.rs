@@ -1,7 +1,7 @@
 //! The totals of a replay, and its first runs of misses.
 
 use super::rows::Row;
-use crate::checker::{Reexecution, Step};
+use crate::checker::Reexecution;
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
 use chrono::{DateTime, Utc};
 use quorumloop_wire::{LoopId, Period};
@@ -22,7 +22,7 @@ pub struct Summary {
     pub reproduced_count: u64,
     /// Steps whose previous state or input is not in the recording.
     pub skipped_count: u64,
-    /// Steps with another result than the recorded one, those before time 0 included.
+    /// Steps with another result than the recorded one.
     pub difference_count: u64,
     pub first_difference: Option<Period>,
     pub is_complete: bool,
@@ -33,20 +33,15 @@ impl Summary {
         Self { loop_id, ..Self::default() }
     }
 
-    /// `first_period` is the absolute period of time 0, or 0 if that is not known yet.
-    pub(super) fn note_step(&mut self, step: &Step, first_period: Period) {
-        if step.reexecution == Reexecution::Differs {
-            self.difference_count += 1;
-            let period = step.outcome.period - first_period;
-            self.first_difference = self.first_difference.or((first_period > 0).then_some(period));
-        }
-    }
-
     pub(super) fn note_row(&mut self, row: &Row) {
         let reexecution = row.step.as_ref().map(|step| step.reexecution);
         self.period_count += 1;
         self.reproduced_count += u64::from(reexecution == Some(Reexecution::Reproduced));
         self.skipped_count += u64::from(reexecution == Some(Reexecution::Skipped));
+        if reexecution == Some(Reexecution::Differs) {
+            self.difference_count += 1;
+            self.first_difference.get_or_insert(row.period);
+        }
         let Some(miss) = row.miss else { return };
         self.missed_count += 1;
         if let Some((run, _)) = self.miss_runs.last_mut().filter(|(run, x)| run.end == row.period && *x == miss.cause) {

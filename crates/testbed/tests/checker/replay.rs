@@ -109,6 +109,20 @@ fn a_state_that_the_inputs_do_not_give_is_a_difference() {
 }
 
 #[test]
+fn one_replica_with_wrong_records_is_outvoted_even_if_the_scenario_names_no_fault() {
+    let trace = FAULTY_RUN.edit_records(|origin, record| match record {
+        Record::Decision(decision) if origin.node == get_replica_node(0) && origin.period >= 0 => {
+            decision.state_hash ^= 1
+        }
+        _ => {}
+    });
+    let [expected, actual] =
+        [&*FAULTY_RUN, &trace].map(|x| replay_loop(x.write_directory().path(), LOOP_ID, None, None));
+    assert_eq!(actual.unwrap().summary, expected.unwrap().summary);
+    expect_line(&explain_period(&trace, 30), &["replica0", "wrong state"]);
+}
+
+#[test]
 fn a_recording_that_starts_mid_run_is_replayed_from_its_first_valid_checkpoint() {
     let trace = Trace::simulate(1400, &[]).remove_records(|origin, _| origin.period < 100);
     let get_summary = |trace: &Trace| {
