@@ -52,6 +52,8 @@ pub struct Recovery {
     pub ballot: Ballot,
     relay_ballot: Ballot,
     vector_ballot: Ballot,
+    /// While rule V has found no value: the number of statuses with which it last tried.
+    tried_status_count: Option<usize>,
     /// The result of rule V, until its readings are here and it is prepared.
     pub chosen: Option<Value>,
     pub prepares: [Option<(Ballot, Value)>; REPLICA_COUNT],
@@ -97,6 +99,7 @@ fn get_third_parties(first: usize, second: usize) -> impl Iterator<Item = usize>
 impl Recovery {
     fn clear(&mut self) {
         (self.ballot, self.relay_ballot, self.vector_ballot, self.chosen) = (0, 0, 0, None);
+        self.tried_status_count = None;
         self.prepares.fill(None);
         self.prepared.clear();
         self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(StoredStatus::clear);
@@ -152,6 +155,18 @@ impl Recovery {
                 find_matching(&copies, 2).copied()
             })
         })
+    }
+
+    /// A vector yields no value only if a correct replica was late. The statuses received directly are just as safe a
+    /// basis, and with the late one they usually save the period. Otherwise the slot would wait for the next ballot.
+    fn retry_choice(&mut self, previous_period: Period, voters: ReplicaSet) {
+        let Some(tried_count) = self.tried_status_count else { return };
+        let statuses = self.statuses.each_ref().map(|stored| stored.find_status(self.ballot));
+        let status_count = statuses.iter().flatten().count();
+        if status_count > tried_count {
+            self.chosen = choose_value(&statuses, previous_period, voters);
+            self.tried_status_count = self.chosen.is_none().then_some(status_count);
+        }
     }
 
     /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
@@ -240,8 +255,10 @@ impl Slot {
         if recovery.vector_ballot != recovery.ballot {
             let Some(vector) = recovery.build_vector(context.index, has_timed_out[1]) else { return false };
             recovery.chosen = choose_value(&vector, self.previous_period, context.voters);
-            recovery.vector_ballot = recovery.ballot;
+            (recovery.vector_ballot, recovery.tried_status_count) =
+                (recovery.ballot, recovery.chosen.is_none().then_some(0));
         }
+        recovery.retry_choice(self.previous_period, context.voters);
         let has_prepared = recovery.send_prepare(context, &self.frames, send);
         self.has_new_prepare |= has_prepared;
         has_prepared
@@ -268,7 +285,7 @@ impl Slot {
             history.encode(&mut pool.status_buffer);
             Status::from_trusted_bytes(&pool.status_buffer)
         });
-        (recovery.ballot, recovery.chosen) = (ballot, None);
+        (recovery.ballot, recovery.chosen, recovery.tried_status_count) = (ballot, None, None);
         recovery.statuses[context.index].store_status(ballot, Some(status));
         send(context.get_peers(), Body::Status(ballot, status));
         true
