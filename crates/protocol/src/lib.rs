@@ -19,6 +19,7 @@ mod replica;
 mod retransmission;
 mod settings;
 mod slot;
+mod suspicion;
 mod tally;
 mod transfer;
 mod votes;

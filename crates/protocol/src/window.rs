@@ -1,7 +1,7 @@
 //! The slots for which a replica stores votes: the last decided one, the open one and those after it.
 
 use crate::{FrameLayout, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
-use quorumloop_wire::{Body, CheckpointId, Message, Period};
+use quorumloop_wire::{Body, CheckpointId, Message, Period, SlotIndex};
 use std::collections::VecDeque;
 
 /// Recovery messages are stored for the last decided slot, the open one and the next. A replica further behind
@@ -40,6 +40,13 @@ impl Window {
 
     pub fn get_open_slot(&self) -> &Slot {
         &self.slots[0]
+    }
+
+    pub fn is_contested(&self, slot_index: SlotIndex) -> bool {
+        let distance = usize::try_from(slot_index - self.head.slot).ok();
+        let slot = distance
+            .and_then(|distance| if distance == 0 { self.previous.as_ref() } else { self.slots.get(distance - 1) });
+        slot.is_some_and(|slot| slot.is_contested)
     }
 
     #[inline]

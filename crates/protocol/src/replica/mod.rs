@@ -8,6 +8,7 @@ use crate::executor::Executor;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::retransmission::{Request, Retransmission};
+use crate::suspicion::Suspicion;
 use crate::transfer::Transfer;
 use crate::window::Window;
 use crate::{
@@ -57,6 +58,7 @@ pub struct Replica {
     highest_time: Time,
     fence: Period,
     membership: Membership,
+    suspicion: Suspicion,
     window: Window,
     milestones: Milestones,
     local_frames: LocalFrames,
@@ -107,6 +109,7 @@ impl Replica {
             highest_time: clock.now,
             fence: 0,
             membership: Membership::new(settings.timing, index, clock),
+            suspicion: Suspicion::default(),
             window: Window::new(settings.frame_layout),
             milestones: Milestones::default(),
             local_frames: LocalFrames::new(settings.frame_layout),
@@ -147,7 +150,10 @@ impl Replica {
         self.membership.expire_voters(clock);
         self.needs_agreement = true;
         let period = timing.get_period(clock.now);
-        self.needs_upkeep |= std::mem::replace(&mut self.period, period) != period;
+        if std::mem::replace(&mut self.period, period) != period {
+            self.needs_upkeep = true;
+            self.suspicion.review_slot(self.window.previous.as_deref(), period);
+        }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
         }
@@ -214,6 +220,12 @@ impl Replica {
             }
             body if body.get_ballot() > Some(self.period + 1) => return Err(Rejection::OutOfRange),
             _ => {}
+        }
+        if self
+            .suspicion
+            .is_ignored(sender, &message.body, &self.local_frames, || self.window.is_contested(message.slot))
+        {
+            return Ok(());
         }
         self.window.store_message(sender, message)
     }
