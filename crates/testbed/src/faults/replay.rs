@@ -15,7 +15,7 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    /// Remembers `payload`, and sends an older one of the same link.
+    /// Remembers `payload`, and sends an older one of the same link, both unchanged and relabelled.
     pub fn replay_payload(&mut self, kind: Kind, payload: &[u8], outgoing: &mut Outgoing) {
         let history = self.histories.entry((outgoing.shard.id, outgoing.peer)).or_default();
         if history.len() < HISTORY_SIZE {
@@ -24,19 +24,20 @@ impl Replayer {
         let index = outgoing.random.usize(..history.len());
         let (old_kind, mut old_payload) = std::mem::replace(&mut history[index], (kind, payload.into()));
         let current = decode_messages(payload).next().filter(|_| kind == Kind::Messages);
-        match (old_kind, current, outgoing.random.bool()) {
-            (Kind::Messages, Some(current), true) => {
+        outgoing.buffer.push_datagram(old_kind, &old_payload);
+        match (old_kind, current) {
+            (Kind::Messages, Some(current)) => {
                 for old in decode_messages(&old_payload) {
                     let relabelled = relabel_message(old, &current, outgoing);
                     outgoing.push_message(&relabelled);
                 }
             }
-            (Kind::Outputs | Kind::EarlyOutputs, _, true) => {
+            (Kind::Outputs | Kind::EarlyOutputs, _) => {
                 // The period of the first statement, which its signature then no longer covers.
                 old_payload[15..23].copy_from_slice(&outgoing.period.to_le_bytes());
                 outgoing.buffer.push_datagram(old_kind, &old_payload);
             }
-            _ => outgoing.buffer.push_datagram(old_kind, &old_payload),
+            _ => {}
         }
     }
 }
