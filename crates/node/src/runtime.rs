@@ -1,6 +1,6 @@
-//! The threads of a node: one per worker, and the one that writes checkpoints.
+//! The threads of a node: one per worker, and two that write checkpoints.
 
-use crate::system::scheduler::set_fifo_policy;
+use crate::system::scheduler::{has_real_time_policy, set_fifo_policy, set_normal_policy};
 use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
@@ -9,8 +9,9 @@ use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::channel;
 use std::thread::{Builder, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// In [`Polling::Hybrid`], how long before the tick a worker wakes.
 const WAKE_MARGIN: Time = 150_000;
@@ -67,7 +68,7 @@ impl Runtime {
     ) -> io::Result<Self> {
         let mut runtime =
             Self { host: host.clone(), is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
-        let (policy_sender, policies) = std::sync::mpsc::channel();
+        let (policy_sender, policies) = channel();
         for (index, worker) in workers.into_iter().enumerate() {
             let (host, is_stopping) = (host.clone_for_worker(index), runtime.is_stopping.clone());
             let (scheduling, policy_sender) = (scheduling.clone(), policy_sender.clone());
@@ -93,19 +94,26 @@ impl Runtime {
         mut report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
         let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
+        // Writes run on a thread of their own, so that one which never returns still raises the alarm.
+        let ((requests, pending_requests), (result_sender, results)) = (channel::<Vec<u8>>(), channel());
+        self.spawn_thread("disk".into(), move || {
+            pending_requests.iter().for_each(|bytes| _ = result_sender.send(write(&bytes)))
+        })?;
         self.spawn_thread("storage".into(), move || {
             let (mut has_alarm, mut is_last) = (false, false);
             while !is_last {
                 std::thread::park_timeout(SAVE_INTERVAL);
                 is_last = is_stopping.load(Relaxed);
                 if host.get_store().collect_certificates(&mut file) || has_alarm {
-                    let started_at = Instant::now();
-                    let error = write(&file.encode(&host.get_node().cluster.id)).err().or_else(|| {
-                        let duration = Some(started_at.elapsed()).filter(|duration| *duration > SAVE_DURATION_MAX)?;
-                        Some(io::Error::new(io::ErrorKind::TimedOut, format!("the write took {duration:.1?}")))
-                    });
+                    _ = requests.send(file.encode(&host.get_node().cluster.id));
+                    let result = results.recv_timeout(SAVE_DURATION_MAX);
+                    let is_overdue = result.is_err();
+                    let error = result.unwrap_or_else(|_| Err(create_write_timeout())).err();
                     if std::mem::replace(&mut has_alarm, error.is_some()) != has_alarm {
                         report(error);
+                    }
+                    if is_overdue {
+                        _ = results.recv();
                     }
                 }
             }
@@ -124,11 +132,13 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         self.is_stopping.store(true, Relaxed);
-        for thread in self.threads.drain(..) {
-            thread.thread().unpark();
-            _ = thread.join();
-        }
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
+}
+
+fn create_write_timeout() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {SAVE_DURATION_MAX:?}"))
 }
 
 /// Returns the name of the policy in effect.
@@ -141,9 +151,13 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
         sched_setaffinity(None, &cores)
             .map_err(|error| io::Error::other(format!("cannot run on core {core}: {error}")))?;
     }
-    let is_real_time =
-        scheduling.is_real_time && scheduling.polling != Polling::Busy && set_fifo_policy(FIFO_PRIORITY).is_ok();
-    Ok(if is_real_time { "real-time priority" } else { "normal priority" })
+    // If a change is not permitted, the worker runs as it is and the result says so.
+    if scheduling.polling == Polling::Busy && has_real_time_policy() {
+        _ = set_normal_policy();
+    } else if scheduling.polling != Polling::Busy && scheduling.is_real_time {
+        _ = set_fifo_policy(FIFO_PRIORITY);
+    }
+    Ok(if has_real_time_policy() { "real-time priority" } else { "normal priority" })
 }
 
 fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Polling, is_stopping: &AtomicBool) {
