@@ -4,7 +4,7 @@ use super::plan::Plan;
 use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
-use crate::scenario::FaultKind;
+use crate::scenario::{ACTUATOR_NODE, FaultKind};
 use crate::timeline::{Origin, find_disk_fault, get_scenario_time};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
@@ -71,6 +71,8 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let workers =
         assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
     let scheduling = Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: false };
+    // All nodes have the same scheduling, so the first process of one reports it.
+    let reports_scheduling = node_id == ACTUATOR_NODE && origin().is_none();
     let inject_disk_fault = move || {
         let time = get_scenario_time(origin(), read_system_clock().monotonic);
         match find_disk_fault(&setup.scenario, node_id, time) {
@@ -80,9 +82,12 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         }
         Ok(())
     };
-    let _runtime = open_node.start_threads(workers, &scheduling, inject_disk_fault, move |alarm| {
+    let runtime = open_node.start_threads(workers, &scheduling, inject_disk_fault, move |alarm| {
         host.get_rings().get_mailbox()[DISK_ALARM_WORD].fetch_add(alarm.is_some().into(), Relaxed);
     })?;
+    if reports_scheduling {
+        eprintln!("Scheduling: {}.", runtime.policy);
+    }
     loop {
         std::thread::park();
     }

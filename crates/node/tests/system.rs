@@ -1,0 +1,167 @@
+//! The node against the kernel: unreachable peers, links without offloads, and an inherited real-time policy.
+//! Each test needs root, `ip` and `ethtool`, so they run only with `--ignored`.
+
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Cluster, ExecutionMode, Host, Node, Poll, RECEIVE_SIZE_MAX, Timing, Worker, place_loops};
+use quorumloop_node::{Network, Polling, RecordRings, Runtime, Scheduling, SystemHost};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
+
+/// Replica nodes. Node `i` has the address 192.0.2.(i + 1).
+const SENDER: NodeId = 0;
+const HEALTHY_PEER: NodeId = 1;
+const VANISHING_PEER: NodeId = 2;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn run_command(command: &str) {
+    let mut words = command.split(' ');
+    let output = Command::new(words.next().unwrap()).args(words).output().expect(command);
+    assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn create_node(node_id: NodeId) -> Node {
+    let mut registry = Registry::default();
+    quorumloop_inverter::register_controllers(&mut registry);
+    let program = registry.get("droop").unwrap().program.clone();
+    let shards = place_loops(1, 1, &[0, 1, 2, 3], &vec![4; program.get_description().sources.len()], 5);
+    let keys = [0, 1, 2, 3, 4, 5].map(|byte| SecretKey([byte; 32]));
+    let (timing, public_keys) =
+        (Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 }, keys.iter().map(SecretKey::derive_public_key));
+    let cluster = Cluster::new([1; 16], program, timing, ExecutionMode::Eager, 8, shards, public_keys.collect());
+    Node::new(Arc::new(cluster.unwrap()), node_id, &keys[usize::from(node_id)], 1, 0).unwrap()
+}
+
+/// Two network namespaces on a veth pair: one with the sender's address, and one with both peers'.
+struct Hosts([String; 2]);
+
+impl Hosts {
+    fn create(test_name: &str) -> Self {
+        let hosts =
+            Self(["sender", "peers"].map(|side| format!("quorumloop-{}-{test_name}-{side}", std::process::id())));
+        let [sender, peers] = &hosts.0;
+        hosts.0.iter().for_each(|name| run_command(&format!("ip netns add {name}")));
+        run_command(&format!("ip -n {sender} link add wire type veth peer name wire netns {peers}"));
+        for (name, number) in [(sender, 1), (peers, 2), (peers, 3)] {
+            run_command(&format!("ip -n {name} address add 192.0.2.{number}/24 dev wire"));
+        }
+        hosts.run_on_both("ip link set wire up");
+        hosts
+    }
+
+    fn run_on_both(&self, command: &str) {
+        self.0.iter().for_each(|name| run_command(&format!("ip netns exec {name} {command}")));
+    }
+
+    /// A socket stays in the namespace of the thread that opened it.
+    fn open_network(&self, node_id: NodeId) -> Network {
+        let namespace = std::fs::File::open(format!("/run/netns/{}", self.0[usize::from(node_id != SENDER)])).unwrap();
+        let open_sockets = move || {
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+            let addresses = [1, 2, 3, 4, 5, 6].map(|number| SocketAddr::from(([192, 0, 2, number], 7000)));
+            Network::open(&create_node(node_id), &addresses).unwrap()
+        };
+        std::thread::spawn(open_sockets).join().unwrap()
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|name| _ = Command::new("ip").args(["netns", "delete", name]).status());
+    }
+}
+
+/// Distinct full datagrams, and a short last one.
+fn create_burst(datagram_count: usize) -> Vec<u8> {
+    (0..datagram_count * DATAGRAM_SIZE_MAX - 1000).map(|index| (index % 251) as u8).collect()
+}
+
+/// Requires that `burst` arrives whole, in order and in the datagrams in which it was sent.
+#[track_caller]
+fn transfer_burst(sender: &Network, peer_id: NodeId, peer: &Network, burst: &[u8]) {
+    sender.send_datagrams(0, peer_id, burst);
+    let (mut expected, mut buffer, started_at) =
+        (burst.chunks(DATAGRAM_SIZE_MAX), vec![0; RECEIVE_SIZE_MAX], Instant::now());
+    while expected.len() > 0 {
+        assert!(started_at.elapsed() < TIMEOUT, "{} datagrams did not arrive", expected.len());
+        let Some(reception) = peer.receive_datagrams(0, SENDER, &mut buffer) else { continue };
+        for datagram in buffer[..reception.size].chunks(reception.segment_size) {
+            assert!(Some(datagram) == expected.next(), "a datagram of {} bytes differs", datagram.len());
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root, for network namespaces"]
+fn a_peer_whose_address_vanishes_costs_the_others_nothing() {
+    let hosts = Hosts::create("arp");
+    let [sender, healthy, vanishing] = [SENDER, HEALTHY_PEER, VANISHING_PEER].map(|id| hosts.open_network(id));
+    let burst = create_burst(20);
+    transfer_burst(&sender, VANISHING_PEER, &vanishing, &burst);
+
+    // With this queue length, the datagrams that wait for ARP fill the socket's whole send buffer.
+    run_command(&format!("ip -n {} ntable change name arp_cache dev wire queue 100000", hosts.0[0]));
+    run_command(&format!("ip -n {} address delete 192.0.2.3/24 dev wire", hosts.0[1]));
+    run_command(&format!("ip -n {} neighbour flush dev wire", hosts.0[0]));
+    for _ in 0..500 {
+        sender.send_datagrams(0, VANISHING_PEER, &burst);
+        let error_count = sender.get_send_error_count();
+        transfer_burst(&sender, HEALTHY_PEER, &healthy, &burst);
+        assert_eq!(sender.get_send_error_count(), error_count);
+    }
+    assert!(sender.get_send_error_count() > 100, "the send buffer never filled, or a send blocked until it drained");
+}
+
+#[test]
+#[ignore = "needs root, for network namespaces"]
+fn the_largest_bursts_cross_a_link_without_offloads() {
+    // At an MTU of 1,500 only older kernels refuse to segment. Below a datagram's size, all do.
+    for (mtu, expected_error_counts) in [(1500, 0..=1), (1280, 1..=1)] {
+        let hosts = Hosts::create(&format!("mtu{mtu}"));
+        hosts.run_on_both(&format!("ip link set wire mtu {mtu}"));
+        hosts.run_on_both("ethtool --offload wire tx off rx off sg off gso off gro off tx-udp-segmentation off");
+        let [sender, peer] = [SENDER, HEALTHY_PEER].map(|id| hosts.open_network(id));
+        // One send takes at most 44 datagrams.
+        for datagram_count in [1, 44, 45, 64, 2, 64] {
+            transfer_burst(&sender, HEALTHY_PEER, &peer, &create_burst(datagram_count));
+        }
+        let error_count = sender.get_send_error_count();
+        assert!(expected_error_counts.contains(&error_count), "mtu={mtu}: error_count={error_count}");
+    }
+}
+
+/// Reports its thread's id once.
+struct IdleWorker(Option<Sender<rustix::process::Pid>>);
+
+impl Worker for IdleWorker {
+    fn poll(&mut self, _: &mut dyn Host) -> Poll {
+        self.0.take().map(|sender| sender.send(rustix::thread::gettid()));
+        Poll::Idle { wake_at: i64::MAX, is_throttled: false }
+    }
+}
+
+#[test]
+#[ignore = "needs root, for real-time priority"]
+fn a_busy_worker_leaves_an_inherited_real_time_policy_that_would_be_throttled() {
+    let (hosts, node) = (Hosts::create("policy"), create_node(SENDER));
+    let rings = RecordRings::create(&node.cluster, SENDER).unwrap();
+    let host = SystemHost::new(&node, hosts.open_network(SENDER), rings).unwrap();
+    run_command(&format!("chrt --fifo --pid 1 {}", rustix::thread::gettid().as_raw_pid()));
+    for (polling, expected_report, expected_policy) in [
+        (Polling::Sleep, "sleep polling, real-time priority", "SCHED_FIFO"),
+        (Polling::Busy, "busy polling, normal priority", "SCHED_OTHER"),
+    ] {
+        let ((sender, thread_ids), scheduling) =
+            (channel(), Scheduling { polling, cores: Vec::new(), is_real_time: false });
+        let runtime = Runtime::start_workers(&host, vec![Box::new(IdleWorker(Some(sender)))], &scheduling).unwrap();
+        let thread_id = thread_ids.recv().unwrap().as_raw_pid().to_string();
+        let policy = String::from_utf8(Command::new("chrt").args(["--pid", &thread_id]).output().unwrap().stdout);
+        assert!(policy.as_ref().unwrap().contains(expected_policy), "{policy:?}");
+        assert_eq!(runtime.policy, expected_report);
+    }
+}

@@ -1,0 +1,103 @@
+//! Runs the binary in a temporary directory.
+
+use serde_json::Value;
+use std::path::Path;
+use std::process::{Command, Output};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumloop");
+pub const RUN_COMMAND: &str = "run scenario.toml --output-directory output";
+/// 100 periods per second, on sleeping workers.
+const LIGHT_LOAD: &str =
+    "loop_count = 2\nperiod_us = 10000\ndelay_bound_us = 1250\nworker_count = 1\npolling = 'sleep'";
+
+pub struct Workspace(TempDir);
+
+/// Requires the exit status `expected`, and returns the output and error streams.
+#[track_caller]
+pub fn expect_status(output: Output, expected: i32) -> String {
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.code(), Some(expected), "{text}");
+    text
+}
+
+impl Workspace {
+    /// Writes `scenario.toml`. Each of `faults` is the content of an inline table.
+    pub fn new(duration_ms: u32, faults: &[&str]) -> Self {
+        let workspace = Self(tempfile::tempdir().unwrap());
+        let faults: String = faults.iter().map(|fault| format!("  {{ {fault} }},\n")).collect();
+        workspace
+            .write_file("scenario.toml", format!("{LIGHT_LOAD}\nduration_ms = {duration_ms}\nfault = [\n{faults}]\n"));
+        workspace
+    }
+
+    pub fn get_path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path().join(name), contents).unwrap();
+    }
+
+    pub fn read_json(&self, name: &str) -> Value {
+        serde_json::from_slice(&std::fs::read(self.get_path().join(name)).unwrap()).unwrap()
+    }
+
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split(' ')).current_dir(self.get_path());
+        command
+    }
+
+    #[track_caller]
+    pub fn run_binary(&self, arguments: &str, expected_status: i32) -> String {
+        expect_status(self.create_command(arguments).output().unwrap(), expected_status)
+    }
+
+    /// Runs the scenario, and requires that it is checked to its end without a violation.
+    #[track_caller]
+    pub fn run_scenario(&self) -> Outcome {
+        self.run_binary(RUN_COMMAND, 0);
+        self.read_outcome()
+    }
+
+    #[track_caller]
+    pub fn read_outcome(&self) -> Outcome {
+        let report = self.read_json("output/report.json");
+        assert!(report["violation_count"] == 0 && report["is_complete"] == true, "{report:#}");
+        let export = self.run_binary("export output --loops 1", 0);
+        Outcome { report, lines: export.lines().map(|line| serde_json::from_str(line).unwrap()).collect() }
+    }
+}
+
+pub struct Outcome {
+    pub report: Value,
+    /// The export of loop 1.
+    pub lines: Vec<Value>,
+}
+
+impl Outcome {
+    /// Reads a count of the report by its JSON pointer. An absent one is 0.
+    pub fn get_count(&self, pointer: &str) -> u64 {
+        self.report.pointer(pointer).map_or(0, |count| count.as_u64().unwrap())
+    }
+
+    /// The times in milliseconds of the lines of one type and, if given, of one replica.
+    pub fn get_times_ms(&self, line_type: &str, replica: Option<u64>) -> Vec<i64> {
+        let lines = self.lines.iter().filter(|line| line["type"] == line_type && line["replica"].as_u64() == replica);
+        lines.map(|line| line["time_us"].as_f64().unwrap() as i64 / 1000).collect()
+    }
+
+    /// Requires that setpoints are applied, and that each of `replicas` decides, after `time_ms`.
+    #[track_caller]
+    pub fn expect_service_after(&self, time_ms: i64, replicas: std::ops::Range<u64>) {
+        for (line_type, replica) in replicas.map(|replica| ("decision", Some(replica))).chain([("applied", None)]) {
+            let last_time_ms = self.get_times_ms(line_type, replica).into_iter().max();
+            assert!(
+                last_time_ms > Some(time_ms),
+                "{line_type} {replica:?} ended at {last_time_ms:?}: {:#}",
+                self.report
+            );
+        }
+    }
+}
