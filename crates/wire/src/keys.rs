@@ -1,8 +1,8 @@
 //! Node identities. One 32-byte secret yields a signing key and, with each peer's public key, a MAC key per direction.
 
+use crate::signing_key::SigningKey;
 use crate::{NodeId, VerifyingKey};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use aws_lc_rs::{agreement, hkdf};
 use std::sync::OnceLock;
 
@@ -39,8 +39,8 @@ fn derive_key(secret: &[u8], context: &[&[u8]]) -> [u8; 32] {
 }
 
 impl SecretKey {
-    fn derive_signing_key(&self) -> Ed25519KeyPair {
-        Ed25519KeyPair::from_seed_unchecked(&derive_key(&self.0, &[b"signing"])).expect("any 32 bytes are a seed")
+    fn derive_signing_key(&self) -> SigningKey {
+        SigningKey::from_seed(&derive_key(&self.0, &[b"signing"]))
     }
 
     fn derive_exchange_key(&self) -> agreement::PrivateKey {
@@ -51,7 +51,7 @@ impl SecretKey {
     pub fn derive_public_key(&self) -> PublicKey {
         let exchange = self.derive_exchange_key().compute_public_key().expect("an X25519 key has a public key");
         PublicKey {
-            signing: self.derive_signing_key().public_key().as_ref().try_into().expect("Ed25519 keys have 32 bytes"),
+            signing: self.derive_signing_key().get_public_key(),
             exchange: exchange.as_ref().try_into().expect("X25519 keys have 32 bytes"),
         }
     }
@@ -104,7 +104,7 @@ impl Peer {
 pub struct Keyring {
     pub cluster_id: ClusterId,
     pub node_id: NodeId,
-    signing: Ed25519KeyPair,
+    signing: SigningKey,
     /// Indexed by node id.
     peers: Vec<Option<Box<Peer>>>,
 }
@@ -168,6 +168,6 @@ impl Keyring {
     }
 
     pub fn sign_bytes(&self, bytes: &[u8]) -> [u8; 64] {
-        self.signing.sign(bytes).as_ref().try_into().expect("Ed25519 signatures have 64 bytes")
+        self.signing.sign_bytes(bytes)
     }
 }

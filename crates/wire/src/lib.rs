@@ -12,6 +12,7 @@ mod merkle;
 mod message;
 mod replica_set;
 mod sample;
+mod signing_key;
 mod status;
 mod value;
 mod verifying_key;

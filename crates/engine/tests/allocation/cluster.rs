@@ -1,0 +1,196 @@
+//! Six nodes on one thread, with a host whose own allocations are not counted.
+
+use allocation_counter::{AllocationInfo, measure, opt_out};
+use quorumloop_controller::{Plant, PlantSettings, Registration, Registry, StepError};
+use quorumloop_engine::*;
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, Period, SecretKey, ShardId, Time};
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+/// The replicas are the nodes 0 to 3.
+pub const SENSORS: NodeId = 4;
+pub const ACTUATOR: NodeId = 5;
+const LOOP_COUNT: usize = 64;
+const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 };
+const POLL_INTERVAL: Time = 50_000;
+const HOUR: Time = 3_600_000_000_000;
+
+pub struct Faults {
+    /// Takes the sender and the recipient.
+    pub is_lost: fn(NodeId, NodeId) -> bool,
+    /// Each datagram is followed by a damaged copy, and by the link's first datagram.
+    pub has_noise: bool,
+    pub paused: Option<NodeId>,
+    pub corrupted: Option<NodeId>,
+    pub failing: Option<NodeId>,
+    pub clock_ahead: Option<NodeId>,
+}
+
+impl Default for Faults {
+    fn default() -> Self {
+        Self {
+            is_lost: |_, _| false,
+            has_noise: false,
+            paused: None,
+            corrupted: None,
+            failing: None,
+            clock_ahead: None,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    queue: VecDeque<Vec<u8>>,
+    first_datagrams: Option<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct World {
+    now: Time,
+    /// By sender and recipient.
+    links: HashMap<(NodeId, NodeId), Link>,
+    blocks: Vec<Vec<u8>>,
+}
+
+struct TestHost<'a> {
+    node_id: NodeId,
+    shard: &'a Shard,
+    world: &'a mut World,
+    faults: &'a Faults,
+}
+
+impl Host for TestHost<'_> {
+    fn read_clock(&mut self) -> Clock {
+        let error = if self.faults.clock_ahead == Some(self.node_id) { HOUR } else { 0 };
+        Clock { now: self.world.now + 1000 * HOUR + error, monotonic: self.world.now }
+    }
+
+    fn poll_links(&mut self, _: ShardId) -> LinkSet {
+        let has_datagrams = |peer| self.world.links.get(&(peer, self.node_id)).is_some_and(|x| !x.queue.is_empty());
+        let peers = self.shard.get_peers(self.node_id).into_iter().enumerate();
+        peers.map(|(index, peer)| LinkSet::from(has_datagrams(peer)) << index).sum()
+    }
+
+    fn receive_datagrams(&mut self, _: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        let datagrams = self.world.links.get_mut(&(peer, self.node_id))?.queue.pop_front()?;
+        buffer[..datagrams.len()].copy_from_slice(&datagrams);
+        Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
+    }
+
+    fn send_datagrams(&mut self, _: ShardId, peer: NodeId, datagrams: &[u8]) {
+        if (self.faults.is_lost)(self.node_id, peer) {
+            return;
+        }
+        opt_out(|| {
+            let Link { queue, first_datagrams } = self.world.links.entry((self.node_id, peer)).or_default();
+            queue.extend(datagrams.chunks(40 * DATAGRAM_SIZE_MAX).map(Vec::from));
+            let first_datagrams = first_datagrams.get_or_insert_with(|| queue[0].clone());
+            if self.faults.has_noise {
+                queue.extend([datagrams[..datagrams.len().min(100) - 1].into(), first_datagrams.clone()]);
+            }
+        });
+    }
+
+    fn record_block(&mut self, _: ShardId, block: &[u8]) {
+        opt_out(|| self.world.blocks.push(block.into()));
+    }
+
+    fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
+        true
+    }
+
+    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
+        step.execute()?;
+        step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));
+        match self.faults.failing == Some(self.node_id) {
+            true => Err(StepError::NonFiniteSetpoint { index: 0, value: f32::NAN }),
+            false => Ok(()),
+        }
+    }
+}
+
+struct PlantSensors(Box<dyn Plant>);
+
+impl SensorDevice for PlantSensors {
+    fn read_channels(&mut self, _: Period, applied: &[f32], channels: &mut [f32]) -> bool {
+        self.0.advance(TIMING.period_ns as f64 / 1e9, applied);
+        self.0.sample(channels);
+        true
+    }
+}
+
+struct IdleActuator;
+
+impl ActuatorDevice for IdleActuator {
+    fn apply_setpoints(&mut self, _: Period, _: &[f32]) {}
+    fn signal_miss(&mut self, _: Period, _: &[f32]) {}
+}
+
+pub struct TestCluster {
+    cluster: Arc<Cluster>,
+    registration: Registration,
+    /// By node id.
+    workers: [Vec<Box<dyn Worker>>; 6],
+    world: World,
+}
+
+fn create_secret_key(node_id: NodeId) -> SecretKey {
+    SecretKey([node_id as u8; 32])
+}
+
+impl TestCluster {
+    /// One shard of the largest size, so that every buffer is as full as it gets.
+    pub fn new() -> Self {
+        let mut registry = Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        let registration = registry.get("inverter").unwrap().clone();
+        let sources = vec![SENSORS; registration.program.get_description().sources.len()];
+        let shards = place_loops(LOOP_COUNT, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
+        assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
+        let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
+        let cluster =
+            Cluster::new([1; 16], registration.program.clone(), TIMING, ExecutionMode::Eager, 8, shards, keys);
+        let world = World { now: HOUR, ..World::default() };
+        let mut nodes = Self { cluster: Arc::new(cluster.unwrap()), registration, workers: Default::default(), world };
+        (0..=ACTUATOR).for_each(|node_id| nodes.restart_node(node_id));
+        nodes
+    }
+
+    pub fn restart_node(&mut self, node_id: NodeId) {
+        let node = Node::new(self.cluster.clone(), node_id, &create_secret_key(node_id), 2, self.world.now as u128);
+        let (shard, world, faults) = (&self.cluster.shards[0], &mut self.world, &Faults::default());
+        let (node, host) = (node.unwrap(), &mut TestHost { node_id, shard, world, faults });
+        let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
+            Box::new(PlantSensors(self.registration.create_plant(&PlantSettings {
+                loop_id,
+                seed: 1,
+                noise_scale: 1.0,
+            })))
+        };
+        self.workers[usize::from(node_id)] = match node_id {
+            SENSORS => create_sensor_workers(node, host.read_clock().now, create_sensors),
+            ACTUATOR => create_actuator_workers(node, host.read_clock(), |_| Box::new(IdleActuator)),
+            _ => create_replica_workers(node, host, |_| None),
+        };
+    }
+
+    /// Returns what the workers allocated.
+    pub fn run_periods(&mut self, period_count: i64, faults: &Faults) -> AllocationInfo {
+        measure(|| {
+            for _ in 0..period_count * TIMING.period_ns / POLL_INTERVAL {
+                self.world.now += POLL_INTERVAL;
+                for (node_id, workers) in (0..).zip(&mut self.workers).filter(|x| faults.paused != Some(x.0)) {
+                    let host =
+                        &mut TestHost { node_id, shard: &self.cluster.shards[0], world: &mut self.world, faults };
+                    workers.iter_mut().for_each(|worker| while worker.poll(host) == Poll::Busy {});
+                }
+            }
+        })
+    }
+
+    /// Discards the records so far. Returns true if one of them `is_match`.
+    pub fn take_records(&mut self, is_match: impl Fn(&Record) -> bool) -> bool {
+        self.world.blocks.drain(..).any(|bytes| Block::parse(&bytes).unwrap().any(|record| is_match(&record.unwrap())))
+    }
+}
