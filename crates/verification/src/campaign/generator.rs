@@ -38,6 +38,7 @@ pub struct Case {
 struct Generator {
     random: Random,
     loop_count: usize,
+    worker_count: usize,
     faults: Vec<String>,
     loads: Vec<String>,
     /// The first period after the last fault.
@@ -46,9 +47,8 @@ struct Generator {
 
 impl Case {
     pub fn generate(family: Family, seed: u64) -> Self {
-        let mut random = Random::new(seed ^ (family as u64) << 56);
-        let loop_count = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
-        let mut generator = Generator { random, loop_count, faults: Vec::new(), loads: Vec::new(), end_period: 0 };
+        let random = Random::new(seed ^ (family as u64) << 56);
+        let mut generator = Generator::new(random, family);
         match family {
             Family::SingleFault => generator.add_single_faults(),
             Family::FaultPerLoop => generator.add_faults_per_loop(),
@@ -60,12 +60,35 @@ impl Case {
         let is_within_limit = matches!(family, Family::SingleFault | Family::FaultPerLoop);
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
         generator.add_source_faults(recovered_period);
+        generator.add_tight_timing();
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
         Self { text, first_reliable_period: if is_within_limit { 0 } else { recovered_period } }
     }
 }
 
 impl Generator {
+    /// Most cases have few loops, because those are cheap. Some fill a shard.
+    fn new(mut random: Random, family: Family) -> Self {
+        let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
+        let loop_count = if random.draw_chance(4) { random.draw_item(&[16, 64]) } else { few_loops };
+        let worker_count = random.draw_item(&[1, 2, 2, 3]);
+        Self { random, loop_count, worker_count, faults: Vec::new(), loads: Vec::new(), end_period: 0 }
+    }
+
+    /// Uses up the slack that the promises leave: hops near the delay bound, and a step that barely fits.
+    fn add_tight_timing(&mut self) {
+        if self.loop_count > 4 {
+            return;
+        }
+        if self.random.draw_chance(40) {
+            let key = self.random.draw_item(&["delay_us", "jitter_us"]);
+            self.faults.push(format!("kind = 'link', {key} = {}", self.random.draw_number(50..=100)));
+        }
+        if self.worker_count > 1 && self.random.draw_chance(30) {
+            self.loads.insert(0, format!("loops = [0], extra_step_us = {}", self.random.draw_number(20..=390)));
+        }
+    }
+
     /// Starts at any phase of one of `starts`. The durations lie around the protocol's timeouts.
     fn draw_interval_us(&mut self, starts: Range<Period>) -> Range<i64> {
         let start_us = self.random.draw_number(starts.start * PERIOD_US..=starts.end * PERIOD_US - 1);
@@ -191,24 +214,28 @@ impl Generator {
     }
 
     fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
-        let format_tables = |tables: &[String]| tables.iter().map(|x| format!("  {{ {x} }},\n")).collect::<String>();
         let random = &mut self.random;
         let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
-        format!(
-            "seed = {seed}\nduration_ms = {}\nloop_count = {}\ncontroller = 'droop'\nexecution = '{}'\n\
-             early_votes = {}\ncandidate_limit = {}\nworker_count = {}\nshard_count = {}\n{}\
-             command = [\n{}]\nload = [\n{}]\nfault = [\n{}]\n",
-            period_count * PERIOD_US / 1000,
-            self.loop_count,
-            random.draw_item(&["eager", "eager", "eager", "sequential"]),
-            random.draw_chance(50),
-            random.draw_item(&[1, 2, 8, 8]),
-            random.draw_item(&[1, 2, 2, 3]),
-            random.draw_item(&[1, 1, 2]),
-            random.draw_item(&["", "", "ride_through = {}\n"]),
-            format_tables(&commands),
-            format_tables(&self.loads),
-            format_tables(&self.faults),
-        )
+        let keys = [
+            ("seed", seed.to_string()),
+            ("duration_ms", (period_count * PERIOD_US / 1000).to_string()),
+            ("loop_count", self.loop_count.to_string()),
+            ("worker_count", self.worker_count.to_string()),
+            ("controller", random.draw_item(&["'droop'", "'droop'", "'inverter'"]).into()),
+            ("execution", random.draw_item(&["'eager'", "'eager'", "'eager'", "'sequential'"]).into()),
+            ("early_votes", random.draw_chance(50).to_string()),
+            ("candidate_limit", random.draw_item(&[1, 2, 8, 8]).to_string()),
+            ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).to_string()),
+            ("shard_count", random.draw_item(&[1, 1, 2]).to_string()),
+            ("command", format_tables(&commands)),
+            ("load", format_tables(&self.loads)),
+            ("fault", format_tables(&self.faults)),
+        ];
+        let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
+        keys.into_iter().chain(ride_through).map(|(key, value)| format!("{key} = {value}\n")).collect()
     }
+}
+
+fn format_tables(tables: &[String]) -> String {
+    format!("[\n{}]", tables.iter().map(|keys| format!("  {{ {keys} }},\n")).collect::<String>())
 }
