@@ -52,6 +52,8 @@ pub struct ShardReport {
     pub links: BTreeMap<NodeId, LinkReport>,
     /// The loops for which this actuator node has recently applied setpoints.
     pub controlled_loop_count: usize,
+    /// The loops for which this replica process has recently signed setpoints.
+    pub signing_loop_count: usize,
     /// By replica index; only from an actuator node.
     pub votes: Option<[VoteCounts; REPLICA_COUNT]>,
 }

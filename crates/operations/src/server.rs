@@ -11,6 +11,7 @@ const THREAD_COUNT: usize = 4;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A thread pauses after each connection, which limits the CPU time that clients can take.
 const CONNECTION_INTERVAL: Duration = Duration::from_millis(2);
+const BIND_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A connection with one deadline for all its reads and writes, so that a slow peer cannot hold it open.
 pub struct Connection {
@@ -58,8 +59,17 @@ impl Write for Connection {
     }
 }
 
+/// A process that was just stopped can hold the port a little longer, so a port in use is retried briefly.
 pub fn bind_listener(address: SocketAddr, purpose: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| format!("cannot use the TCP address {address} for {purpose}"))
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        match TcpListener::bind(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(CONNECTION_INTERVAL)
+            }
+            result => return result.with_context(|| format!("cannot use the TCP address {address} for {purpose}")),
+        }
+    }
 }
 
 /// Serves on normal-priority threads until the process exits.

@@ -33,6 +33,8 @@ struct ShardState {
     links: BTreeMap<NodeId, LinkState>,
     /// Empty unless the node is the actuator.
     loops: Vec<LoopVotes>,
+    /// By loop: the last period for which this replica signed setpoints.
+    signed_periods: Vec<Period>,
     /// By replica index: the last root of surplus votes whose signature was valid.
     verified_roots: [Option<Root>; REPLICA_COUNT],
 }
@@ -54,6 +56,7 @@ impl Observer {
             shard: shard.clone(),
             links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
             loops: vec![LoopVotes::default(); if shard.actuator == node.get_id() { shard.loops.len() } else { 0 }],
+            signed_periods: vec![0; shard.loops.len()],
             verified_roots: [None; _],
         };
         Self {
@@ -83,6 +86,8 @@ impl Observer {
                 self.totals.counters.decision_count += 1;
                 self.totals.counters.recovery_count += u64::from(decision.milestones.needed_recovery);
                 self.stalled_loops.remove(&decision.loop_id);
+                let signed_period = if decision.is_output { decision.period } else { 0 };
+                state.signed_periods[(decision.loop_id - state.shard.loops.start) as usize] = signed_period;
             }
             Record::Stalled { loop_id, .. } => _ = self.stalled_loops.insert(loop_id),
             Record::Rejoined { .. } => self.totals.counters.rejoin_count += 1,
@@ -137,6 +142,7 @@ impl Observer {
             ShardReport {
                 links: state.links.iter().map(|(&peer, link)| (peer, report_link(link))).collect(),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.get_applied_period(), timeout)),
+                signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
         };

@@ -159,7 +159,10 @@ fn find_stop_hazard(
     let get_name = |node_id| &configuration.get_node(node_id).name;
     let absence = others.clone().find_map(|(replica, other)| {
         let (state, reason) = testimony.judge_replica(shard, replica);
-        (state != State::Voting).then(|| format!("{} is not voting: {reason}", get_name(other)))
+        if state != State::Voting {
+            return Some(format!("{} is not voting: {reason}", get_name(other)));
+        }
+        (!testimony.claims_to_vote(shard, other)).then(|| format!("{} does not confirm that it votes", get_name(other)))
     });
     let pairs = others.clone().flat_map(|(_, witness)| others.clone().map(move |(_, peer)| (witness, peer)));
     absence.or_else(|| {

@@ -35,6 +35,12 @@ impl Testimony<'_> {
         Some(self.0[usize::from(shard.actuator)]?.shards.get(&shard.id)?.votes?[replica])
     }
 
+    /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.
+    pub fn claims_to_vote(self, shard: &Shard, node: NodeId) -> bool {
+        let report = self.0[usize::from(node)].and_then(|report| report.shards.get(&shard.id));
+        report.is_some_and(|report| report.signing_loop_count == shard.loops.len())
+    }
+
     /// Returns the state and, unless that is [`State::Voting`], the reason.
     pub fn judge_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
         let node = shard.replicas[replica];
