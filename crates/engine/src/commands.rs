@@ -2,10 +2,11 @@
 //!
 //! A worker never waits for that thread, and while there is no command a visit reads only two words.
 
+use crate::replica::VisitEffects;
 use crate::{Cluster, Node, Role, Shard};
 use quorumloop_controller::{AcceptedCommand, COMMAND_SOURCE, Command};
-use quorumloop_protocol::{Clock, Effects, Replica};
-use quorumloop_wire::{LoopId, NodeId, Period};
+use quorumloop_protocol::{Clock, Replica};
+use quorumloop_wire::{LoopId, NodeId, Period, Sample};
 use spin::mutex::SpinMutex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -94,7 +95,7 @@ impl CommandOffers {
     /// Answers requests, and adds each due command to the local value of the current period. Call it before the rules.
     /// Returns the mask of the replicas that got input.
     #[cold]
-    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut impl Effects) -> u64 {
+    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> u64 {
         let period = self.cluster.settings.timing.get_period(clock.now);
         let requests = self.mailbox.requests.load(Relaxed);
         if requests == 0 && self.offered_period == Some(period) {
@@ -117,9 +118,11 @@ impl CommandOffers {
                 self.mailbox.requests.fetch_and(!(1 << index), Relaxed);
             }
             if let Some(command) = pending.as_ref().filter(|command| period >= command.activation_period) {
+                let (loop_id, values) = (self.mailbox.loops.start + index as LoopId, &command.encode()[..]);
+                effects.record_command(Sample { loop_id, period, source: COMMAND_SOURCE, values });
                 replica.set_clock(clock, effects);
                 // A verified command fits the layout, and the period is the current one.
-                _ = replica.store_frame(period, COMMAND_SOURCE, &command.encode());
+                _ = replica.store_frame(period, COMMAND_SOURCE, values);
                 offered_loops |= 1 << index;
             }
         }

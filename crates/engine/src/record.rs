@@ -17,6 +17,8 @@ pub enum Record<'a> {
         sample: Sample<'a>,
         recipients: ReplicaSet,
     },
+    /// A replica offered this operator command as input. The values are its frame.
+    Command(Sample<'a>),
     /// A replica executed a decided slot, at the block's time.
     Decision(Decision<'a>),
     /// An actuator node verified this [`SignedBatch`](quorumloop_wire::SignedBatch) of outputs.
@@ -215,6 +217,10 @@ impl BlockWriter {
                 sample.encode(&mut self.put([1, recipients.to_bits()]).bytes);
                 self
             }
+            Record::Command(sample) => {
+                sample.encode(&mut self.put([16]).bytes);
+                self
+            }
             Record::Decision(ref decision) => self.put([2]).put_decision(decision),
             Record::Votes { replica, payload } => self.put([3, replica as u8]).put_sized(payload),
             Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
@@ -333,6 +339,7 @@ impl<'a> Block<'a> {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
             },
+            16 => Record::Command(Sample::decode(reader)?),
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         })
     }

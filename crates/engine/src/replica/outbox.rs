@@ -6,7 +6,7 @@ use crate::link::Sender;
 use crate::{BlockWriter, Decision, Host, Node, Record, Role, Shard, hash_state, truncate_digest};
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, Settings, allocate_vector};
 use quorumloop_wire::{
-    Body, Checkpoint, DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time,
+    Body, Checkpoint, DatagramBuffer, Kind, LoopId, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Sample, Time,
     encode_floats,
 };
 
@@ -60,6 +60,10 @@ pub struct VisitEffects<'a> {
 impl<'a> VisitEffects<'a> {
     pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard) -> Self {
         Self { outbox, block, shard, outputs: LoopSet::EMPTY }
+    }
+
+    pub fn record_command(&mut self, sample: Sample) {
+        self.block.push_record(&Record::Command(sample));
     }
 
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.

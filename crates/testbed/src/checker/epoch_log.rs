@@ -269,21 +269,24 @@ fn find_input<'a>(
         input[source] = readings;
     }
     if outcome.frames[COMMAND_SOURCE] != 0 {
-        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
+        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], frames, context)?;
         input[COMMAND_SOURCE] = command;
     }
     Some(input)
 }
 
-/// Takes the frame from the scenario and not from a replica's records, so that a forged command is a violation.
+/// A scenario gives the frame, so that a forged command is a violation. For a deployment, a replica recorded it.
 #[cold]
-fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
+fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut Context) -> Option<CommandFrame> {
+    if let Some(frame) = frames.find_readings(period, COMMAND_SOURCE, digest) {
+        return frame.try_into().ok();
+    }
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
     let frame = (issued.map(|scheduled| scheduled.create_command(context.periods.start).encode()))
         .find(|frame| truncate_digest(&Digest::compute_for_frame(period, COMMAND_SOURCE, frame)) == digest);
     if frame.is_none() {
         let detail = format_args!("the operator never issued the decided command {digest:016x}");
-        context.report_violation(Check::FrameOrigin, period, detail);
+        context.report_absence(Check::FrameOrigin, period, detail);
     }
     frame
 }

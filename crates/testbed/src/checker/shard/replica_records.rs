@@ -24,6 +24,12 @@ impl ShardChecker {
     ) -> Result<()> {
         match record {
             Record::Decision(decision) => self.check_decision(visit, &decision, statistics)?,
+            // A scenario lists its commands, which is better evidence than a replica's word.
+            Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
+            Record::Command(sample) => {
+                let index = self.get_loop_index(sample.loop_id)?;
+                self.loops[index].history.frames.store_frame(&sample);
+            }
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
             Record::Certified { certificate } => self.resume_execution(certificate, statistics)?,
             Record::Rejoined { loop_id, checkpoint_period, signers } => {
