@@ -112,3 +112,38 @@ fn a_50_hz_trace_gives_dynamic_containment_and_the_same_setpoints_with_a_lying_r
         assert!((mean_kw - expected_kw).abs() < 5.0, "{mean_kw} kW before period {end_period}, expected {expected_kw}");
     }
 }
+
+/// Dynamic Containment: nothing within 0.015 Hz, 5 % of the rating at 0.2 Hz, and all of it at 0.5 Hz.
+fn compute_containment_kw(frequency_hz: f64) -> f64 {
+    let deviation_hz = (50.0 - frequency_hz).abs();
+    let share =
+        0.05 * ((deviation_hz - 0.015) / 0.185).clamp(0.0, 1.0) + 0.95 * ((deviation_hz - 0.2) / 0.3).clamp(0.0, 1.0);
+    2500.0 * share.copysign(50.0 - frequency_hz)
+}
+
+/// The whole file at 20 Hz, because 500 Hz would take minutes. Supported by National Grid ESO Open Data.
+#[test]
+fn the_gb_event_of_9_august_2019_gives_dynamic_containment_with_a_lying_replica() {
+    const PERIODS_PER_ROW: usize = 20;
+    let (temporary, trace) = (tempfile::tempdir().unwrap(), include_str!("data/gb-2019-08-09-frequency.csv"));
+    let directory = temporary.path();
+    std::fs::write(directory.join("trace.csv"), trace).unwrap();
+    let scenario = "loop_count = 1\nduration_ms = 359000\nperiod_us = 50000\ndelay_bound_us = 5000\nworker_count = 1\n\
+                    command = [{ at_ms = 100, values = [0, 0, 1] }]\nevent = [{ kind = 'trace', file = 'trace.csv' }]\n";
+    let [without_fault, with_fault] = [("correct", ""), ("lying", LYING_REPLICA)].map(|(name, faults)| {
+        std::fs::write(directory.join("scenario.toml"), format!("{scenario}{faults}")).unwrap();
+        run_binary(directory, &format!("simulate scenario.toml --output-directory {name}"), 0);
+        export_setpoints(directory, name)
+    });
+    assert_eq!(with_fault.len(), 359 * PERIODS_PER_ROW);
+    assert!(with_fault == without_fault, "a lying replica changed the setpoints");
+
+    let frequencies_hz = trace.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse::<f64>().unwrap());
+    // The dispatch takes 3 s to ramp to 0. The tolerance is 2 % of the rating.
+    for (row, frequency_hz) in frequencies_hz.enumerate().take(359).skip(4) {
+        let (power_kw, expected_kw) =
+            (with_fault[&((row * PERIODS_PER_ROW) as i64)][0], compute_containment_kw(frequency_hz));
+        assert!((power_kw - expected_kw).abs() < 50.0, "{power_kw} kW after {row} s, expected {expected_kw}");
+    }
+    assert!(with_fault.values().any(|setpoints| setpoints[0] == 2500.0));
+}

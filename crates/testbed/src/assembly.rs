@@ -30,7 +30,9 @@ impl SensorDevice for ScenarioSensors {
         let timing = self.scenario.timing;
         while let Some(event) = self.scenario.events.get(self.next_event_index)
             && (self.origin)().is_some_and(|origin| {
-                timing.get_tick(period) >= origin + self.clock_offset + event.at - timing.period_ns / 2
+                // The plant next advances from the previous tick, which must be the time of a trace's first row.
+                let start_period = period - Period::from(event.trace.is_some());
+                timing.get_tick(start_period) >= origin + self.clock_offset + event.at - timing.period_ns / 2
             })
         {
             self.next_event_index += 1;
