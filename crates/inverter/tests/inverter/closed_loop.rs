@@ -77,6 +77,39 @@ fn control_resumes_without_a_step_after_missed_periods() {
     }
 }
 
+/// Returns how far the delivered power falls after one period whose feedback is not there at the next tick. The next
+/// frame has `feedback` instead, or else the previous period's.
+fn measure_power_dip_kw(is_missed: bool, feedback: Option<[f32; 4]>) -> f32 {
+    let mut site = create_settled_loop(Settings::new_ieee_1547());
+    let stale_feedback = site.applied.clone();
+    site.sample_plant();
+    site.applied = site.execute_step().unwrap();
+    if is_missed {
+        site.skip_period()
+    } else {
+        site.finish_period()
+    }
+    let mut lowest_kw = DISPATCH_KW;
+    for index in 0..100 {
+        run_periods(&mut site, 1, |readings| {
+            if index == 0 {
+                readings[channel::FEEDBACK].copy_from_slice(feedback.as_ref().map_or(&stale_feedback, |x| &x[..]));
+            }
+            lowest_kw = quorumloop_controller::math::min(lowest_kw, readings[channel::ACTIVE_POWER]);
+        });
+    }
+    DISPATCH_KW - lowest_kw
+}
+
+/// At the tick, a sensor node cannot tell a miss from a late feedback datagram, so it repeats the previous feedback.
+#[test]
+fn repeating_stale_feedback_disturbs_the_power_less_than_assuming_a_miss() {
+    let assumed_miss = Some([0.0, 0.0, Mode::Standby.to_value(), 100.0]);
+    assert!(measure_power_dip_kw(false, None) < 0.1);
+    assert!(measure_power_dip_kw(true, None) < 0.1 * DISPATCH_KW);
+    assert!(measure_power_dip_kw(true, assumed_miss) > 0.4 * DISPATCH_KW);
+}
+
 #[test]
 fn control_resumes_from_a_value_that_the_actuator_ramped_down() {
     let mut site = create_settled_loop(Settings::new_ieee_1547());

@@ -84,8 +84,16 @@ def solve_mpc(period_us, power, previous, reference, lower, upper, step_max):
         for limit, step in [(lower, -step_max), (upper, step_max)]
     ]
     solver = osqp.OSQP()
-    solver.setup(sparse.csc_matrix(hessian), gradient, sparse.csc_matrix(constraints), *bounds,
-                 eps_abs=1e-11, eps_rel=1e-11, max_iter=2_000_000, verbose=False)
+    solver.setup(
+        sparse.csc_matrix(hessian),
+        gradient,
+        sparse.csc_matrix(constraints),
+        *bounds,
+        eps_abs=1e-11,
+        eps_rel=1e-11,
+        max_iter=2_000_000,
+        verbose=False,
+    )
     result = solver.solve()
     assert result.info.status == "solved", result.info.status
     return result.x[:HORIZON]
@@ -108,8 +116,15 @@ def generate_mpc():
         yield *problem, *(f"{value:.9f}" for value in solve_mpc(*problem))
 
 
-write_table("osqp.csv", "period_us power previous_input reference lower upper step_max "
-            + " ".join(f"input_{step}" for step in range(HORIZON)), generate_mpc())
-write_table("opender_responses.csv", "volt_var volt_watt dispatch_pu voltage_pu frequency_hz period_count "
-            "active_power_kw reactive_power_kvar", generate_responses())
+write_table(
+    "osqp.csv",
+    "period_us power previous_input reference lower upper step_max "
+    + " ".join(f"input_{step}" for step in range(HORIZON)),
+    generate_mpc(),
+)
+write_table(
+    "opender_responses.csv",
+    "volt_var volt_watt dispatch_pu voltage_pu frequency_hz period_count active_power_kw reactive_power_kvar",
+    generate_responses(),
+)
 write_table("opender_trips.csv", "voltage_pu frequency_hz has_ceased trip_period", generate_trips())
