@@ -1,5 +1,6 @@
 //! The commands `init`, `replica`, `sensor` and `actuator`.
 
+use crate::Devices;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
@@ -109,12 +110,12 @@ pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<Exit
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn run_sensor(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments.open_daemon(NodeKind::Sensor, registry)?.run_simulated_sensor()?;
+pub fn run_sensor(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
+    devices.run_sensor(arguments.open_daemon(NodeKind::Sensor, registry)?)?;
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn run_actuator(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments.open_daemon(NodeKind::Actuator, registry)?.run_simulated_actuator()?;
+pub fn run_actuator(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
+    devices.run_actuator(arguments.open_daemon(NodeKind::Actuator, registry)?)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -3,11 +3,13 @@
 mod benchmark;
 mod check_controller;
 mod deployment;
+mod dispatch;
 mod operations;
 mod progress;
 mod replay;
 mod testbed;
 
+use crate::devices::{Devices, SimulatedDevices};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
 use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
@@ -47,6 +49,8 @@ enum Command {
     Sensor(deployment::NodeArguments),
     /// Run an actuator node until SIGTERM
     Actuator(deployment::NodeArguments),
+    /// Send a signed operator command to a loop, and report the period in which it took effect
+    Dispatch(dispatch::DispatchArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
@@ -62,6 +66,11 @@ enum Command {
 
 /// Runs the command that the process's arguments name, with the controllers in `registry`.
 pub fn run_cli(registry: &Registry) -> ExitCode {
+    run_cli_with_devices(registry, &SimulatedDevices)
+}
+
+/// Like [`run_cli`], but the commands `sensor` and `actuator` drive `devices`.
+pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Run(arguments) => testbed::run_processes(arguments, registry),
         Command::Simulate(arguments) => testbed::run_simulation(arguments, registry),
@@ -72,8 +81,9 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Init(arguments) => deployment::create_deployment(arguments, registry),
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),
-        Command::Sensor(arguments) => deployment::run_sensor(arguments, registry),
-        Command::Actuator(arguments) => deployment::run_actuator(arguments, registry),
+        Command::Sensor(arguments) => deployment::run_sensor(arguments, registry, devices),
+        Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
+        Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),

@@ -6,6 +6,7 @@
 mod address;
 mod configuration;
 mod daemon;
+pub mod dispatch;
 pub mod init;
 pub mod keys;
 pub mod management;

@@ -3,6 +3,7 @@
 use crate::Address;
 use crate::keys::parse_public_key;
 use anyhow::{Result, anyhow};
+use quorumloop_controller::RideThroughSettings;
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey};
 use serde::{Deserialize, Deserializer, de};
@@ -24,6 +25,7 @@ pub struct RootTable {
     pub operator_public_key: PublicKey,
     pub data_directory: Option<PathBuf>,
     pub recording_budget_mib: Option<u64>,
+    pub ride_through: Option<RideThroughSettings>,
     #[serde(default)]
     pub replica: Vec<NodeTable>,
     #[serde(default)]

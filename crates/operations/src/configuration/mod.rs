@@ -7,7 +7,7 @@ mod validation;
 use crate::Address;
 use anyhow::{Context, Result, ensure};
 use file::{NodeTable, RootTable};
-use quorumloop_controller::{Registration, Registry};
+use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode, Timing};
 use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, PublicKey, REPLICA_COUNT, Time};
@@ -151,6 +151,8 @@ impl Configuration {
         let mode = ExecutionMode::Eager;
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
         let cluster = cluster.with_early_votes(table.early_votes);
+        let ride_through = table.ride_through.as_ref().map(|x| RideThrough::new(x, cluster.program.get_description()));
+        let cluster = Cluster { ride_through: ride_through.transpose()?, ..cluster };
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),

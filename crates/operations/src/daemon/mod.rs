@@ -108,6 +108,8 @@ impl Daemon {
 
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
+        let mailbox = self.get_engine_node().command_mailbox.clone();
+        crate::dispatch::add_handlers(&mut self.handlers, self.configuration.clone(), mailbox);
         let OpenNode { host, checkpoints, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| checkpoints.find_certificate(id));
         self.run_workers(workers)

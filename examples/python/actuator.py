@@ -1,0 +1,73 @@
+"""An actuator node for the controller `tank`. It prints `applied|missed LOOP PERIOD VALVE` for every period."""
+
+import contextlib
+import struct
+import time
+from collections import Counter, defaultdict
+
+from cryptography.exceptions import InvalidSignature, InvalidTag
+
+from node import ACTUATOR_ID, REPLICA_IDS, SENSOR_ID, Node, open_node
+from wire import FEEDBACK, OUTPUTS, Sample, Vote, decode_floats, verify_outputs
+
+QUORUM = 2
+SAFE_SETPOINTS = (0.0,)
+# Per replica and period: 12 batches, each in up to 2 datagrams.
+VERIFICATION_COUNT_MAX = 24
+
+
+class Actuator:
+    def __init__(self, node: Node):
+        self.node = node
+        # The process before a restart may have applied the current period.
+        self.period = node.get_period() + 1
+        self.open_loops = set(node.loop_ids)
+        # By period and loop: each replica's first vote.
+        self.votes: defaultdict[int, defaultdict[int, dict[int, Vote]]] = defaultdict(lambda: defaultdict(dict))
+        self.verification_counts: Counter[int] = Counter()
+
+    def run_period(self) -> None:
+        self.apply_agreed_setpoints()
+        for replica_id, datagram in self.node.receive_datagrams(REPLICA_IDS, self.period):
+            with contextlib.suppress(InvalidTag, InvalidSignature, ValueError, struct.error):
+                self.store_votes(replica_id, datagram)
+            self.apply_agreed_setpoints()
+        self.send_feedback([self.write_output("missed", loop_id, SAFE_SETPOINTS) for loop_id in self.open_loops])
+        self.votes.pop(self.period, None)
+        self.verification_counts.clear()
+        self.period, self.open_loops = self.period + 1, set(self.node.loop_ids)
+
+    def store_votes(self, replica_id: int, datagram: bytes) -> None:
+        replica = self.node.peers[replica_id]
+        payload = replica.link.open_datagram(OUTPUTS, datagram)
+        self.verification_counts[replica_id] += 1
+        if self.verification_counts[replica_id] > VERIFICATION_COUNT_MAX:
+            return
+        for vote in verify_outputs(payload, self.node.cluster_id, replica_id, replica.signing_key):
+            if vote.period in (self.period, self.period + 1) and vote.loop_id in self.node.loop_ids:
+                self.votes[vote.period][vote.loop_id].setdefault(replica_id, vote)
+
+    def apply_agreed_setpoints(self) -> None:
+        feedback = []
+        for loop_id in sorted(self.open_loops):
+            for vote, count in Counter(self.votes[self.period][loop_id].values()).items():
+                # The clock is read last, so that a late value is never applied.
+                if count >= QUORUM and self.node.get_period() == self.period:
+                    self.open_loops.remove(loop_id)
+                    feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
+                    break
+        self.send_feedback(feedback)
+
+    def write_output(self, outcome: str, loop_id: int, setpoints: tuple[float, ...]) -> Sample:
+        """Drives the device, and returns the feedback for it."""
+        print(outcome, loop_id, self.period, *setpoints, flush=True)
+        return Sample(loop_id, self.period, 0, setpoints)
+
+    def send_feedback(self, samples: list[Sample]) -> None:
+        self.node.send_samples([SENSOR_ID], FEEDBACK, time.time_ns(), samples)
+
+
+if __name__ == "__main__":
+    actuator = Actuator(open_node(ACTUATOR_ID, __doc__))
+    while True:
+        actuator.run_period()

@@ -1,0 +1,97 @@
+"""A device node's configuration, clock and sockets, for a deployment with one shard."""
+
+import argparse
+import select
+import socket
+import time
+import tomllib
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from wire import Link, Sample, encode_samples
+
+SENSOR_ID, ACTUATOR_ID, REPLICA_IDS = 0, 1, range(2, 6)
+SHARD, SHARD_SIZE_MAX = 0, 64
+
+
+@dataclass(frozen=True)
+class Peer:
+    link: Link
+    address: tuple[str, int]
+    signing_key: bytes
+
+
+def resolve_address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    return socket.gethostbyname(host), int(port)
+
+
+class Node:
+    def __init__(self, configuration_path: Path, node_id: int):
+        configuration = tomllib.loads(configuration_path.read_text(encoding="utf-8-sig"))
+        site = configuration["site"][0]
+        tables = [*site["sensor"], site["actuator"], *configuration["replica"]]
+        shard_count = len(configuration["site"]) * site.get("shard_count", 1)
+        if (len(tables), shard_count) != (REPLICA_IDS.stop, 1) or site["loop_count"] > SHARD_SIZE_MAX:
+            raise ValueError(f"expected 1 site, 1 sensor node, 4 replicas and 1 shard of up to {SHARD_SIZE_MAX} loops")
+        self.cluster_id = bytes.fromhex(configuration["cluster_id"])
+        self.period_ns = int(configuration["period_us"] * 1000)
+        self.loop_ids = range(site["loop_count"])
+
+        key_path = configuration_path.parent / "keys" / f"{tables[node_id]['name']}.key"
+        secret = bytes.fromhex(key_path.read_text(encoding="utf-8-sig"))
+        self.peers: dict[int, Peer] = {}
+        for peer_id, table in enumerate(tables):
+            public_key = bytes.fromhex(table["public_key"])
+            link = Link(self.cluster_id, SHARD, node_id, secret, peer_id, public_key[32:])
+            self.peers[peer_id] = Peer(link, resolve_address(table["address"]), public_key[:32])
+
+        # One socket per peer, so that a flood from a faulty replica fills only its own buffer.
+        own_address = self.peers.pop(node_id).address
+        self.sockets = {peer_id: open_socket(own_address, peer.address) for peer_id, peer in self.peers.items()}
+
+    def get_period(self) -> int:
+        return time.time_ns() // self.period_ns
+
+    def send_samples(self, peer_ids: Iterable[int], kind: int, cause_time_ns: int, samples: list[Sample]) -> None:
+        payloads = encode_samples(samples)
+        for peer_id in peer_ids:
+            for payload in payloads:
+                try:
+                    self.sockets[peer_id].send(self.peers[peer_id].link.seal_datagram(kind, cause_time_ns, payload))
+                except OSError:
+                    continue  # The peer is down, which the protocol tolerates.
+
+    def receive_datagrams(self, peer_ids: Iterable[int], period: int) -> Iterator[tuple[int, bytes]]:
+        """Yields each sender's id and datagram until `period` ends, taking the peers in turn."""
+        senders = {self.sockets[peer_id]: peer_id for peer_id in peer_ids}
+        while (timeout_ns := (period + 1) * self.period_ns - time.time_ns()) > 0:
+            for ready in select.select(list(senders), [], [], timeout_ns / 1e9)[0]:
+                try:
+                    datagram = ready.recv(2048)
+                except OSError:
+                    continue  # An earlier datagram found the peer's port closed.
+                yield senders[ready], datagram
+
+
+def open_socket(own_address: tuple[str, int], peer_address: tuple[str, int]) -> socket.socket:
+    peer_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    peer_socket.setblocking(False)
+    peer_socket.bind(own_address)
+    peer_socket.connect(peer_address)
+    return peer_socket
+
+
+def open_node(node_id: int, description: str | None) -> Node:
+    """Opens the node of the configuration that the command line names."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("configuration", type=Path, help="quorumloop.toml, with the node's key in keys/ beside it")
+    path = parser.parse_args().configuration
+    try:
+        return Node(path, node_id)
+    except KeyError as error:
+        parser.error(f"{path}: the key {error} is missing")
+    except (OSError, ValueError) as error:
+        parser.error(f"{path}: {error}")

@@ -1,0 +1,129 @@
+"""The devices against running replicas. Build those first: cargo build -p tank -p stdio-devices"""
+
+import os
+import queue
+import struct
+import subprocess
+import sys
+import threading
+import time
+from collections import namedtuple
+from pathlib import Path
+
+import pytest
+from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+import wire
+
+EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
+BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.parents[1] / "target")).resolve() / "debug"
+TANK, STDIO_DEVICES = BINARY_DIRECTORY / "tank", BINARY_DIRECTORY / "stdio-devices"
+TIMEOUT_S = 60
+
+Output = namedtuple("Output", "outcome loop_id period valve")
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory, self.processes, self.lines, self.last_periods = directory, [], queue.Queue(), {}
+        self.environment = {**os.environ, "QUORUMLOOP_CONFIG": "quorumloop.toml"}
+
+    def run_tank(self, *arguments):
+        subprocess.run([TANK, *arguments], cwd=self.directory, env=self.environment, check=True, timeout=TIMEOUT_S)
+
+    def start_process(self, *command, **options):
+        self.processes.append(subprocess.Popen(command, cwd=self.directory, env=self.environment, text=True, **options))
+        return self.processes[-1]
+
+    def start_replicas(self, loop_count):
+        # A loopback address of its own keeps the default ports free of other tests.
+        host = "127.{}.{}.{}".format(*(os.getpid() | 128 << 16).to_bytes(3, "big"))
+        hosts = ["--replicas", ",".join([host] * 4), "--site", f"{host},{host}"]
+        self.run_tank("init", "--period-us=50000", "--delay-bound-us=6000", f"--loop-count={loop_count}", *hosts)
+        return [self.start_process(TANK, "replica", f"replica{index}") for index in range(4)]
+
+    def start_actuator(self, *command):
+        stream = self.start_process(*command, stdout=subprocess.PIPE).stdout
+        threading.Thread(target=lambda: [self.lines.put(line) for line in stream], daemon=True).start()
+
+    def wait_until(self, loop_id, is_expected, period_count=10):
+        """Reads outputs until consecutive ones of a loop are as expected, and checks every output's safety."""
+        deadline, match_count = time.monotonic() + TIMEOUT_S, 0
+        while match_count < period_count:
+            outcome, *numbers, valve = self.lines.get(timeout=TIMEOUT_S).split()
+            output = Output(outcome, *map(int, numbers), float(valve))
+            assert time.monotonic() < deadline, output
+            assert output.period > self.last_periods.get(output.loop_id, 0), output
+            assert output.valve == 0 or (output.outcome == "applied" and 0 < output.valve <= 1), output
+            self.last_periods[output.loop_id] = output.period
+            if output.loop_id == loop_id:
+                match_count = match_count + 1 if is_expected(output) else 0
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    yield cluster
+    for process in cluster.processes:
+        process.kill()
+        process.wait()
+
+
+def test_python_devices_close_the_loop_and_signal_misses(cluster):
+    # The outputs of 64 loops need 2 datagrams, so each has a Merkle path.
+    replicas = cluster.start_replicas(loop_count=64)
+    cluster.start_process(sys.executable, EXAMPLE_DIRECTORY / "sensor.py", "quorumloop.toml")
+    cluster.start_actuator(sys.executable, EXAMPLE_DIRECTORY / "actuator.py", "quorumloop.toml")
+    # The level settles at 4 m times the valve's opening.
+    for loop_id in [0, 63]:
+        cluster.wait_until(loop_id, lambda output: abs(output.valve - 0.5) < 0.02)
+
+    replicas[0].kill()
+    cluster.run_tank("dispatch", "--loop=63", "level_m=3")
+    cluster.wait_until(63, lambda output: abs(output.valve - 0.75) < 0.02)
+    cluster.wait_until(0, lambda output: abs(output.valve - 0.5) < 0.02)
+
+    replicas[1].kill()
+    cluster.wait_until(63, lambda output: output.outcome == "missed", period_count=20)
+
+
+def test_the_rust_devices_pass_readings_in_and_setpoints_out(cluster):
+    cluster.start_replicas(loop_count=1)
+    sensor = cluster.start_process(STDIO_DEVICES, "sensor", "sensor0", stdin=subprocess.PIPE)
+    cluster.start_actuator(STDIO_DEVICES, "actuator", "actuator0")
+
+    def report_empty_tank(output):
+        print("0 0.0", file=sensor.stdin, flush=True)
+        return output.valve == 1
+
+    cluster.wait_until(0, report_empty_tank)
+    # Without readings, the controller closes the valve.
+    cluster.wait_until(0, lambda output: (output.outcome, output.valve) == ("applied", 0))
+
+
+def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():
+    keys = {
+        0: "0e700498abc84ad9b24ddacfb3e03943fe3dc6c1f5bcb95a5ac91d76afd9267d",
+        2: "8d3cdcbacaa235d3bb925f62a0ca7887cd1b9938d25f6a6dd2b04f0a1ed94917",
+    }
+    sender = wire.Link(b"\3" * 16, 0, 0, b"\1" * 32, 2, bytes.fromhex(keys[2]))
+    receiver = wire.Link(b"\3" * 16, 0, 2, b"\2" * 32, 0, bytes.fromhex(keys[0]))
+    sender.nonce, sample = 0, wire.Sample(7, 1000, 1, (1.0, 60.0))
+    datagram = sender.seal_datagram(wire.FRAMES, 2 * 10**9, *wire.encode_samples([sample]))
+    assert datagram[-16:].hex() == "a2ceca7843864f2a54eb8e1943b5c625"
+    assert list(wire.decode_samples(receiver.open_datagram(wire.FRAMES, datagram))) == [sample]
+    with pytest.raises(InvalidTag):
+        receiver.open_datagram(wire.FRAMES, datagram[:40] + b"\0" + datagram[41:])
+
+
+def test_a_vote_counts_only_for_its_signer_and_its_setpoints():
+    key, cluster_id = Ed25519PrivateKey.generate(), bytes(16)
+    public_key, statement = key.public_key().public_bytes_raw(), struct.pack("<BIQQf", 1, 7, 8, 9, 0.5)
+    signature = key.sign(b"quorumloop batch 1" + cluster_id + b"\2\0\1" + wire.compute_digest(statement))
+    payload = bytes([1, len(statement)]) + statement + b"\1\0" + signature
+    assert wire.verify_outputs(payload, cluster_id, 2, public_key) == [wire.Vote(7, 8, 9, statement[-4:])]
+    altered = payload.replace(statement, statement[:-4] + struct.pack("<f", 1.0))
+    for invalid_payload, signer_id in [(payload, 3), (altered, 2)]:
+        with pytest.raises(InvalidSignature):
+            wire.verify_outputs(invalid_payload, cluster_id, signer_id, public_key)

@@ -1,0 +1,21 @@
+//! The devices that the commands `sensor` and `actuator` drive.
+
+use anyhow::Result;
+use quorumloop_operations::Daemon;
+
+/// Connects a deployed node to real I/O. Each method opens the hardware, passes one device per loop to
+/// [`Daemon::run_sensor`] or [`Daemon::run_actuator`], and returns when that does. By default the node drives the
+/// controller's simulated plant.
+pub trait Devices {
+    fn run_sensor(&self, daemon: Daemon) -> Result<()> {
+        daemon.run_simulated_sensor()
+    }
+
+    fn run_actuator(&self, daemon: Daemon) -> Result<()> {
+        daemon.run_simulated_actuator()
+    }
+}
+
+pub(crate) struct SimulatedDevices;
+
+impl Devices for SimulatedDevices {}

@@ -1,0 +1,131 @@
+//! Operator commands on a deployed cluster of real processes, with the C example as its controller.
+
+use quorumloop::operations::Configuration;
+use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
+use quorumloop::operations::keys::{draw_secret_key, read_key_file};
+use quorumloop::{Command as OperatorCommand, Registry};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+/// A node process that ends with the test.
+struct NodeProcess(Child);
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
+    command.args(arguments.split(' ')).current_dir(directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");
+    command
+}
+
+#[track_caller]
+fn run_binary(directory: &Path, arguments: &str, expected_status: i32) -> String {
+    let output = create_command(directory, arguments).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.code(), Some(expected_status), "{text}");
+    text
+}
+
+fn create_deployment(directory: &Path) -> Configuration {
+    // A loopback address of its own keeps the default ports free of other tests.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let host = format!("127.{}.{middle}.{low}", 64 + high);
+    run_binary(
+        directory,
+        &format!("init --period-us 20000 --replicas {host},{host},{host},{host} --site {host},{host}"),
+        0,
+    );
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut compiler = Command::new("cc");
+    compiler
+        .args(["-O2", "-ffp-contract=off", "-shared", "-fPIC", "-o", "libpressure.so", "-I"])
+        .current_dir(directory);
+    assert!(compiler.arg(root.join("include")).arg(root.join("examples/c/pressure.c")).status().unwrap().success());
+    let path = directory.join("quorumloop.toml");
+    let keys = "'pressure'\ncontroller_library = 'libpressure.so'\nride_through = {}";
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("\"inverter\"", keys)).unwrap();
+    Configuration::read_file(&path, &Registry::default()).unwrap()
+}
+
+fn start_node(configuration: &Configuration, name: &str) -> NodeProcess {
+    let node = configuration.get_node_by_name(name).unwrap();
+    let mut command = create_command(&configuration.get_directory(), &format!("{} {name}", node.kind));
+    let process = NodeProcess(command.stderr(Stdio::null()).spawn().unwrap());
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while TcpStream::connect(node.address.resolve_host().unwrap()).is_err() {
+        assert!(Instant::now() < deadline, "{name} did not start");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    process
+}
+
+#[test]
+fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reason() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, configuration) = (temporary.path(), &create_deployment(temporary.path()));
+    assert!(configuration.cluster.ride_through.is_some());
+    let field = &configuration.cluster.program.get_description().command_fields[0];
+    let (name, value) = (&field.name, *field.range.end());
+    let dispatch = |options: &str, status| run_binary(directory, &format!("dispatch --loop 0 {options}"), status);
+    assert!(dispatch(&format!("{name}={value}"), 1).contains("replica3 did not answer"));
+
+    let mut processes: Vec<_> = configuration.nodes.iter().map(|node| start_node(configuration, &node.name)).collect();
+    let activation_period = read_period(configuration) + 100;
+    let valid = format!("{name}={value} --sequence 5 --activation-period {activation_period}");
+    let report = dispatch(&valid, 0);
+    let effect_period: i64 = report.trim_end().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap();
+    assert!((activation_period..=read_period(configuration)).contains(&effect_period), "{report}");
+
+    // Every later step has one replica down.
+    processes.pop();
+    for (options, status, expected) in [
+        (valid, 1, "replayed or superseded: sequence is 5, expected above 5"),
+        (format!("{name}={}", value + 1.0), 1, "is out of range"),
+        (format!("{name}=nan"), 1, "is out of range"),
+        (format!("{name}={value} --activation-period 1 --duration-ms 100"), 1, "expired"),
+        (format!("{name}={value} --activation-period 1"), 1, "late"),
+        (format!("{name}={value} --delay-ms 100000"), 1, "at most 60 s ahead"),
+        ("speed=1".into(), 2, "the field \"speed\" is unknown"),
+        (format!("{name}={value} --key-file keys/replica0.key"), 2, "is not the key of operator"),
+    ] {
+        let output = dispatch(&options, status);
+        assert!(output.contains(expected), "{options}: {output}");
+    }
+
+    let activation_period = read_period(configuration) + 100;
+    let values = [value].into_iter().collect();
+    let command = OperatorCommand { sequence: 6, activation_period, expiry_period: i64::MAX, values, fallback: None };
+    let key =
+        read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
+    let sign = |cluster_id, loop_id, key| SignedCommand::new(cluster_id, loop_id, &command, key).unwrap();
+    let (cluster_id, other_key) = (configuration.cluster.id, draw_secret_key().unwrap());
+    let signed = sign(cluster_id, 0, &key);
+    for (invalid, expected) in [
+        (SignedCommand { signature: Vec::new(), ..signed.clone() }, "unsigned"),
+        (sign(cluster_id, 0, &other_key), "does not verify"),
+        (sign([0; 16], 0, &key), "does not verify"),
+        (SignedCommand { loop_id: 0, ..sign(cluster_id, 1, &key) }, "does not verify"),
+    ] {
+        let outcome = dispatch_command(configuration, &invalid).unwrap();
+        assert!(matches!(&outcome, Outcome::Refused { replies } if replies[0].contains(expected)), "{outcome:?}");
+    }
+    let outcome = dispatch_command(configuration, &signed).unwrap();
+    assert!(matches!(outcome, Outcome::InEffect { period } if period >= activation_period), "{outcome:?}");
+
+    // The nodes' own recordings must be enough to re-execute the steps with both commands.
+    // Replicas stop first, and each node has time to write, so that no recorded decision lacks its frames.
+    for remaining_count in [2, 0] {
+        std::thread::sleep(Duration::from_millis(500));
+        processes.truncate(remaining_count);
+    }
+    run_binary(directory, "check data --controller-library libpressure.so", 0);
+    let replay = run_binary(directory, "replay data --loop 0 --controller-library libpressure.so", 0);
+    assert!(replay.contains("bit for bit, 0 differ") && !replay.contains("skipped"), "{replay}");
+}
