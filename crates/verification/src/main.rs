@@ -1,7 +1,7 @@
 //! The long runs of the checks whose short runs are tests. Exits with 1 on a violation and 2 on bad usage.
 
 use clap::{Parser, ValueEnum};
-use quorumloop_verification::campaign::{Family, run_cases};
+use quorumloop_verification::campaign::{Case, Family, run_cases};
 use quorumloop_verification::exhaustive::{Bound, explore_slot};
 use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
 use std::num::NonZeroUsize;
@@ -14,6 +14,8 @@ enum Command {
     Swarm(SwarmOptions),
     /// Runs seeded random scenarios through the simulator and the checker, and prints each that fails as a file.
     Campaign(CampaignOptions),
+    /// Prints one scenario of the campaign, for `quorumloop simulate` or `quorumloop run`.
+    Scenario { family: Family, seed: u64 },
     /// Prints every fault, message and decision of one schedule.
     Trace { scenario: String, seed: u64 },
     /// Searches one slot with one Byzantine replica exhaustively.
@@ -124,6 +126,10 @@ fn run_command(command: Command) -> Result<bool, String> {
     match command {
         Command::Swarm(options) => run_swarm(&options),
         Command::Campaign(options) => Ok(run_campaign(&options)),
+        Command::Scenario { family, seed } => {
+            print!("{}", Case::generate(family, seed).text);
+            Ok(true)
+        }
         Command::Explore { ballot_count, input_count, thread_count } => {
             let result = explore_slot(Bound { ballot_count, input_count }, choose_thread_count(thread_count));
             println!("{result:?}");

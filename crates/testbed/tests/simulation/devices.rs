@@ -70,6 +70,17 @@ fn a_step_of_the_actuators_clock_never_repeats_a_period_or_extends_a_deadline() 
 }
 
 #[test]
+fn an_actuator_that_starts_ahead_by_most_of_a_period_recovers_after_the_correction() {
+    // The old clock's deadline then lies among the times at which quorums arrive.
+    let faults = [
+        format_clock_step("actuators", 1765, "duration_ms = 40"),
+        "kind = 'restart', node = 'actuators', at_ms = 10".into(),
+    ];
+    let run = Run::simulate("duration_ms = 1600", &faults).expect_misses(MissCause::ActuatorClock, 0..700);
+    assert!(run.report.consecutive_miss_max < 100 && (128..=148).contains(&run.report.missed_count), "{run}");
+}
+
+#[test]
 fn all_nodes_recover_from_a_common_clock_step() {
     for offset_us in [-100_000, 100_000] {
         let format_step = |node| format_clock_step(&get_node_name(node), offset_us, "at_ms = 10, duration_ms = 600");
