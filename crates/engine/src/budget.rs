@@ -30,6 +30,11 @@ impl Budget {
         self.full_at.store(self.full_at.load(Relaxed).max(now) + token_count as Time * self.token_interval, Relaxed);
     }
 
+    /// Leaves no token until the next one is due.
+    pub fn empty_bucket(&self, now: Time) {
+        self.full_at.fetch_max(now + self.burst_interval + self.token_interval, Relaxed);
+    }
+
     #[inline]
     pub fn try_spend_token(&self, now: Time) -> bool {
         let is_ready = now >= self.get_ready_time();

@@ -15,6 +15,10 @@ impl RootCache {
         Self { roots: [None; _], next_index: 0 }
     }
 
+    pub fn has_root(&self, signer: NodeId, root: &Root) -> bool {
+        self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified == root)
+    }
+
     /// A verification counts against `budget`, which belongs to the link on which the root arrived.
     pub fn verify_root(
         &mut self,
@@ -24,7 +28,7 @@ impl RootCache {
         budget: Option<&Budget>,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
-        if self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified == root) {
+        if self.has_root(signer, root) {
             return Ok(());
         }
         if budget.is_some_and(|budget| !budget.try_spend_token(host.read_clock().monotonic)) {

@@ -1,5 +1,6 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
+use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
 use crate::roots::RootCache;
@@ -13,6 +14,8 @@ use std::ops::Range;
 /// Two batches from each replica.
 const SIGNATURE_COUNT_MAX: usize = 2 * REPLICA_COUNT * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
+/// Signed batches verified per link and visit. They precede the visit's votes, and a peer can sign any number.
+const VISIT_ROOT_COUNT_MAX: u8 = 2;
 
 pub struct Signature {
     pub loop_index: usize,
@@ -68,10 +71,13 @@ impl Verifier {
         inbox: &Inbox,
         host: &mut dyn Host,
     ) {
+        let mut root_counts = [0; LINK_COUNT_MAX];
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
-            let link = &lane.links[datagram.link_index];
-            if let Err(reason) = self.verify_signature_batch(node, &lane.shard, link, datagram.payload, host) {
-                lane.count_drops(link, reason, 1);
+            let (link, root_count) = (&lane.links[datagram.link_index], &mut root_counts[datagram.link_index]);
+            if let Err(reason) =
+                self.verify_signature_batch(node, &lane.shard, link, datagram.payload, root_count, host)
+            {
+                reject_signature(lane, link, reason, host);
             }
         }
     }
@@ -82,11 +88,18 @@ impl Verifier {
         shard: &Shard,
         link: &Link,
         payload: &[u8],
+        root_count: &mut u8,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
         let root = batch.compute_root(&mut self.tree)?;
+        if !self.roots.has_root(link.peer, &root) {
+            if *root_count == VISIT_ROOT_COUNT_MAX {
+                return Err(DropReason::OverBudget);
+            }
+            *root_count += 1;
+        }
         self.roots.verify_root(node, link.peer, &root, Some(&link.verify_budget), host)?;
         self.split_batch(shard, signer, &batch)
     }
@@ -142,7 +155,7 @@ impl Verifier {
             (std::mem::take(&mut self.certificates), std::mem::take(&mut self.certificate_bytes));
         certificates.retain(|(_, range)| {
             let result = self.verify_certificate(node, &lane.shard, &bytes[range.clone()], Some(link), host);
-            result.map_err(|reason| lane.count_drops(link, reason, 1)).is_ok()
+            result.map_err(|reason| reject_signature(lane, link, reason, host)).is_ok()
         });
         (self.certificates, self.certificate_bytes) = (certificates, bytes);
     }
@@ -168,4 +181,13 @@ impl Verifier {
         }
         Ok(())
     }
+}
+
+/// The budget allows a burst of verifications for a rejoin, which takes longer than the delay bound. Only a faulty peer
+/// sends an invalid signature, so it loses that burst.
+fn reject_signature<State>(lane: &Lane<State>, link: &Link, reason: DropReason, host: &mut dyn Host) {
+    if reason == DropReason::InvalidSignature {
+        link.verify_budget.empty_bucket(host.read_clock().monotonic);
+    }
+    lane.count_drops(link, reason, 1);
 }

@@ -122,3 +122,24 @@ fn each_loop_can_have_another_faulty_replica() {
     assert_eq!(BTreeSet::from_iter(get_votes(&run, 2)), [(0, true), (1, true), (3, true)].into());
     assert_eq!(BTreeSet::from_iter(get_votes(&run, 3)), [(0, true), (1, true), (2, true)].into());
 }
+
+/// Each burst of recovery ballots finds the liar's budget of verifications full, and a shard's worth of requests for
+/// it to answer with forgeries.
+#[test]
+fn forged_certificates_delay_a_recovery_ballot_no_more_than_silence_does() {
+    let [forging, silent] = ["false_checkpoint", "withhold"].map(|kind| {
+        let faults = [
+            format!("kind = '{kind}', node = 'replica2'"),
+            "kind = 'divergent_sensor', at_ms = 40, duration_ms = 10, repeat_ms = 30".into(),
+            "kind = 'link', delay_us = 60".into(),
+        ];
+        let simulate_seed = |seed| {
+            let keys = format!("duration_ms = 100; loop_count = 64; shard_count = 1; seed = {seed}");
+            let run = Run::simulate(&keys, &faults).expect_no_miss();
+            assert_eq!(run.count_drops("invalid_signature") > 0, kind == "false_checkpoint", "{run}");
+            run.report.latency_us.max
+        };
+        (1..=3).map(simulate_seed).max().unwrap()
+    });
+    assert!(forging < silent + 100, "the latency reached {forging} us with forgeries, and {silent} us without");
+}
