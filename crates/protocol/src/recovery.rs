@@ -125,8 +125,8 @@ impl Recovery {
 
     /// Rule R.
     fn send_relays(&mut self, context: &Context, has_timed_out: bool, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
-        let status_count = self.statuses.iter().filter(|stored| stored.ballot == self.ballot).count();
-        if !is_round_complete(status_count, has_timed_out) {
+        let senders = ReplicaSet::from_predicate(|sender| self.statuses[sender].ballot == self.ballot);
+        if !is_round_complete(senders, context, has_timed_out) {
             return false;
         }
         self.relay_ballot = self.ballot;
@@ -139,11 +139,12 @@ impl Recovery {
     }
 
     /// The first half of rule V.
-    fn build_vector(&self, index: usize, has_timed_out: bool) -> Option<[Option<Status<'_>>; REPLICA_COUNT]> {
+    fn build_vector(&self, context: &Context, has_timed_out: bool) -> Option<[Option<Status<'_>>; REPLICA_COUNT]> {
+        let index = context.index;
         let relay_senders = ReplicaSet::from_predicate(|sender| {
             get_third_parties(index, sender).all(|origin| self.relays[sender][origin].ballot == self.ballot)
         });
-        is_round_complete(relay_senders.len(), has_timed_out).then(|| {
+        is_round_complete(relay_senders, context, has_timed_out).then(|| {
             std::array::from_fn(|origin| {
                 if origin == index {
                     return self.statuses[index].find_status(self.ballot);
@@ -207,8 +208,11 @@ impl Recovery {
     }
 }
 
-fn is_round_complete(message_count: usize, has_timed_out: bool) -> bool {
-    message_count == REPLICA_COUNT || (message_count == REPLICA_COUNT - 1 && has_timed_out)
+/// Nothing is gained by waiting for a replica that is known to be faulty.
+fn is_round_complete(senders: ReplicaSet, context: &Context, has_timed_out: bool) -> bool {
+    let has_all_others =
+        ReplicaSet::ALL.iter().all(|replica| senders.contains(replica) || context.suspects.contains(replica));
+    senders.len() >= REPLICA_COUNT - 1 && (has_all_others || has_timed_out)
 }
 
 impl Slot {
@@ -253,7 +257,7 @@ impl Slot {
             return recovery.send_relays(context, has_timed_out[0], send);
         }
         if recovery.vector_ballot != recovery.ballot {
-            let Some(vector) = recovery.build_vector(context.index, has_timed_out[1]) else { return false };
+            let Some(vector) = recovery.build_vector(context, has_timed_out[1]) else { return false };
             recovery.chosen = choose_value(&vector, self.previous_period, context.voters);
             (recovery.vector_ballot, recovery.tried_status_count) =
                 (recovery.ballot, recovery.chosen.is_none().then_some(0));

@@ -17,6 +17,8 @@ pub struct Context<'a> {
     pub period: Period,
     pub fence: Period,
     pub voters: ReplicaSet,
+    /// Peers that have just been caught lying.
+    pub suspects: ReplicaSet,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,
     /// False while execution lags, so that an overloaded loop skips periods instead of queueing them.

@@ -14,7 +14,7 @@ const SUSPICION_PERIODS: Period = 4;
 pub struct Suspicion {
     /// Per peer: the last period in which it is a suspect.
     suspect_until: [Period; REPLICA_COUNT],
-    suspects: ReplicaSet,
+    pub suspects: ReplicaSet,
 }
 
 impl Suspicion {
@@ -29,7 +29,7 @@ impl Suspicion {
         self.suspects = ReplicaSet::from_predicate(is_suspect);
     }
 
-    /// True if `body` comes from a suspect and could only contest a slot. Votes that agree with this replica count.
+    /// True if `body` comes from a suspect and could only contest a slot or disturb its recovery. Votes that agree with this replica count.
     #[inline]
     pub fn is_ignored(
         &self,
@@ -41,7 +41,7 @@ impl Suspicion {
         self.suspects.contains(sender)
             && match body {
                 Body::Observation(input) => *input != local_frames.get_input(input.period) && !is_contested(),
-                Body::Contested | Body::Status(..) => !is_contested(),
+                Body::Contested | Body::Status(..) | Body::Relay { .. } => true,
                 _ => false,
             }
     }

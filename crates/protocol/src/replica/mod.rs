@@ -264,6 +264,7 @@ impl Replica {
             period: self.period,
             fence: self.fence,
             voters,
+            suspects: self.suspicion.suspects,
             is_degraded: self.membership.is_degraded(voters),
             can_propose: execution_lag < 2,
             local_frames: &self.local_frames,
