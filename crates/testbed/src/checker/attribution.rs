@@ -67,7 +67,11 @@ impl Attributor {
             let replica = unavailable.max_by_key(|&replica| self.working_replicas.contains(replica));
             (Stage::Decision, shard.replicas[replica.unwrap_or(0)])
         } else if let Some((stage, replica)) = facts.late_stages[loop_index] {
-            (stage, shard.replicas[usize::from(replica)])
+            // Every replica is late in a round that waits for one of them.
+            let is_round = matches!(stage, Stage::Commit | Stage::Decision);
+            let rank_replica =
+                |&other: &usize| (facts.delay_counts[other] * u8::from(is_round), other == usize::from(replica));
+            (stage, shard.replicas[replicas.filter(is_available).max_by_key(rank_replica).unwrap_or(replica.into())])
         } else if signers.clone().count() >= quorum {
             // If the actuator had one vote, it was running, and the delay was on the way from another signer.
             let silent_signer = signers.find(|&replica| !votes.is_empty() && !votes.contains(replica));

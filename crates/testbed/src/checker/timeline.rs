@@ -28,6 +28,8 @@ pub struct PeriodFacts {
     /// By role: the node was stopped during some of the period.
     pub is_down: [bool; ROLE_COUNT],
     pub timing_evidence: TimingEvidence,
+    /// By replica: the delays in which it was involved. A stalled replica is involved in all that its stall causes.
+    pub delay_counts: [u8; REPLICA_COUNT],
     /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
     pub late_stages: [Option<(Stage, u8)>; SHARD_SIZE_MAX],
 }
@@ -45,6 +47,7 @@ impl Default for PeriodFacts {
             corruptions: [0; _],
             is_down: [false; _],
             timing_evidence: TimingEvidence::default(),
+            delay_counts: [0; _],
             late_stages: [None; _],
         }
     }

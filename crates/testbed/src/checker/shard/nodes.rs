@@ -82,7 +82,12 @@ impl ShardChecker {
 
     pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
         let involved = select_replicas(roles);
-        self.timeline.update_periods(periods, |facts| facts.timing_evidence.add_delay(delay, involved));
+        self.timeline.update_periods(periods, |facts| {
+            facts.timing_evidence.add_delay(delay, involved);
+            involved
+                .iter()
+                .for_each(|replica| facts.delay_counts[replica] = facts.delay_counts[replica].saturating_add(1));
+        });
     }
 
     /// Adds the stops and stalls that cover `period` and have not ended.
