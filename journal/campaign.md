@@ -34,3 +34,6 @@ peer. No fault kind does that. Limiting it would slow a rejoin, which needs exac
 - 180 generated scenarios also ran on real processes, at a load average near 50 on 32 cores. None had a violation.
 - As a check of the tests, I disabled signature verification, the free worker for decided steps and the actuator fix, all
   at once. Eleven simulation tests and the campaign's first seeds failed, among them tests specific to each.
+- The process tests require some applied setpoint after each fault, so they fail on a machine that stays too slow
+  throughout. With all 13 at once on 2 cores and a load average of 60, 1 of 24 repetitions failed that way: agreement
+  took up to 100 ms for the whole 2 s run, and every miss was signalled and explained. I left the test as it is.
