@@ -39,6 +39,12 @@ impl TryFrom<String> for Address {
 }
 
 impl Address {
+    /// Compares without resolving names. All loopback addresses belong to one host.
+    pub fn is_same_host(&self, other: &Self) -> bool {
+        let is_loopback = |address: &Self| address.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        self.host == other.host || is_loopback(self) && is_loopback(other)
+    }
+
     /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
     pub fn resolve_host(&self) -> Result<SocketAddr> {
         let addresses = (&*self.host, self.port).to_socket_addrs().with_context(|| format!("cannot resolve {self}"))?;

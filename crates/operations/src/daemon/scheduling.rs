@@ -9,7 +9,7 @@ const WORKER_COUNT_MAX: usize = 8;
 
 /// Returns the worker count and the scheduling. The nodes on one host share its `core_count` cores equally.
 pub fn plan_workers(configuration: &Configuration, node: &NodeConfiguration, core_count: usize) -> (usize, Scheduling) {
-    let node_count = configuration.nodes.iter().filter(|other| other.address.host == node.address.host).count();
+    let node_count = configuration.nodes.iter().filter(|other| other.address.is_same_host(&node.address)).count();
     let polling_count = core_count.saturating_sub(RESERVED_CORE_COUNT) / node_count;
     // Even one shard gains from a second worker, which takes over when the first stalls.
     let useful_count = configuration.cluster.get_shards_of(node.id).count().clamp(2, WORKER_COUNT_MAX);

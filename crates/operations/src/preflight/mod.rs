@@ -4,6 +4,7 @@ mod findings;
 pub(crate) mod probe;
 
 pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcome, judge_host, judge_link};
+pub use probe::ProbeSample;
 
 use crate::daemon::plan_workers;
 use crate::{Configuration, NodeConfiguration, NodeKind};

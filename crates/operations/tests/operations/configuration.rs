@@ -1,0 +1,133 @@
+use crate::fixture::{create_blueprint, create_registry, initialize_directory};
+use quorumloop_operations::init::create_deployment;
+use quorumloop_operations::keys::{format_public_key, get_key_path, read_key_file};
+use quorumloop_operations::{Address, Configuration, NodeKind, replace_replica};
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+#[track_caller]
+fn assert_error_line<T>(result: anyhow::Result<T>, expected: &str) {
+    let message = format!("{:#}", result.err().unwrap_or_else(|| panic!("expected the error {expected:?}")));
+    assert!(message.contains(expected) && !message.contains('\n'), "{message:?} should be one line with {expected:?}");
+}
+
+#[test]
+fn init_writes_private_keys_and_overwrites_nothing() {
+    let blueprint = create_blueprint(4, 1, 1);
+    let (directory, configuration) = initialize_directory(&blueprint);
+    let operator = ("operator", &configuration.operator_public_key);
+    let owners: Vec<_> = configuration.nodes.iter().map(|x| (&*x.name, &x.public_key)).chain([operator]).collect();
+    assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), "quorumloop.toml exists");
+    fs::remove_file(&configuration.path).unwrap();
+    assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), ".key exists");
+    for (name, public_key) in owners {
+        let path = get_key_path(directory.path(), name);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        read_key_file(&path, name, public_key).unwrap();
+    }
+}
+
+#[test]
+fn each_mistake_in_the_file_gets_one_line() {
+    let (_directory, configuration) = initialize_directory(&create_blueprint(4, 1, 200));
+    let [first_key, second_key] = [2, 3].map(|node| format_public_key(&configuration.get_node(node).public_key));
+    for (old, new, expected) in [
+        ("period_us = 2000", "perod_us = 2000", "(perod_us = 2000): unknown field `perod_us`"),
+        ("period_us = 2000", "period_us = \"2 ms\"", "(period_us = \"2 ms\"): invalid type"),
+        ("period_us = 2000", "period_us = nan", "period_us is NaN"),
+        ("period_us = 2000", "", "missing field `period_us`"),
+        ("delay_bound_us = 200", "delay_bound_us = 300", "at most 250 or period_us to at least 2400"),
+        ("\"droop\"", "\"drop\"", "unknown controller \"drop\""),
+        ("r1.invalid:7400", "R0.invalid:7400", "replica0 and replica1 have the same address r0.invalid:7400"),
+        ("r1.invalid:7400", "r0.invalid:7404", "needs the ports up to 7404, which overlap replica1"),
+        ("r1.invalid:7400", "r1.invalid:65535", "above 65535"),
+        ("r1.invalid:7400", "r1.invalid", "has no port"),
+        ("r1.invalid:7400", "0.0.0.0:7400", "does not name one host"),
+        ("\"replica1\"", "\"replica0\"", "the node name \"replica0\" is used twice"),
+        ("\"replica1\"", "\"../replica1\"", "a name must be"),
+        (&second_key, &first_key, "replica0 and replica1 have the same public key"),
+        (&second_key, &second_key[2..], "has 126 characters"),
+        ("loop_count = 200", "loop_count = 0", "loop_count of site site0 is 0"),
+        ("\"sensor0\"", "\"sensor0\"\nsources = [\"ac\"]", "no sensor node supplies the source"),
+        ("\"replica1\"", "\"replica1\"\nworker_count = 1\ncores = [1, 2]", "cores has 2 entries"),
+    ] {
+        let text = configuration.text.replacen(old, new, 1);
+        assert_error_line(Configuration::parse(&text, &configuration.path, &create_registry()), expected);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let result = create_deployment(directory.path(), &create_blueprint(3, 1, 1), &create_registry());
+    assert_error_line(result, "[[replica]] tables is 3, expected 4");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn each_mistake_with_a_key_file_gets_one_line() {
+    let (directory, configuration) = initialize_directory(&create_blueprint(4, 1, 1));
+    let read_key = |path: &_| read_key_file(path, "replica0", &configuration.get_node(2).public_key);
+    let [own_path, other_path, missing_path] = ["replica0", "replica1", "x"].map(|x| get_key_path(directory.path(), x));
+    assert_error_line(read_key(&other_path), "replica1.key is not the key of replica0");
+    assert_error_line(read_key(&missing_path), "cannot read the key file");
+    assert_error_line(read_key(&configuration.path), "is not a key file");
+    fs::set_permissions(&own_path, fs::Permissions::from_mode(0o644)).unwrap();
+    assert_error_line(read_key(&own_path), "has mode 644");
+}
+
+#[test]
+fn files_saved_on_windows_mean_the_same() {
+    let (directory, expected) = initialize_directory(&create_blueprint(4, 1, 1));
+    let convert_text = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let text = convert_text(&expected.text);
+    for bytes in [text.clone().into_bytes(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()] {
+        fs::write(&expected.path, bytes).unwrap();
+        let configuration = Configuration::read_file(&expected.path, &create_registry()).unwrap();
+        assert_eq!((expected.find_incompatibility(&configuration), &configuration.nodes), (None, &expected.nodes));
+    }
+    let key_path = get_key_path(directory.path(), "replica0");
+    fs::write(&key_path, convert_text(&fs::read_to_string(&key_path).unwrap())).unwrap();
+    read_key_file(&key_path, "replica0", &expected.get_node(2).public_key).unwrap();
+}
+
+#[test]
+fn addresses_have_one_canonical_form() {
+    for (text, expected) in
+        [("Host.Example:1", "host.example:1"), ("[0:0::1]:7400", "[::1]:7400"), ("10.0.0.1:2", "10.0.0.1:2")]
+    {
+        assert_eq!(Address::try_from(text.to_owned()).unwrap().to_string(), expected);
+    }
+}
+
+#[test]
+fn loops_are_spread_evenly_over_distinct_hosts() {
+    for (replica_count, site_count, loop_count) in
+        [(4, 1, 1), (5, 1, 200), (16, 1, 10_000), (7, 3, 500), (16, 200, 1), (6, 20, 50)]
+    {
+        let (_directory, configuration) =
+            initialize_directory(&create_blueprint(replica_count, site_count, loop_count));
+        let cluster = &configuration.cluster;
+        for site in &configuration.sites {
+            for shard in site.loops.clone().map(|loop_id| cluster.find_shard(loop_id).unwrap()) {
+                assert_eq!((BTreeSet::from_iter(&shard.replicas).len(), shard.actuator), (4, site.actuator));
+            }
+        }
+        let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica);
+        let shard_counts: BTreeSet<_> = replicas.map(|node| cluster.get_shards_of(node.id).count()).collect();
+        let shard_sizes: BTreeSet<_> = cluster.shards.iter().map(|shard| shard.loops.len()).collect();
+        for values in [shard_counts, shard_sizes] {
+            assert!(values.last().unwrap() - values.first().unwrap() <= 1, "{replica_count} hosts: {values:?}");
+        }
+    }
+}
+
+#[test]
+fn a_replacement_changes_two_lines_and_keeps_the_old_key() {
+    let (directory, old) = initialize_directory(&create_blueprint(4, 1, 1));
+    assert_error_line(replace_replica(&old, "replica1", Some("r0.invalid")), "the same address");
+    let key_path = replace_replica(&old, "replica1", Some("new.invalid")).unwrap();
+    let new = Configuration::read_file(&old.path, &create_registry()).unwrap();
+    assert_eq!(old.text.lines().zip(new.text.lines()).filter(|(left, right)| left != right).count(), 2);
+    assert_eq!(new.get_node(3).address.to_string(), "new.invalid:7400");
+    read_key_file(&key_path, "replica1", &new.get_node(3).public_key).unwrap();
+    let mut paths = directory.path().join("keys").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    assert!(paths.any(|path| read_key_file(&path, "replica1", &old.get_node(3).public_key).is_ok()));
+}

@@ -1,0 +1,7 @@
+//! Tests of the configuration, the management channel, and status and metrics in virtual time.
+
+mod configuration;
+mod fixture;
+mod management;
+mod preflight;
+mod status;

@@ -1,0 +1,167 @@
+//! Feeds the records of simulated nodes to their observers, and judges the reports.
+
+use crate::fixture::{create_blueprint, create_registry, initialize_directory};
+use quorumloop_engine::{Block, Clock, Node};
+use quorumloop_operations::Configuration;
+use quorumloop_operations::metrics::format_metrics;
+use quorumloop_operations::observer::Observer;
+use quorumloop_operations::report::{NodeReport, SharedSettings};
+use quorumloop_operations::status::{FleetStatus, State};
+use quorumloop_testbed::entry::Entry;
+use quorumloop_testbed::scenario::Scenario;
+use quorumloop_testbed::simulator::Simulator;
+use quorumloop_wire::{NodeId, SecretKey};
+
+const ACTUATOR: usize = 1;
+/// The node ids of `replica0` to `replica3`.
+const REPLICAS: [usize; 4] = [2, 3, 4, 5];
+
+struct Fleet {
+    configuration: Configuration,
+    reports: Vec<NodeReport>,
+}
+
+fn simulate_fleet(faults: &str) -> Fleet {
+    let (registry, text) =
+        (create_registry(), format!("controller = 'droop'\nloop_count = 4\nduration_ms = 800\n{faults}"));
+    let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+    let cluster = simulator.setup.cluster.clone();
+    let create_observer = |node_id: NodeId| {
+        // An observer uses only the public keys of the node's peers.
+        let (mut own_cluster, secret_key) = ((*cluster).clone(), SecretKey([1; 32]));
+        own_cluster.public_keys[usize::from(node_id)] = secret_key.derive_public_key();
+        let mut observer = Observer::new(&Node::new(own_cluster.into(), node_id, &secret_key, 1, 0).unwrap());
+        observer.totals.settings = SharedSettings::new(&cluster);
+        observer
+    };
+    let (mut observers, mut clock) = (Vec::from_iter((0..6).map(create_observer)), Clock::default());
+    let observe_entry = |entry: &Entry| {
+        if let Entry::Block { node, shard, bytes } = *entry {
+            observers[usize::from(node)].observe_block(shard, bytes).unwrap();
+            clock = Block::parse(bytes).unwrap().clock;
+        }
+    };
+    assert_eq!(simulator.run_and_check(None, observe_entry).unwrap().violation_count, 0);
+    let configuration = Configuration { cluster, ..initialize_directory(&create_blueprint(4, 1, 4)).1 };
+    Fleet { configuration, reports: observers.iter().map(|observer| observer.create_report(clock)).collect() }
+}
+
+fn format_fault(kind: &str) -> String {
+    format!("[[fault]]\nat_ms = 100\nkind = '{kind}'\nnode = 'replica1'\n")
+}
+
+impl Fleet {
+    fn judge_fleet(&self) -> FleetStatus {
+        FleetStatus::new(&self.configuration, &Vec::from_iter(self.reports.iter().cloned().map(Ok)))
+    }
+
+    fn get_states(&self) -> [State; 4] {
+        REPLICAS.map(|node| self.judge_fleet().nodes[node].state)
+    }
+
+    fn get_stop_permissions(&self) -> [bool; 4] {
+        REPLICAS.map(|node| self.judge_fleet().nodes[node].stop_hazard.is_none())
+    }
+
+    fn format_actuator_metrics(&self) -> String {
+        format_metrics(&self.configuration, &self.configuration.nodes[ACTUATOR], &self.reports[ACTUATOR])
+    }
+}
+
+#[test]
+fn a_fault_free_fleet_is_healthy_although_only_two_votes_are_verified() {
+    let fleet = simulate_fleet("");
+    assert!(fleet.judge_fleet().is_healthy, "{}", fleet.judge_fleet());
+    assert_eq!((fleet.get_states(), fleet.get_stop_permissions()), ([State::Voting; 4], [true; 4]));
+    assert!(fleet.judge_fleet().nodes[ACTUATOR].stop_hazard.is_some());
+}
+
+#[test]
+fn a_faulty_replica_cannot_hide_behind_a_healthy_report() {
+    let healthy_report = simulate_fleet("").reports.swap_remove(REPLICAS[1]);
+    let muted_outputs = "[[fault]]\nat_ms = 100\nkind = 'link'\nfrom = ['replica1']\nto = ['actuators']\n";
+    for (faults, expected) in [
+        (format_fault("crash"), State::Unreachable),
+        (format_fault("false_output"), State::Disagreeing),
+        (format_fault("withhold"), State::Recovering),
+        (format!("{muted_outputs}loss = 1"), State::Recovering),
+        (format!("{muted_outputs}delay_us = 2500"), State::Recovering),
+    ] {
+        let mut fleet = simulate_fleet(&faults);
+        fleet.reports[REPLICAS[1]] = healthy_report.clone();
+        assert_eq!(fleet.get_states(), [State::Voting, expected, State::Voting, State::Voting], "{faults}");
+        assert_eq!(fleet.get_stop_permissions(), [false, true, false, false], "{faults}");
+    }
+}
+
+#[test]
+fn one_replica_cannot_accuse_its_peers() {
+    let mut fleet = simulate_fleet("");
+    let report = &mut fleet.reports[REPLICAS[1]];
+    for link in report.shards.values_mut().flat_map(|shard| shard.links.values_mut()) {
+        (link.is_heard, link.refusal) = (false, Some(quorumloop_operations::report::Refusal::Key));
+    }
+    (report.stalled_loops, report.version) = (vec![1, 1, 2], "\n\x1b[2J".into());
+    let status = fleet.judge_fleet();
+    assert_eq!((fleet.get_states(), status.nodes[0].state), ([State::Voting; 4], State::Running));
+    assert!(status.stalled_loops.is_empty() && !status.to_string().contains('\x1b'));
+    assert_eq!(fleet.get_stop_permissions(), [false, true, false, false]);
+}
+
+#[test]
+fn a_broken_link_makes_only_its_ends_safe_to_stop() {
+    let fleet =
+        simulate_fleet("[[fault]]\nat_ms = 100\nkind = 'link'\nfrom = ['replica0']\nto = ['replica3']\nloss = 1");
+    assert_eq!(fleet.get_stop_permissions(), [true, false, false, true]);
+}
+
+#[test]
+fn a_replica_that_has_just_restarted_does_not_count_for_a_stop() {
+    let mut fleet = simulate_fleet("");
+    fleet.reports[REPLICAS[1]].shards.values_mut().for_each(|shard| shard.signing_loop_count = 0);
+    assert_eq!(fleet.get_stop_permissions(), [false, true, false, false]);
+}
+
+#[test]
+fn metrics_name_the_lost_replica_before_a_deadline_is_missed() {
+    let fleet = simulate_fleet(&format_fault("crash"));
+    let metrics = fleet.format_actuator_metrics();
+    for (replica, count) in [0, 4, 0, 0].into_iter().enumerate() {
+        let line =
+            format!("quorumloop_replica_absent_loops{{node=\"actuator0\",replica=\"replica{replica}\"}} {count}\n");
+        assert!(metrics.contains(&line), "{metrics}");
+    }
+    let cold_start_miss_count = simulate_fleet("").judge_fleet().sites[0].missed_count;
+    assert_eq!(fleet.judge_fleet().sites[0].missed_count, cold_start_miss_count);
+}
+
+#[test]
+fn the_alert_rules_use_only_exported_metrics() {
+    let fleet = simulate_fleet("");
+    let replica_metrics = format_metrics(&fleet.configuration, &fleet.configuration.nodes[2], &fleet.reports[2]);
+    let metrics = fleet.format_actuator_metrics() + &replica_metrics;
+    let rules =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml")).unwrap();
+    let names: Vec<_> =
+        rules.split([' ', '(', ')', '[', '\n']).filter(|word| word.starts_with("quorumloop_")).collect();
+    assert!(names.len() >= 8 && names.iter().all(|name| metrics.contains(&format!("\n{name}{{"))), "{names:?}");
+}
+
+#[test]
+fn two_lost_replicas_show_as_stalled_loops() {
+    let mut fleet = simulate_fleet(&(format_fault("crash") + &format_fault("crash").replace("replica1", "replica2")));
+    // A crashed node gives no testimony.
+    fleet.reports[REPLICAS[1]..=REPLICAS[2]].fill(NodeReport::default());
+    let status = fleet.judge_fleet();
+    assert_eq!((status.stalled_loops, status.sites[0].controlled_loop_count), (vec![0, 1, 2, 3], Some(0)));
+    assert_eq!(fleet.get_states(), [State::Recovering, State::Unreachable, State::Unreachable, State::Recovering]);
+}
+
+#[test]
+fn the_rolling_restart_misses_no_period() {
+    let (registry, path) = (create_registry(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/upgrade.toml"));
+    let simulator = Simulator::new(&Scenario::read_file(path.as_ref(), &registry).unwrap(), &registry).unwrap();
+    let report = simulator.run_and_check(None, |_| ()).unwrap();
+    assert_eq!((report.loop_period_count, report.missed_count, report.violation_count), (100_000, 0, 0));
+    assert!((1..=50).contains(&report.rejoin_periods_max));
+}

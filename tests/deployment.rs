@@ -1,0 +1,227 @@
+//! Deployed nodes as real processes on loopback. These tests assert safety and recovery, not deadlines.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+const NODE_NAMES: [&str; 6] = ["actuator0", "sensor0", "replica0", "replica1", "replica2", "replica3"];
+
+struct Site {
+    directory: tempfile::TempDir,
+    /// Three bytes of a loopback address that no other test uses.
+    subnet: String,
+    processes: BTreeMap<&'static str, Child>,
+}
+
+#[track_caller]
+fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_done() {
+        assert!(Instant::now() < deadline, "timeout: {subject}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+impl Site {
+    fn new(loop_count: usize) -> Self {
+        let [high, low] = quorumloop_node::draw_random_bytes().unwrap();
+        let subnet = format!("127.{}.{low}", high | 1);
+        let site = Self { directory: tempfile::tempdir().unwrap(), subnet: subnet.clone(), processes: BTreeMap::new() };
+        let hosts = format!("--replicas {subnet}.1,{subnet}.2,{subnet}.3,{subnet}.4 --site {subnet}.5,{subnet}.6");
+        site.run_command(&format!("init {hosts} --loop-count {loop_count} --period-us 20000 --delay-bound-us 2500"), 0);
+        site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+        site
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn edit_configuration(&self, old: &str, new: &str) {
+        let path = self.get_path("quorumloop.toml");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
+        command.args(arguments.split(' ')).current_dir(&self.directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");
+        command
+    }
+
+    #[track_caller]
+    fn run_command(&self, arguments: &str, expected_status: i32) -> String {
+        let output = self.create_command(arguments).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {text}");
+        text
+    }
+
+    fn start_node(&mut self, name: &'static str) {
+        let log = fs::File::options().create(true).append(true).open(self.get_path(&format!("{name}.log"))).unwrap();
+        let arguments = format!("{} {name}", name.trim_end_matches(char::is_numeric));
+        self.processes.insert(name, self.create_command(&arguments).stderr(log).spawn().unwrap());
+    }
+
+    fn start_nodes(&mut self) {
+        NODE_NAMES.into_iter().for_each(|name| self.start_node(name));
+        self.run_command("status --wait-s 60", 0);
+    }
+
+    fn stop_node(&mut self, name: &str, signal: Signal) {
+        let mut process = self.processes.remove(name).unwrap();
+        kill_process(Pid::from_child(&process), signal).unwrap();
+        assert_eq!(process.wait().unwrap().success(), signal == Signal::TERM);
+    }
+
+    fn reload_nodes(&self) {
+        self.processes.values().for_each(|process| kill_process(Pid::from_child(process), Signal::HUP).unwrap());
+    }
+
+    fn fetch_node_status(&self, name: &str) -> Value {
+        let status: Value =
+            serde_json::from_slice(&self.create_command("status --json").output().unwrap().stdout).unwrap();
+        status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap().clone()
+    }
+
+    fn scrape_metrics(&self, host: u8) -> String {
+        let (mut stream, mut response) =
+            (TcpStream::connect(format!("{}.{host}:7401", self.subnet)).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: test\r\n\r\n").unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        response
+    }
+
+    #[track_caller]
+    fn wait_for_log(&self, name: &str, text: &str) {
+        wait_until(text, || fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap().contains(text));
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.processes.values_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
+    }
+}
+
+#[test]
+fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
+    let mut site = Site::new(3);
+    site.start_nodes();
+    for name in &NODE_NAMES[2..] {
+        site.run_command(&format!("status --safe-to-stop {name} --wait-s 60"), 0);
+        site.stop_node(name, Signal::TERM);
+        site.start_node(name);
+    }
+    site.run_command("status --wait-s 60", 0);
+
+    site.stop_node("replica2", Signal::KILL);
+    assert!(site.run_command("status --safe-to-stop replica1", 1).contains("It is not safe to stop replica1"));
+    site.wait_for_log("actuator0", "redundancy lost without replica2");
+    assert!(site.scrape_metrics(6).contains("absent_loops{node=\"actuator0\",replica=\"replica2\"} 3\n"));
+    site.run_command(&format!("replace replica2 --address {}.7", site.subnet), 0);
+    site.reload_nodes();
+    site.start_node("replica2");
+    // Without replica0, the loops depend on the new host.
+    site.run_command("status --safe-to-stop replica0 --wait-s 60", 0);
+    site.stop_node("replica0", Signal::TERM);
+    wait_until("replica0 is unreachable", || site.fetch_node_status("replica0")["state"] == "unreachable");
+    wait_until("replica2 is voting", || site.fetch_node_status("replica2")["state"] == "voting");
+
+    Vec::from_iter(site.processes.keys().copied()).into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+    let export = site.run_command("export data --loops 1", 0);
+    let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let votes = lines.filter_map(|mut line| line["votes"].take().as_array().cloned()).flatten();
+    let keys: std::collections::BTreeSet<_> =
+        votes.map(|vote| vote["public_key"].as_str().unwrap().to_owned()).collect();
+    let configuration = fs::read_to_string(site.get_path("quorumloop.toml")).unwrap();
+    assert!(keys.iter().filter(|&key| configuration.contains(key)).count() >= 3, "{keys:?}");
+}
+
+#[test]
+fn a_node_with_other_settings_is_refused_with_the_reason() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.stop_node("replica3", Signal::TERM);
+    site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 2400");
+    site.reload_nodes();
+    site.start_node("replica3");
+    site.wait_for_log("replica0", "keeping the previous configuration: quorumloop.toml: delay_bound_us has changed");
+    site.wait_for_log("replica0", "refusing replica3: its period_us or delay_bound_us differs");
+    site.edit_configuration("delay_bound_us = 2400", "delay_bound_us = 2500");
+    wait_until("replica3 is disagreeing", || site.fetch_node_status("replica3")["state"] == "disagreeing");
+    assert!(site.run_command("status", 1).contains("its delay_bound_us is 2400, expected 2500"));
+}
+
+#[test]
+fn a_failing_disk_raises_an_alarm_and_the_replica_keeps_voting() {
+    let mut site = Site::new(1);
+    // Neither a temporary file nor a segment can be created where these are.
+    fs::create_dir_all(site.get_path("data/replica0/checkpoints.new")).unwrap();
+    fs::write(site.get_path("data/replica0/recording"), "").unwrap();
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_log("replica0", "cannot save checkpoints");
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    assert!(site.run_command("status", 1).contains("cannot record: cannot write in data/replica0/recording"));
+    assert!(site.scrape_metrics(1).contains("quorumloop_disk_alarm{node=\"replica0\",data=\"checkpoints\"} 1\n"));
+    fs::remove_dir(site.get_path("data/replica0/checkpoints.new")).unwrap();
+    fs::remove_file(site.get_path("data/replica0/recording")).unwrap();
+    site.run_command("status --wait-s 60", 0);
+}
+
+#[test]
+fn a_rotated_recording_stays_within_its_budget_and_replays() {
+    let mut site = Site::new(4);
+    site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 1");
+    site.start_nodes();
+    let recording = site.get_path("data/sensor0/recording");
+    wait_until("the first segments are deleted", || {
+        !recording.join("00000001").exists() && recording.join("00000012").exists()
+    });
+    NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    let files = recording.read_dir().unwrap().flat_map(|segment| segment.unwrap().path().read_dir().unwrap());
+    let size: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!((3 << 18..=1 << 20).contains(&size), "{size}");
+
+    site.run_command("merge data --output-directory merged", 0);
+    assert!(site.run_command("check merged", 0).contains("violations 0"));
+    let summary = site.run_command("replay merged --loop 2", 0);
+    assert!(summary.contains("bit for bit, 0 differ") && !summary.contains(": 0 steps"), "{summary}");
+}
+
+#[test]
+fn each_mistake_at_start_up_gets_one_line() {
+    let site = Site::new(1);
+    let subnet = &site.subnet;
+    let _tcp = [format!("{subnet}.1:7400"), format!("{subnet}.2:7401")].map(|x| TcpListener::bind(x).unwrap());
+    let _udp = UdpSocket::bind(format!("{subnet}.3:7400")).unwrap();
+    for (arguments, expected) in [
+        ("replica replica0", ".1:7400 for management: Address already in use"),
+        ("replica replica1", ".2:7401 for metrics: Address already in use"),
+        ("replica replica2", ".3:7400: Address already in use"),
+        ("replica replica3 --key-file keys/replica0.key", "is not the key of replica3"),
+        ("replica replica9", "has no node \"replica9\""),
+        ("sensor replica3", "use the command `replica`"),
+        ("status --config missing.toml", "cannot read missing.toml"),
+        ("merge keys --output-directory merged", "holds no data directory with a recording"),
+    ] {
+        let message = site.run_command(arguments, 2);
+        assert!(message.contains(expected) && message.lines().count() == 1, "{arguments}: {message}");
+    }
+}
+
+#[test]
+fn preflight_measures_the_peers_that_answer_and_fails_on_the_others() {
+    let mut site = Site::new(1);
+    site.start_node("replica1");
+    site.wait_for_log("replica1", "is running");
+    let table = site.run_command("preflight replica0 --wait-s 1 --duration-s 1", 1);
+    let find_row = |subject| table.lines().find(|line| line.contains(subject)).unwrap();
+    assert!(find_row("link to replica1").contains("round trip") && find_row("link to replica2").contains("no answer"));
+}
