@@ -17,3 +17,4 @@ pub mod report;
 pub mod scenario;
 pub mod simulator;
 mod timeline;
+pub mod toml_file;

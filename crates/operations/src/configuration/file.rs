@@ -2,9 +2,10 @@
 
 use crate::Address;
 use crate::keys::parse_public_key;
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use quorumloop_controller::RideThroughSettings;
 use quorumloop_node::Polling;
+use quorumloop_testbed::toml_file::parse_toml;
 use quorumloop_wire::{ClusterId, PublicKey};
 use serde::{Deserialize, Deserializer, de};
 use std::path::PathBuf;
@@ -62,14 +63,7 @@ fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl RootTable {
-    /// An error is one line, which quotes the start of the offending line of `text`.
     pub fn parse(text: &str) -> Result<Self> {
-        toml::from_str(text).map_err(|error| {
-            let message = error.message().trim_end().replace('\n', ", ");
-            let Some(span) = error.span().filter(|span| span.end > 0) else { return anyhow!(message) };
-            let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
-            let excerpt: String = text.lines().nth(line_index).unwrap_or("").trim().chars().take(48).collect();
-            anyhow!("line {} ({excerpt}): {message}", line_index + 1)
-        })
+        parse_toml(text).map_err(anyhow::Error::msg)
     }
 }

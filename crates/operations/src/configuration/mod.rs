@@ -10,6 +10,7 @@ use file::{NodeTable, RootTable};
 use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode, Timing};
 use quorumloop_node::Polling;
+use quorumloop_testbed::toml_file;
 use quorumloop_wire::{LoopId, NodeId, PublicKey, REPLICA_COUNT, Time};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -192,9 +193,7 @@ impl Configuration {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // Follows a byte order mark, and otherwise assumes UTF-8.
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.into())
+    toml_file::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn convert_timing(table: &RootTable) -> Result<Timing> {

@@ -4,6 +4,7 @@ use super::commands::CommandTable;
 use super::events::EventTable;
 use super::faults::{FaultTable, end_faults_at_restarts};
 use super::*;
+use crate::toml_file::{parse_toml, read_text};
 use quorumloop_controller::{Registry, RideThroughSettings};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -135,8 +136,8 @@ enum Access<'a> {
 impl Scenario {
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self, ScenarioError> {
         let origin = path.display().to_string();
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| ScenarioError { origin: origin.clone(), reason: error.to_string() })?;
+        let text =
+            read_text(path).map_err(|error| ScenarioError { origin: origin.clone(), reason: error.to_string() })?;
         Self::parse_in_directory(&text, &origin, Path::new(".").join(path).parent().unwrap_or(path), registry)
     }
 
@@ -161,7 +162,7 @@ impl Scenario {
     }
 
     fn parse_with_access(text: &str, origin: &str, directory: &Path, access: Access) -> Result<Self, ScenarioError> {
-        let table = toml::from_str(text).map_err(|error| error.to_string().trim_end().to_owned());
+        let table = parse_toml(text);
         let scenario = table.and_then(|table| Self::convert_table(table, text, directory, access));
         scenario.map_err(|reason| ScenarioError { origin: origin.into(), reason })
     }
