@@ -124,6 +124,7 @@ impl Cluster {
             mode,
             candidate_limit,
             early_votes: false,
+            readings_periods: quorumloop_protocol::READINGS_PERIODS,
             frame_layout: FrameLayout::new(&program.get_frame_sizes(), description.sources.len()),
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),

@@ -175,14 +175,36 @@ impl FrameTable {
                 return self.keys[row][source].1;
             }
         }
-        let (row, digest) = (usize::from(self.counts[source]), Digest::compute_for_frame(period, source, readings));
+        let digest = Digest::compute_for_frame(period, source, readings);
+        self.push_frame(period, source, digest, readings);
+        digest
+    }
+
+    /// Returns false if there is no room.
+    #[inline]
+    fn push_frame(&mut self, period: Period, source: usize, digest: Digest, readings: &[u8]) -> bool {
+        let row = usize::from(self.counts[source]);
         if row < Self::ROW_COUNT {
             self.counts[source] += 1;
             self.keys[row][source] = (period, digest);
             let range = self.get_byte_range(row, source);
             self.bytes[range].copy_from_slice(readings);
         }
-        digest
+        row < Self::ROW_COUNT
+    }
+
+    /// Takes the frames of `value` that are missing from `local`, where they match. Returns true if none is missing then.
+    #[inline]
+    pub fn complete_value(&mut self, value: &Value, local: &LocalFrames) -> bool {
+        let mut is_complete = true;
+        for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
+            if !self.get_rows(source).any(|row| self.keys[row][source].1 == *digest) {
+                let readings = local.get_input(value.period).frames[source];
+                is_complete &= Digest::compute_for_frame(value.period, source, readings) == *digest
+                    && self.push_frame(value.period, source, *digest, readings);
+            }
+        }
+        is_complete
     }
 
     #[inline]

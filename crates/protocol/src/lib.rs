@@ -14,6 +14,7 @@ mod frames;
 mod log;
 mod membership;
 mod quorum;
+mod readings;
 mod recovery;
 mod replica;
 mod retransmission;

@@ -7,6 +7,8 @@ use quorumloop_wire::{Period, SlotIndex, Time};
 pub const SLOT_WINDOW: SlotIndex = 32;
 /// Periods for which a local value can still be proposed.
 pub const FRAME_PERIODS: Period = 4;
+/// The default of [`Settings::readings_periods`]. It outlasts the gaps between losses on a link that loses 2 %.
+pub const READINGS_PERIODS: u32 = 256;
 /// Periods between checkpoints.
 pub const CHECKPOINT_PERIODS: Period = 16;
 /// Periods of silence after which a peer stops being a voter. Must exceed a long ballot.
@@ -88,6 +90,9 @@ pub struct Settings {
     /// saves one hop for one more signature per replica and one more verification, so it pays where hops are slow. It
     /// is off by default; see `journal/early-votes.md`.
     pub early_votes: bool,
+    /// For this many periods after a peer's observation differed, it gets observations with readings instead of digests.
+    /// `u32::MAX` always sends readings, which costs about 50 us at 200 loops; see `journal/readings-or-digests.md`.
+    pub readings_periods: u32,
     pub frame_layout: FrameLayout,
     pub state_size: usize,
     pub setpoint_count: usize,

@@ -19,6 +19,8 @@ pub struct Context<'a> {
     pub voters: ReplicaSet,
     /// Peers that have just been caught lying.
     pub suspects: ReplicaSet,
+    /// The peers that get the observation with its readings.
+    pub readings_recipients: ReplicaSet,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,
     /// False while execution lags, so that an overloaded loop skips periods instead of queueing them.
@@ -54,6 +56,8 @@ pub struct Slot {
     /// A prepare was stored since the candidates were last selected.
     pub(crate) has_new_prepare: bool,
     is_empty: bool,
+    /// The peers that got this replica's observation without its readings.
+    uninformed: ReplicaSet,
     pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
 }
@@ -68,6 +72,7 @@ impl Slot {
             has_sent_contested: false,
             has_new_prepare: false,
             is_empty: true,
+            uninformed: ReplicaSet::EMPTY,
             votes: Votes::default(),
             frames: FrameTable::new(layout),
         }
@@ -76,7 +81,7 @@ impl Slot {
     #[inline]
     pub(crate) fn clear(&mut self, pool: &mut RecoveryPool) {
         (self.is_contested, self.has_sent_contested, self.has_new_prepare, self.is_empty) = (false, false, false, true);
-        self.votes.tallies = Tallies::default();
+        (self.votes.tallies, self.uninformed) = Default::default();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
     }
@@ -98,6 +103,11 @@ impl Slot {
                 let id = self.intern_input(input);
                 self.store_observation(sender, id);
             }
+            Body::Prepare(0, value) if self.votes.tallies.observations[sender].is_none() => {
+                let id = self.votes.intern_value(value);
+                self.store_observation(sender, id);
+            }
+            Body::Prepare(0, _) => {}
             Body::Commit(ballot, value) if self.votes.accepts_commit(sender, *ballot) => {
                 let id = self.votes.intern_value(value);
                 self.votes.store_commit(sender, *ballot, id);
@@ -111,7 +121,7 @@ impl Slot {
                 self.store_decision(sender, &input.compute_value());
                 self.store_needed_frames(input);
             }
-            Body::Readings(input) => self.store_needed_frames(input),
+            Body::Observation(input) | Body::Readings(input) => self.store_needed_frames(input),
             Body::Contested => self.is_contested = true,
             Body::Prepare(..) | Body::Status(..) | Body::Relay { .. } => {
                 self.is_contested |= matches!(body, Body::Status(..));
@@ -120,7 +130,7 @@ impl Slot {
                     recovery.store_message(sender, body);
                 }
             }
-            Body::Observation(_) | Body::Commit(..) | Body::Fetch(_) | Body::Checkpoint(_) => {}
+            Body::Commit(..) | Body::Fetch(_) | Body::Checkpoint(_) => {}
         }
     }
 
@@ -143,13 +153,21 @@ impl Slot {
         self.is_contested |= self.votes.tallies.has_conflict;
     }
 
-    /// Keeps only frames that a stored `DECIDED`, a commit quorum or this replica's next prepare names, so that a
+    /// Keeps only frames that a stored observation or `DECIDED`, a commit quorum or this replica's next prepare names, so that a
     /// peer cannot fill the table.
     fn store_needed_frames(&mut self, input: &Input) {
-        let Tallies { decisions, decided, .. } = self.votes.tallies;
+        let Tallies { observations, decisions, decided, .. } = self.votes.tallies;
         let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen.as_ref());
-        let needed = decisions.into_iter().chain([decided]).filter_map(|id| self.votes.find_value(id)).chain(chosen);
+        let needed = observations
+            .into_iter()
+            .chain(decisions)
+            .chain([decided])
+            .filter_map(|id| self.votes.find_value(id))
+            .chain(chosen);
         for (source, readings) in input.frames.iter().enumerate().filter(|(_, readings)| !readings.is_empty()) {
+            if self.frames.get_frames(source).any(|frame| (frame.0, frame.2) == (input.period, *readings)) {
+                continue;
+            }
             let digest = Digest::compute_for_frame(input.period, source, readings);
             if needed.clone().any(|value| value.frames[source] == digest) {
                 self.frames.store_frame(input.period, source, readings);
@@ -163,7 +181,8 @@ impl Slot {
         let tallies = &self.votes.tallies;
         let find_single = || context.voters.iter().find_map(|voter| tallies.decisions[voter]);
         let decided = tallies.decided.or_else(|| self.is_degraded(context).then(find_single)?);
-        self.votes.tallies.decision = decided.filter(|&id| self.frames.find_input(self.votes.get_value(id)).is_some());
+        self.votes.tallies.decision =
+            decided.filter(|&id| self.frames.complete_value(self.votes.get_value(id), context.local_frames));
         self.votes.tallies.decision.is_some()
     }
 
@@ -219,7 +238,9 @@ impl Slot {
         if !is_fenced && self.votes.tallies.observations[context.index].is_none() {
             return self.send_observation(context, send);
         }
-        self.send_commit(context, send) || self.advance_recovery(context, pool, send)
+        self.send_commit(context, send)
+            || self.send_readings(context, send)
+            || self.advance_recovery(context, pool, send)
     }
 
     /// Rule K.
@@ -254,23 +275,50 @@ impl Slot {
         let Some((id, input)) = id.and_then(|id| Some((id, self.frames.find_input(self.votes.get_value(id))?))) else {
             return false;
         };
-        send(context.get_peers(), Body::Observation(input));
+        self.uninformed = context.get_peers().remove_replicas(context.readings_recipients);
+        if self.uninformed != context.get_peers() {
+            send(context.get_peers().remove_replicas(self.uninformed), Body::Observation(input));
+        }
+        if !self.uninformed.is_empty() {
+            send(self.uninformed, Body::Prepare(0, *self.votes.get_value(id)));
+        }
         self.store_observation(context.index, id);
         true
     }
 
-    /// Rules O.2 and O.3.
+    /// The replicas whose observation differs from that of replica `index`.
     #[inline]
-    fn find_adoption(&self, context: &Context) -> Option<ValueId> {
-        let (votes, allowed_periods) = (&self.votes, self.earliest_period..=context.period);
-        let is_allowed = |&id: &ValueId| allowed_periods.contains(&votes.get_value(id).period);
-        let is_local = |&id: &ValueId| {
+    pub(crate) fn find_dissenters(&self, index: usize) -> ReplicaSet {
+        let observations = self.votes.tallies.observations;
+        ReplicaSet::from_predicate(|i| observations[i].is_some() && observations[i] != observations[index])
+    }
+
+    /// Repeats the observation, with its readings, for each peer that turns out to have observed something else.
+    #[inline]
+    fn send_readings(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
+        if !self.is_contested {
+            return false;
+        }
+        let still_uninformed = self.uninformed.remove_replicas(self.find_dissenters(context.index));
+        let recipients = std::mem::replace(&mut self.uninformed, still_uninformed).remove_replicas(still_uninformed);
+        let observation = self.find_observation(context.index).filter(|_| !recipients.is_empty());
+        let input = observation.and_then(|value| self.frames.find_input(value));
+        input.map(|input| send(recipients, Body::Observation(input))).is_some()
+    }
+
+    /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
+    #[inline]
+    fn find_adoption(&mut self, context: &Context) -> Option<ValueId> {
+        let (votes, frames, allowed_periods) = (&self.votes, &mut self.frames, self.earliest_period..=context.period);
+        let mut is_adoptable = |id: ValueId, must_be_local: bool| {
             let value = votes.get_value(id);
-            context.find_ready_input(value.period).is_some_and(|input| self.frames.find_input(value) == Some(input))
+            allowed_periods.contains(&value.period)
+                && frames.complete_value(value, context.local_frames)
+                && (!must_be_local || context.find_ready_input(value.period) == frames.find_input(value))
         };
         let observed = votes.tallies.observations.into_iter().flatten();
-        (votes.tallies.observed_twice.filter(is_allowed))
-            .or_else(|| observed.filter(is_allowed).filter(is_local).max_by_key(|&id| votes.get_value(id).period))
+        (votes.tallies.observed_twice.filter(|&id| is_adoptable(id, false)))
+            .or_else(|| observed.filter(|&id| is_adoptable(id, true)).max_by_key(|&id| votes.get_value(id).period))
     }
 
     /// Rule O.4. A proposal in the last Δ of a period could reach peers after they have proposed the next period.

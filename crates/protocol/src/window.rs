@@ -62,7 +62,7 @@ impl Window {
         match &message.body {
             body if distance < RECOVERY_SLOT_COUNT => slot.store_message(sender, body, &mut self.recovery_pool),
             Body::Status(..) => slot.store_message(sender, &Body::Contested, &mut self.recovery_pool),
-            Body::Prepare(..) | Body::Relay { .. } => {}
+            Body::Prepare(1.., _) | Body::Relay { .. } => {}
             body => slot.store_message(sender, body, &mut self.recovery_pool),
         }
         Ok(())

@@ -87,7 +87,7 @@ pub fn assemble_workers(
     let mut workers = injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
         SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
         ACTUATOR_NODE => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
-        _ => create_replica_workers(node.clone(), host, |loop_id| checkpoints.find_certificate(loop_id)),
+        _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
     }));
     if !scenario.commands.is_empty() {
         let (inner, node, scenario) = (workers.remove(0), node.clone(), scenario.clone());

@@ -119,6 +119,7 @@ impl Default for ReplicaFuzzer {
             mode: ExecutionMode::Eager,
             candidate_limit: 4,
             early_votes: true,
+            readings_periods: 4,
             frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT], SOURCE_COUNT),
             state_size: STATE.len(),
             setpoint_count: 1,

@@ -21,9 +21,9 @@ pub struct Message<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Body<'a> {
-    /// `PREPARE` of ballot 0. It carries the readings, so every later message can name them by digest.
+    /// `PREPARE` of ballot 0. With the readings, for a peer that may lack them.
     Observation(Input<'a>),
-    /// `PREPARE` of a recovery ballot.
+    /// `PREPARE` of any ballot, with the frames named by digest.
     Prepare(Ballot, Value),
     Commit(Ballot, Value),
     Decided(Value),
@@ -128,7 +128,7 @@ impl<'a> Body<'a> {
     fn decode(body_type: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match body_type {
             1 => Self::Observation(Input::decode(reader)?),
-            2 => Self::Prepare(read_recovery_ballot(reader)?, Value::decode(reader)?),
+            2 => Self::Prepare(reader.read_number("ballot")?, Value::decode(reader)?),
             3 => Self::Commit(reader.read_number("ballot")?, Value::decode(reader)?),
             4 => Self::Decided(Value::decode(reader)?),
             5 => Self::Logged(Input::decode(reader)?),

@@ -49,6 +49,12 @@ impl ReplicaSet {
         Self(self.0 & !(1 << replica))
     }
 
+    #[must_use]
+    #[inline]
+    pub fn remove_replicas(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
     #[inline]
     pub fn len(self) -> usize {
         self.0.count_ones() as usize

@@ -7,6 +7,7 @@ use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::readings::ReadingsPolicy;
 use crate::retransmission::{Request, Retransmission};
 use crate::suspicion::Suspicion;
 use crate::transfer::Transfer;
@@ -59,6 +60,7 @@ pub struct Replica {
     fence: Period,
     membership: Membership,
     suspicion: Suspicion,
+    readings_policy: ReadingsPolicy,
     window: Window,
     milestones: Milestones,
     local_frames: LocalFrames,
@@ -110,6 +112,7 @@ impl Replica {
             fence: 0,
             membership: Membership::new(settings.timing, index, clock),
             suspicion: Suspicion::default(),
+            readings_policy: ReadingsPolicy::new(settings.readings_periods),
             window: Window::new(settings.frame_layout),
             milestones: Milestones::default(),
             local_frames: LocalFrames::new(settings.frame_layout),
@@ -153,6 +156,7 @@ impl Replica {
         if std::mem::replace(&mut self.period, period) != period {
             self.needs_upkeep = true;
             self.suspicion.review_slot(self.window.previous.as_deref(), period);
+            self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
         }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
@@ -264,6 +268,7 @@ impl Replica {
             period: self.period,
             fence: self.fence,
             voters,
+            readings_recipients: self.readings_policy.get_recipients(),
             suspects: self.suspicion.suspects,
             is_degraded: self.membership.is_degraded(voters),
             can_propose: execution_lag < 2,
@@ -291,7 +296,7 @@ impl Replica {
             slot.apply_next_rule(&context, recovery_pool, &mut |recipients, body| send(head.slot, recipients, body))
         }) || slots[0].apply_next_rule(&context, recovery_pool, &mut |recipients, body| {
             match body {
-                Body::Observation(_) => milestones.observed_at = context.now,
+                Body::Observation(_) | Body::Prepare(0, _) => milestones.observed_at = context.now,
                 Body::Commit(..) => milestones.committed_at = context.now,
                 Body::Status(..) => milestones.needed_recovery = true,
                 _ => {}

@@ -19,6 +19,7 @@ pub fn create_settings() -> Settings {
         mode: ExecutionMode::Eager,
         candidate_limit: 4,
         early_votes: true,
+        readings_periods: u32::MAX,
         frame_layout: FrameLayout::new(&[4], 1),
         state_size: 8,
         setpoint_count: 1,

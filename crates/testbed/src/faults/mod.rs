@@ -58,6 +58,15 @@ impl Injector {
         workers.into_iter().enumerate().map(wrap_worker).collect()
     }
 
+    /// Returns the node for the engine. An equivocating replica always sends readings, so that they can be falsified.
+    pub fn adapt_node(&self) -> Node {
+        let mut node = self.node.clone();
+        if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. })) {
+            Arc::make_mut(&mut node.cluster).settings.readings_periods = u32::MAX;
+        }
+        node
+    }
+
     /// Runs `action` with the host as this node sees it now.
     pub fn with_faulty_host<T>(self: &Arc<Self>, host: &mut dyn Host, action: impl FnOnce(&mut dyn Host) -> T) -> T {
         let mut state = self.create_state(0);

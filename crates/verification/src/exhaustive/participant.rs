@@ -58,6 +58,7 @@ fn create_context(index: usize, now: Time, local_frames: &LocalFrames) -> Contex
         period,
         fence: 0,
         voters,
+        readings_recipients: ReplicaSet::ALL,
         suspects: ReplicaSet::EMPTY,
         is_degraded: false,
         can_propose: true,

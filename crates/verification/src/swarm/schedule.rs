@@ -70,6 +70,7 @@ fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, ra
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
         early_votes,
+        readings_periods: u32::MAX,
         frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], sensor_count),
         // A certificate of the larger state takes 2 messages.
         state_size: random.draw_item(&[8, 8, 8, 1600]),

@@ -1,0 +1,34 @@
+//! Which peers get an observation with its readings, and which get only the digests.
+//!
+//! A peer with the same frames needs only digests, which saves two thirds of the traffic. One that lacks a frame could
+//! adopt the observation at once if it had the readings, so a peer whose observation recently differed gets them.
+
+use crate::Slot;
+use quorumloop_wire::{REPLICA_COUNT, ReplicaSet};
+
+#[derive(Clone)]
+pub struct ReadingsPolicy {
+    /// See [`Settings::readings_periods`](crate::Settings::readings_periods).
+    period_count: u32,
+    /// Per peer: the periods since its observation last differed.
+    ages: [u32; REPLICA_COUNT],
+}
+
+impl ReadingsPolicy {
+    pub fn new(period_count: u32) -> Self {
+        Self { period_count, ages: [0; _] }
+    }
+
+    /// Call once per period, with the last decided slot.
+    pub fn review_slot(&mut self, slot: Option<&Slot>, index: usize) {
+        let dissenters = slot.map_or(ReplicaSet::EMPTY, |slot| slot.find_dissenters(index));
+        for (peer, age) in self.ages.iter_mut().enumerate() {
+            *age = if dissenters.contains(peer) { 0 } else { (*age + 1).min(u32::MAX - 1) };
+        }
+    }
+
+    #[inline]
+    pub fn get_recipients(&self) -> ReplicaSet {
+        ReplicaSet::from_predicate(|peer| self.ages[peer] < self.period_count)
+    }
+}
