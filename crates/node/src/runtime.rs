@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// In [`Polling::Hybrid`], how long before the tick a worker wakes.
 const WAKE_MARGIN: Time = 150_000;
+/// About a microsecond between polls, which leaves the core to its other hardware thread.
+const IDLE_PAUSE_COUNT: usize = 50;
 /// Bounds the time to notice a stop request.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
 /// A write that takes longer raises the disk alarm.
@@ -167,6 +169,7 @@ fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Pollin
     while !is_stopping.load(Relaxed) {
         let Poll::Idle { wake_at, is_throttled } = worker.poll(&mut host) else { continue };
         if polling == Polling::Busy {
+            (0..IDLE_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
             continue;
         }
         let clock = host.read_clock();

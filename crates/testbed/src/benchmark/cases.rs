@@ -68,6 +68,7 @@ pub fn create_cases() -> Vec<Case> {
         create("latency/sequential", "execution = 'sequential'", LIAR),
         create("latency/unreplicated", "execution = 'unreplicated'", ""),
         create("latency/droop", "controller = 'droop'", ""),
+        create("recovery/none", "", "[[fault]]\nkind = 'divergent_sensor'\n"),
         create("recovery/liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{LIAR}")),
         create("recovery/crash", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{}", FAULTS[1].1)),
         create("capacity/none", "controller = 'droop'\nloop_count = 2000", ""),
