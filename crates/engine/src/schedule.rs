@@ -191,7 +191,7 @@ impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
         let attended_until = &self.board.attendances[self.station.duty.index].attended_until;
-        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
+        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT * 1000;
         if renewed_until > attended_until.load(Relaxed) + ATTENDANCE_INTERVAL {
             attended_until.store(renewed_until, Relaxed);
         }
