@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
 /// A worker renews its attendance no more often, to spare the other cores' caches.
 const ATTENDANCE_INTERVAL: Time = 20_000;
-const IS_REPEATING: bool = false;
 /// How soon to look again at a lane that another worker has locked.
 const LOCK_RETRY_DELAY: Time = 20_000;
 
@@ -175,9 +174,7 @@ fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
     let mut wake_at = Time::MAX;
     for attendance in &board.attendances {
         let overdue_at = attendance.overdue_at.load(Relaxed);
-        if IS_REPEATING
-            && now >= overdue_at
-            && attendance.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
+        if now >= overdue_at && attendance.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
         {
             let lane = &board.lanes[attendance.lane_index.load(Relaxed)];
             lane.needs_repeat.fetch_or(lane.repeat_budget.try_spend_token(now), Relaxed);
@@ -191,7 +188,7 @@ impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
         let attended_until = &self.board.attendances[self.station.duty.index].attended_until;
-        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT * 1000;
+        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
         if renewed_until > attended_until.load(Relaxed) + ATTENDANCE_INTERVAL {
             attended_until.store(renewed_until, Relaxed);
         }
