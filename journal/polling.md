@@ -1,0 +1,27 @@
+# Polling, pinning and priorities
+
+200 loops with a liar, 4 workers per node, runs of 2 s at `74adc4b`, all pinned except `sleep`:
+
+| Idle worker | p50 us | p99 us | Missed ppm | Stale ppm | Cores |
+|---|---|---|---|---|---|
+| Polls | 529, 430, 473 | 896, 567, 622 | 1,250, 0, 0 | 0, 0, 250 | 24.0 |
+| Polls, with 50 `PAUSE`s between | 421, 426, 407 | 531, 531, 639 | 0, 0, 0 | 0, 0, 0 | 24.0 |
+| Sleeps until 150 us before the tick (`hybrid`) | 446, 506, 461 | 529, 1,070, 597 | 0, 500, 0 | 0, 250, 0 | 11.6 |
+| The same under `SCHED_FIFO` | 454, 515, 457 | 562, 1,269, 581 | 0, 2,500, 0 | 250, 750, 0 | 11.8 |
+| Sleeps | 748, 783, 751 | 1,818, 1,808, 1,794 | 8,920, 11,435, 10,190 | 19,500, 22,250, 21,750 | 11.3 |
+| Sleeps, under `SCHED_FIFO` | 642, 702, 627 | 986, 1,526, 938 | 0, 6,945, 0 | 250, 4,000, 250 | 10.3 |
+
+Waking a halted virtual CPU takes over 100 us, and it happens on every hop. That makes frames late, hence the stale
+inputs. `hybrid` pays it once, before the tick, and is nearly as good as polling at half the CPU time; plain sleeping
+saves no more. Polling is the default where each worker has a core, because it has the best worst run.
+
+The `PAUSE` gain is within the noise: two earlier alternations showed none. It stays because it costs nothing. Calling
+`sched_yield` instead changed nothing either (526, 562, 535 us against 530, 538, 534).
+
+## Pinning
+
+After each `SIGCONT` of a paused replica, whole shards missed a period or two, while the resumed workers showed gaps of
+3 ms: one time slice. I concluded that the kernel had placed them on the cores of other replicas' workers, and pinned
+each worker to its own core (`c34b1e5`). The comparison that followed ran on a noisy host and proves nothing: 2,503, 500
+and 0 ppm pinned, against 1,573, 750 and 753 unpinned. Pinning stays because it rules the collision out. A second run on
+the same machine finds the cores reserved, and sleeps.
