@@ -10,7 +10,7 @@ Instruction counts are from callgrind, on 4 replica engines of 50 loops in one t
 
 ## The first run did not work
 
-The first commit that ran end to end (`721bd77`) passed every simulation and missed 7% to 75% of its deadlines on real
+The first commit that ran end to end (`721bd77`) passed every simulation and missed 7% to 75% of its deadlines on real, loaded
 cores. Two feedback loops, both of my own making, sustained any overload:
 
 | Mechanism | Intent | What it did | Fix |

@@ -20,7 +20,7 @@ happens many times a second. With a crashed replica nothing is contested, and th
 
 | Change | Commit | Gain |
 |---|---|---|
-| Recovery stops once 2 peers announce the decision; own votes defer `FETCH` | `d637795` | With the next row: recovery ballots fell from 3,700-4,200 per second to 300-950 on a host of similar noise. Not isolated |
+| Recovery stops once 2 peers announce the decision; own votes defer `FETCH` | `d637795` | With the next row: recovery ballots fell from 3,700 and 4,200 per second to 300, 650, 950 and, on a noisy host, 4,000. Not isolated, also from a cheaper injection of loss |
 | A slow step goes to a worker whose own loops are decided | `3b0b4d6` | See above |
 | V is retried on directly received statuses | `f43fb3c` | Measured with the next row |
 | A peer whose own vote proves it faulty is ignored for 4 periods | `c5ebba2` | 35,446, 2,774, 884 ppm before both; 2,539, 42, 0 after. p50 557, 526, 499 before; 510, 489, 406 after |
