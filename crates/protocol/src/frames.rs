@@ -162,6 +162,12 @@ impl FrameTable {
         0..usize::from(self.counts[source])
     }
 
+    /// A faulty peer can pair `period` with the digest of another period's frame, and no input has that value.
+    #[inline]
+    fn find_row(&self, period: Period, source: usize, digest: &Digest) -> Option<usize> {
+        self.get_rows(source).find(|&row| self.keys[row][source].0 == period && self.keys[row][source].1 == *digest)
+    }
+
     #[inline]
     fn get_readings(&self, row: usize, source: usize) -> &[u8] {
         &self.bytes[self.get_byte_range(row, source)]
@@ -198,7 +204,7 @@ impl FrameTable {
     pub fn complete_value(&mut self, value: &Value, local: &LocalFrames) -> bool {
         let mut is_complete = true;
         for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
-            if !self.get_rows(source).any(|row| self.keys[row][source].1 == *digest) {
+            if self.find_row(value.period, source, digest).is_none() {
                 let readings = local.get_input(value.period).frames[source];
                 is_complete &= Digest::compute_for_frame(value.period, source, readings) == *digest
                     && self.push_frame(value.period, source, *digest, readings);
@@ -221,8 +227,7 @@ impl FrameTable {
     pub fn find_input(&self, value: &Value) -> Option<Input<'_>> {
         let mut input = Input { period: value.period, ..Input::default() };
         for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
-            let row = self.get_rows(source).find(|&row| self.keys[row][source].1 == *digest)?;
-            input.frames[source] = self.get_readings(row, source);
+            input.frames[source] = self.get_readings(self.find_row(value.period, source, digest)?, source);
         }
         Some(input)
     }
