@@ -4,7 +4,7 @@ use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::roots::RootCache;
-use crate::schedule::{Board, Service, Station, create_workers};
+use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
 };
@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
-/// verifies half as many again, so a correct replica is never refused and a faulty one cannot use up its time.
+/// verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot use up its time.
 pub(crate) const ROOT_RATE: usize = 8;
 pub(crate) const ROOT_BURST: usize = 4;
 /// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
@@ -101,7 +101,7 @@ pub fn create_actuator_workers(
 }
 
 impl ActuatorService {
-    /// Takes one link at a time, in turn. A worker that stalls then holds the votes of only one replica, and a faulty
+    /// Selects one link, round robin. A worker that stalls then holds the votes of only one replica, and a faulty
     /// replica gets no more than its share of the verifications.
     fn select_link(&mut self, links: LinkSet) -> LinkSet {
         let later_links = links >> self.last_link_index >> 1 << self.last_link_index << 1;
@@ -113,13 +113,13 @@ impl ActuatorService {
     /// Returns false, without verifying it, if each vote of the batch is for a period that is applied or has ended.
     fn verify_batch(
         &mut self,
-        board: &Board<Vec<Loop>>,
+        pool: &WorkerPool<Vec<Loop>>,
         lane_index: usize,
         datagram: Datagram,
         period: Period,
         host: &mut dyn Host,
     ) -> Result<bool, DropReason> {
-        let (node, lane, shared) = (&board.node, &board.lanes[lane_index], &self.shared[lane_index]);
+        let (node, lane, shared) = (&pool.node, &pool.lanes[lane_index], &self.shared[lane_index]);
         let link = &lane.links[datagram.link_index];
         let budget = match (datagram.kind, link.role) {
             (Kind::Outputs, Role::Replica(_)) => &link.verify_budget,
@@ -141,17 +141,17 @@ impl ActuatorService {
     }
 
     /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
-    fn verify_batches(&mut self, station: &Station<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
-        let (board, lane) = (&*station.board, &station.board.lanes[lane_index]);
-        let period = board.node.cluster.settings.timing.get_period(host.read_clock().now);
+    fn verify_batches(&mut self, context: &WorkerContext<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
+        let (pool, lane) = (&*context.pool, &context.pool.lanes[lane_index]);
+        let period = pool.node.cluster.settings.timing.get_period(host.read_clock().now);
         self.verified.clear();
-        for (index, datagram) in station.inbox.get_datagrams().enumerate() {
+        for (index, datagram) in context.inbox.get_datagrams().enumerate() {
             let is_superseded = datagram.kind == Kind::EarlyOutputs
-                && station.inbox.get_datagrams().skip(index).any(|later| later.kind == Kind::Outputs);
+                && context.inbox.get_datagrams().skip(index).any(|later| later.kind == Kind::Outputs);
             if is_superseded {
                 continue;
             }
-            match self.verify_batch(board, lane_index, datagram, period, host) {
+            match self.verify_batch(pool, lane_index, datagram, period, host) {
                 Ok(is_verified) => self.verified.extend(is_verified.then_some(index)),
                 Err(reason) => lane.count_drops(&lane.links[datagram.link_index], reason, 1),
             }
@@ -235,7 +235,7 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
     (hash as Period).rem_euclid(WITNESS_PERIODS) == period % WITNESS_PERIODS
 }
 
-/// What is needed while the lock is held.
+/// The clock reading, record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
     clock: Clock,
     block: &'a mut BlockWriter,
@@ -267,29 +267,29 @@ impl Service for ActuatorService {
 
     fn serve_lane(
         &mut self,
-        station: &mut Station<Vec<Loop>>,
+        context: &mut WorkerContext<Vec<Loop>>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
     ) -> bool {
-        let lane = &station.board.lanes[lane_index];
+        let lane = &context.pool.lanes[lane_index];
         let mut links = host.poll_links(lane.shard.id);
         let mut has_read = false;
         while !has_read && links != 0 {
             let link = self.select_link(links);
             links &= !link;
-            has_read = station.inbox.receive_datagrams(&station.board.node, lane, link, now, host);
+            has_read = context.inbox.receive_datagrams(&context.pool.node, lane, link, now, host);
         }
         if !has_read {
             if !lane.is_due(now) {
                 return false;
             }
-            station.inbox.clear();
+            context.inbox.clear();
         }
-        self.verify_batches(station, lane_index, host);
+        self.verify_batches(context, lane_index, host);
 
-        let Station { board, inbox, sender, block, .. } = station;
-        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        let WorkerContext { pool, inbox, sender, block, .. } = context;
+        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let Some((mut loops, clock)) = lane.lock_state(host) else { return true };
         block.start_block(clock);
         inbox.record_late_hops(node, lane, clock, block);

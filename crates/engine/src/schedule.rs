@@ -1,4 +1,4 @@
-//! Which lane a worker serves next: its usual ones, then those that are unattended or whose work is overdue.
+//! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
@@ -8,16 +8,16 @@ use quorumloop_wire::Time;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
-/// A worker renews its attendance no more often, to spare the other cores' caches.
-const ATTENDANCE_INTERVAL: Time = 20_000;
+/// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
+const LEASE_RENEWAL_INTERVAL: Time = 20_000;
 /// How soon to look again at a lane that another worker has locked.
 const LOCK_RETRY_DELAY: Time = 20_000;
 
-/// What a worker tells the others about itself. Times are monotonic.
-struct Attendance {
-    /// Until this time its usual lanes are left to it. Taking one over moves its state to a cold cache, so that
-    /// happens only if the worker has stalled or asks for it.
-    attended_until: AtomicI64,
+/// A worker's claim on its usual lanes and on its unfinished work. Every poll renews it. Times are monotonic.
+struct Lease {
+    /// Until this time no other worker serves its usual lanes. A takeover moves a lane's state to a cold cache, so it
+    /// happens only if the worker has stalled or has released the lease.
+    expires_at: AtomicI64,
     /// The lane from which it holds unfinished work.
     lane_index: AtomicUsize,
     /// [`Time::MAX`] if it holds nothing.
@@ -25,57 +25,57 @@ struct Attendance {
 }
 
 /// What the workers of a node share.
-pub struct Board<State> {
+pub struct WorkerPool<State> {
     pub node: Node,
     pub lanes: Vec<Lane<State>>,
-    attendances: Vec<CachePadded<Attendance>>,
+    leases: Vec<CachePadded<Lease>>,
 }
 
-impl<State> Board<State> {
+impl<State> WorkerPool<State> {
     #[inline]
-    fn get_attended_time(&self, lane_index: usize) -> Time {
-        self.attendances[self.node.get_usual_worker(lane_index)].attended_until.load(Relaxed)
+    fn get_lease_expiry(&self, lane_index: usize) -> Time {
+        self.leases[self.node.get_usual_worker(lane_index)].expires_at.load(Relaxed)
     }
 }
 
 /// The part of a worker that is the same in every role.
-pub struct Station<State> {
-    pub board: Arc<Board<State>>,
+pub struct WorkerContext<State> {
+    pub pool: Arc<WorkerPool<State>>,
     pub inbox: Inbox,
     pub sender: Sender,
     pub block: BlockWriter,
-    pub duty: Duty,
+    pub assignment: LaneAssignment,
 }
 
-/// A worker's identity on the [`Board`].
-pub struct Duty {
+/// Which lanes of the [`WorkerPool`] one worker serves, and in what order.
+pub struct LaneAssignment {
     index: usize,
     /// The lanes that this worker usually serves.
     pub usual_lanes: Vec<usize>,
     other_lanes: Vec<usize>,
-    has_assignment: bool,
+    has_announced_work: bool,
 }
 
-impl Duty {
+impl LaneAssignment {
     /// Asks the other workers to repeat the lane's work unless this worker is done by `overdue_at`.
     #[inline]
-    pub fn announce_work<State>(&mut self, board: &Board<State>, lane_index: usize, overdue_at: Time) {
-        let attendance = &board.attendances[self.index];
-        attendance.lane_index.store(lane_index, Relaxed);
-        attendance.overdue_at.store(overdue_at, Relaxed);
-        self.has_assignment = true;
+    pub fn announce_work<State>(&mut self, pool: &WorkerPool<State>, lane_index: usize, overdue_at: Time) {
+        let lease = &pool.leases[self.index];
+        lease.lane_index.store(lane_index, Relaxed);
+        lease.overdue_at.store(overdue_at, Relaxed);
+        self.has_announced_work = true;
     }
 
-    /// Hands this worker's lanes to the others at once, because it is starting something long.
-    pub fn leave_lanes<State>(&self, board: &Board<State>, host: &mut dyn Host) {
-        board.attendances[self.index].attended_until.store(0, Relaxed);
+    /// Lets the other workers serve this worker's lanes at once. Call it before a long step.
+    pub fn release_lease<State>(&self, pool: &WorkerPool<State>, host: &mut dyn Host) {
+        pool.leases[self.index].expires_at.store(0, Relaxed);
         host.wake_workers();
     }
 
-    /// The usual lanes, then those that their usual worker is not attending.
-    pub fn get_open_lanes<State>(&self, board: &Board<State>, now: Time) -> impl Iterator<Item = usize> {
-        let is_unattended = move |index: &&usize| now >= board.get_attended_time(**index);
-        self.usual_lanes.iter().chain(self.other_lanes.iter().filter(is_unattended)).copied()
+    /// The usual lanes, then those whose lease has expired.
+    pub fn get_available_lanes<State>(&self, pool: &WorkerPool<State>, now: Time) -> impl Iterator<Item = usize> {
+        let has_expired_lease = move |index: &&usize| now >= pool.get_lease_expiry(**index);
+        self.usual_lanes.iter().chain(self.other_lanes.iter().filter(has_expired_lease)).copied()
     }
 }
 
@@ -88,7 +88,7 @@ pub trait Service: Send + 'static {
     /// Reads the lane's links, runs its timers and does its most urgent work. Returns false if there was none.
     fn serve_lane(
         &mut self,
-        station: &mut Station<Self::State>,
+        context: &mut WorkerContext<Self::State>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
@@ -100,16 +100,21 @@ pub trait Service: Send + 'static {
     }
 
     /// Does work that must not delay urgent work. If there is none, returns the time at which there will be.
-    fn serve_background(&mut self, _: &mut Station<Self::State>, _now: Time, _: &mut dyn Host) -> Result<(), Time> {
+    fn serve_background(
+        &mut self,
+        _: &mut WorkerContext<Self::State>,
+        _now: Time,
+        _: &mut dyn Host,
+    ) -> Result<(), Time> {
         Err(Time::MAX)
     }
 }
 
 struct ScheduledWorker<S: Service> {
-    station: Station<S::State>,
+    context: WorkerContext<S::State>,
     service: S,
-    /// The same as in `station`, which the service borrows.
-    board: Arc<Board<S::State>>,
+    /// A second reference to `context.pool`, usable while the service borrows `context` mutably.
+    pool: Arc<WorkerPool<S::State>>,
 }
 
 pub fn create_workers<S: Service>(
@@ -119,64 +124,62 @@ pub fn create_workers<S: Service>(
 ) -> Vec<Box<dyn Worker>> {
     // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
     let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
-    let create_attendance =
-        |_| Attendance { attended_until: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
-    let board = Arc::new(Board { attendances: (0..node.worker_count).map(create_attendance).collect(), node, lanes });
+    let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
+    let pool = Arc::new(WorkerPool { leases: (0..node.worker_count).map(create_lease).collect(), node, lanes });
     let create_worker = |index| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
-            (0..board.lanes.len()).partition(|&lane| board.node.get_usual_worker(lane) == index);
+            (0..pool.lanes.len()).partition(|&lane| pool.node.get_usual_worker(lane) == index);
         // Idle workers start at different lanes, and from the end that the usual workers reach last.
         other_lanes.reverse();
         let rotation = index.min(other_lanes.len());
         other_lanes.rotate_left(rotation);
-        let station = Station {
-            board: board.clone(),
+        let context = WorkerContext {
+            pool: pool.clone(),
             inbox: Inbox::new(),
-            sender: Sender::new(&board.node, index),
+            sender: Sender::new(&pool.node, index),
             block: BlockWriter::new(block_capacity),
-            duty: Duty { index, usual_lanes, other_lanes, has_assignment: false },
+            assignment: LaneAssignment { index, usual_lanes, other_lanes, has_announced_work: false },
         };
-        Box::new(ScheduledWorker { station, service: create_service(&board.node), board: board.clone() })
+        Box::new(ScheduledWorker { context, service: create_service(&pool.node), pool: pool.clone() })
     };
-    (0..board.node.worker_count).map(create_worker).collect()
+    (0..pool.node.worker_count).map(create_worker).collect()
 }
 
 impl<S: Service> ScheduledWorker<S> {
     /// Returns the time of the next timer if there was nothing to do.
     fn serve_next(&mut self, now: Time, host: &mut dyn Host) -> Result<(), Time> {
-        let Self { station, service, board } = self;
+        let Self { context, service, pool } = self;
         if let Some(lane_index) = service.find_unfinished_lane() {
-            service.serve_lane(station, lane_index, now, host);
+            service.serve_lane(context, lane_index, now, host);
             return Ok(());
         }
-        let mut wake_at = request_overdue_work(board, now);
-        for position in 0..board.lanes.len() {
-            let Duty { usual_lanes, other_lanes, .. } = &station.duty;
+        let mut wake_at = request_overdue_work(pool, now);
+        for position in 0..pool.lanes.len() {
+            let LaneAssignment { usual_lanes, other_lanes, .. } = &context.assignment;
             let lane_index =
                 usual_lanes.get(position).copied().unwrap_or_else(|| other_lanes[position - usual_lanes.len()]);
-            let (lane, attended_until) = (&board.lanes[lane_index], board.get_attended_time(lane_index));
-            if position >= usual_lanes.len() && now < attended_until {
-                wake_at = wake_at.min(attended_until);
+            let (lane, lease_expires_at) = (&pool.lanes[lane_index], pool.get_lease_expiry(lane_index));
+            if position >= usual_lanes.len() && now < lease_expires_at {
+                wake_at = wake_at.min(lease_expires_at);
             } else if lane.is_locked() {
-                station.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
-            } else if service.serve_lane(station, lane_index, now, host) {
+                context.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
+            } else if service.serve_lane(context, lane_index, now, host) {
                 return Ok(());
             } else {
                 wake_at = wake_at.min(lane.wake_at.load(Relaxed));
             }
         }
-        service.serve_background(station, now, host).map_err(|background_at| background_at.min(wake_at))
+        service.serve_background(context, now, host).map_err(|background_at| background_at.min(wake_at))
     }
 }
 
 /// Marks the lanes whose work another worker has held for too long. Returns when to look again.
-fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
+fn request_overdue_work<State>(pool: &WorkerPool<State>, now: Time) -> Time {
     let mut wake_at = Time::MAX;
-    for attendance in &board.attendances {
-        let overdue_at = attendance.overdue_at.load(Relaxed);
-        if now >= overdue_at && attendance.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok()
-        {
-            let lane = &board.lanes[attendance.lane_index.load(Relaxed)];
+    for lease in &pool.leases {
+        let overdue_at = lease.overdue_at.load(Relaxed);
+        if now >= overdue_at && lease.overdue_at.compare_exchange(overdue_at, Time::MAX, Relaxed, Relaxed).is_ok() {
+            let lane = &pool.lanes[lease.lane_index.load(Relaxed)];
             lane.needs_repeat.fetch_or(lane.repeat_budget.try_spend_token(now), Relaxed);
         }
         wake_at = wake_at.min(overdue_at);
@@ -187,18 +190,18 @@ fn request_overdue_work<State>(board: &Board<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
-        let attended_until = &self.board.attendances[self.station.duty.index].attended_until;
-        let renewed_until = now + self.board.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
-        if renewed_until > attended_until.load(Relaxed) + ATTENDANCE_INTERVAL {
-            attended_until.store(renewed_until, Relaxed);
+        let lease_expires_at = &self.pool.leases[self.context.assignment.index].expires_at;
+        let renewed_until = now + self.pool.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
+        if renewed_until > lease_expires_at.load(Relaxed) + LEASE_RENEWAL_INTERVAL {
+            lease_expires_at.store(renewed_until, Relaxed);
         }
         let result = self.serve_next(now, host);
-        let duty = &mut self.station.duty;
-        if duty.has_assignment && self.service.find_unfinished_lane().is_none() {
-            duty.has_assignment = false;
-            self.board.attendances[duty.index].overdue_at.store(Time::MAX, Relaxed);
+        let assignment = &mut self.context.assignment;
+        if assignment.has_announced_work && self.service.find_unfinished_lane().is_none() {
+            assignment.has_announced_work = false;
+            self.pool.leases[assignment.index].overdue_at.store(Time::MAX, Relaxed);
         }
-        let throttled_until = self.station.inbox.throttled_until.take();
+        let throttled_until = self.context.inbox.throttled_until.take();
         match result {
             Ok(()) => Poll::Busy,
             Err(wake_at) => Poll::Idle {

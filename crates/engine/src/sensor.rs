@@ -3,7 +3,7 @@
 use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::link::Datagram;
-use crate::schedule::{Service, Station, create_workers};
+use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_protocol::{FRAME_PERIODS, allocate_vector};
 use quorumloop_wire::{
@@ -130,13 +130,13 @@ impl Service for SensorService {
 
     fn serve_lane(
         &mut self,
-        station: &mut Station<SensorShard>,
+        context: &mut WorkerContext<SensorShard>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
     ) -> bool {
-        let Station { board, inbox, sender, block, duty } = station;
-        let (node, lane, timing) = (&board.node, &board.lanes[lane_index], board.node.cluster.settings.timing);
+        let WorkerContext { pool, inbox, sender, block, assignment } = context;
+        let (node, lane, timing) = (&pool.node, &pool.lanes[lane_index], pool.node.cluster.settings.timing);
         let links = host.poll_links(lane.shard.id);
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {
             return false;
@@ -159,7 +159,7 @@ impl Service for SensorService {
                 block.push_record(&Record::Frame { sample, recipients })
             });
             // A repeat must reach the replicas before they declare the frames absent, at Δ.
-            duty.announce_work(board, lane_index, clock.monotonic + timing.delay_bound_ns * 5 / 8);
+            assignment.announce_work(pool, lane_index, clock.monotonic + timing.delay_bound_ns * 5 / 8);
         } else if is_repeat && period == state.sampled_period {
             self.encode_frames(node, &lane.shard, &state, |_| ());
         }

@@ -31,5 +31,5 @@ pub struct SimulatedActuator;
 
 impl ActuatorDevice for SimulatedActuator {
     fn apply_setpoints(&mut self, _period: Period, _setpoints: &[f32]) {}
-    fn signal_miss(&mut self, _period: Period, _safe_setpoints: &[f32]) {}
+    fn signal_miss(&mut self, _period: Period, _held_setpoints: &[f32]) {}
 }

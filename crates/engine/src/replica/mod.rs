@@ -8,7 +8,7 @@ mod steps;
 
 use crate::budget::Budget;
 use crate::lane::Lane;
-use crate::schedule::{Service, Station, create_workers};
+use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use outbox::Outbox;
 pub(crate) use outbox::VisitEffects;
@@ -120,23 +120,23 @@ enum Task {
 impl ReplicaService {
     fn visit_lane(
         &mut self,
-        station: &mut Station<ReplicaShard>,
+        context: &mut WorkerContext<ReplicaShard>,
         lane_index: usize,
         purpose: Purpose,
         host: &mut dyn Host,
     ) {
         self.unfinished_lane = None;
-        let Some((task, caused_at)) = self.advance_lane(station, lane_index, purpose, host) else {
+        let Some((task, caused_at)) = self.advance_lane(context, lane_index, purpose, host) else {
             self.steps.clear();
             return self.verifier.clear();
         };
-        let Station { board, sender, duty, .. } = station;
-        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        let WorkerContext { pool, sender, assignment, .. } = context;
+        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let clock = host.read_clock();
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
-        duty.announce_work(board, lane_index, clock.monotonic + timeout);
+        assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
         if self.is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
-            duty.leave_lanes(board, host);
+            assignment.release_lease(pool, host);
         } else if self.steps.is_slow() {
             host.wake_workers();
         }
@@ -170,14 +170,14 @@ impl ReplicaService {
     /// The part of a visit that needs the lock. Returns the task taken and the cause time of the new messages.
     fn advance_lane(
         &mut self,
-        station: &mut Station<ReplicaShard>,
+        context: &mut WorkerContext<ReplicaShard>,
         lane_index: usize,
         purpose: Purpose,
         host: &mut dyn Host,
     ) -> Option<(Task, Time)> {
         let Self { outbox, steps, verifier, batch, .. } = self;
-        let Station { board, inbox, block, .. } = station;
-        let (node, lane) = (&board.node, &board.lanes[lane_index]);
+        let WorkerContext { pool, inbox, block, .. } = context;
+        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         verifier.verify_signature_batches(node, lane, inbox, host);
 
         let (mut state, clock) = lane.lock_state(host)?;
@@ -222,12 +222,16 @@ impl ReplicaService {
     }
 
     /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
-    fn find_background_work(&mut self, station: &Station<ReplicaShard>, now: Time) -> Result<(usize, Purpose), Time> {
-        let (board, duty) = (&*station.board, &station.duty);
+    fn find_background_work(
+        &mut self,
+        context: &WorkerContext<ReplicaShard>,
+        now: Time,
+    ) -> Result<(usize, Purpose), Time> {
+        let (pool, assignment) = (&*context.pool, &context.assignment);
         // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
         let is_finished =
-            duty.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
-        let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !board.lanes[*index].is_locked());
+            assignment.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
+        let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_locked());
         let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
         let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
         if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
@@ -236,11 +240,11 @@ impl ReplicaService {
         let candidate_lane =
             backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|x| x.0);
         if let Some(lane_index) =
-            candidate_lane.filter(|_| is_finished && self.start_speculation(board.node.worker_count))
+            candidate_lane.filter(|_| is_finished && self.start_speculation(pool.node.worker_count))
         {
             return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
         }
-        let lanes = duty.get_open_lanes(board, now).filter(|&index| !board.lanes[index].is_locked());
+        let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !pool.lanes[index].is_locked());
         match lanes.map(|index| (self.shared.backlogs[index].background_at.load(Relaxed), index)).min() {
             Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
             next => Err(next.map_or(slow_step_at, |(background_at, _)| background_at.min(slow_step_at))),
@@ -254,18 +258,18 @@ impl Service for ReplicaService {
 
     fn serve_lane(
         &mut self,
-        station: &mut Station<ReplicaShard>,
+        context: &mut WorkerContext<ReplicaShard>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
     ) -> bool {
         self.stop_speculation();
-        let lane = &station.board.lanes[lane_index];
+        let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        let has_read = station.inbox.receive_datagrams(&station.board.node, lane, links, now, host);
+        let has_read = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
         let has_work = has_read || lane.is_due(now) || self.unfinished_lane.is_some();
         if has_work {
-            self.visit_lane(station, lane_index, Purpose::Urgent, host);
+            self.visit_lane(context, lane_index, Purpose::Urgent, host);
         }
         has_work
     }
@@ -276,16 +280,16 @@ impl Service for ReplicaService {
 
     fn serve_background(
         &mut self,
-        station: &mut Station<ReplicaShard>,
+        context: &mut WorkerContext<ReplicaShard>,
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
-        let (lane_index, purpose) = self.find_background_work(station, now)?;
+        let (lane_index, purpose) = self.find_background_work(context, now)?;
         // Timers may expire during any visit, and the rules require that all pending input is read first.
-        let lane = &station.board.lanes[lane_index];
+        let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        station.inbox.receive_datagrams(&station.board.node, lane, links, now, host);
-        self.visit_lane(station, lane_index, purpose, host);
+        context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
+        self.visit_lane(context, lane_index, purpose, host);
         if self.unfinished_lane.is_none() {
             self.stop_speculation();
         }

@@ -39,7 +39,7 @@ impl LoopSet {
         self.0 == 0
     }
 
-    fn select(self, other: Self, is_member: bool) -> Self {
+    fn filter_by_membership(self, other: Self, is_member: bool) -> Self {
         Self(self.0 & if is_member { other.0 } else { !other.0 })
     }
 }
@@ -153,7 +153,7 @@ impl ReplicaShard {
             let estimate = self.estimates[step.loop_index];
             self.slow_loops.set_member(step.loop_index, estimate.is_slow());
             let replica = self.open_replica(step.loop_index, clock, effects);
-            replica.set_speculation(estimate.is_worth_wide_speculation());
+            replica.set_speculation(estimate.allows_wide_speculation());
             replica.complete_step(&mut step.job);
         }
         // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
@@ -251,7 +251,7 @@ impl ReplicaShard {
                     effects.record_certificate(bytes);
                     host.save_certificate(self.first_loop_id + index as LoopId, bytes)
                 });
-                self.update_pending_chores(index);
+                self.update_pending_background_work(index);
             }
             self.update_pending_step(index);
         }
@@ -269,7 +269,7 @@ impl ReplicaShard {
         }
     }
 
-    fn update_pending_chores(&mut self, index: usize) {
+    fn update_pending_background_work(&mut self, index: usize) {
         let (replica, pending) = (&self.replicas[index], &mut self.pending);
         pending.unsigned_checkpoints.set_member(index, replica.has_unsigned_checkpoint());
         for peer in 0..REPLICA_COUNT {
@@ -297,7 +297,7 @@ impl ReplicaShard {
         ];
         let slow_loops = self.slow_loops;
         let classes = classes.into_iter().filter(move |(priority, _)| *priority >= priority_min);
-        classes.flat_map(move |(_, loops)| loops.select(slow_loops, is_slow))
+        classes.flat_map(move |(_, loops)| loops.filter_by_membership(slow_loops, is_slow))
     }
 
     fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
@@ -404,7 +404,7 @@ impl ReplicaShard {
             for index in requests.filter(|&index| index >= cursor).chain(requests.filter(|&index| index < cursor)) {
                 self.replicas[index].set_clock(clock, effects);
                 self.replicas[index].answer_request(peer, effects);
-                self.update_pending_chores(index);
+                self.update_pending_background_work(index);
                 self.reply_cursors[peer] = index + 1;
                 if effects.outbox.buffers[peer].get_datagram_count() >= REPLY_DATAGRAM_COUNT {
                     break;

@@ -165,7 +165,7 @@ impl Verifier {
         node: &Node,
         shard: &Shard,
         bytes: &[u8],
-        payer: Option<&Link>,
+        charged_link: Option<&Link>,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         let certificate = Certificate::parse(bytes)?;
@@ -175,7 +175,7 @@ impl Verifier {
                 node,
                 *shard.replicas.get(signer).ok_or(DropReason::Malformed)?,
                 &root,
-                payer.map(|link| &link.verify_budget),
+                charged_link.map(|link| &link.verify_budget),
                 host,
             )?;
         }

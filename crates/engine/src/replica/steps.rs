@@ -5,7 +5,7 @@ use quorumloop_controller::StepContext;
 use quorumloop_protocol::{Settings, StepJob};
 use quorumloop_wire::Time;
 
-/// A worker looks at its links again after about this much execution.
+/// The expected execution time at which a batch is full. A worker polls its links between batches.
 const BATCH_DURATION: Time = 20_000;
 const BATCH_SIZE: usize = 32;
 /// Claiming a step and returning its result costs about this much.
@@ -25,7 +25,7 @@ impl StepEstimate {
         self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
     }
 
-    pub fn is_worth_wide_speculation(&self) -> bool {
+    pub fn allows_wide_speculation(&self) -> bool {
         self.duration > SHORT_STEP_DURATION
     }
 
