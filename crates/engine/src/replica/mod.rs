@@ -1,6 +1,7 @@
 //! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
 //! and then sends, signs or executes without the lock.
 
+mod loop_set;
 mod outbox;
 mod shard;
 mod signatures;

@@ -1,6 +1,6 @@
 //! Turns the effects of a visit into datagrams and records.
 
-use super::shard::LoopSet;
+use super::loop_set::LoopSet;
 use crate::lane::Lane;
 use crate::link::Sender;
 use crate::{BlockWriter, Decision, Host, Node, Record, Role, Shard, hash_state, truncate_digest};

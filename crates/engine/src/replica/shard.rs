@@ -1,6 +1,7 @@
 //! The replicas of one shard: everything that a visit does while it holds the lock.
 
 use super::Backlog;
+use super::loop_set::LoopSet;
 use super::outbox::VisitEffects;
 use super::signatures::Verifier;
 use super::steps::{StepBatch, StepEstimate};
@@ -18,42 +19,6 @@ use std::sync::atomic::Ordering::Relaxed;
 const DEFERRAL_COUNT_MAX: u32 = 64;
 /// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
 const REPLY_DATAGRAM_COUNT: usize = 12;
-
-/// Bit `i` represents loop `i` of a shard.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct LoopSet(u64);
-
-impl LoopSet {
-    pub const EMPTY: Self = Self(0);
-
-    #[inline]
-    pub fn set_member(&mut self, index: usize, is_member: bool) {
-        self.0 = self.0 & !(1 << index) | u64::from(is_member) << index;
-    }
-
-    fn contains(self, index: usize) -> bool {
-        self.0 >> index & 1 == 1
-    }
-
-    fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    fn filter_by_membership(self, other: Self, is_member: bool) -> Self {
-        Self(self.0 & if is_member { other.0 } else { !other.0 })
-    }
-}
-
-impl Iterator for LoopSet {
-    type Item = usize;
-
-    #[inline]
-    fn next(&mut self) -> Option<usize> {
-        let index = (self.0 != 0).then(|| self.0.trailing_zeros() as usize);
-        self.0 &= self.0.wrapping_sub(1);
-        index
-    }
-}
 
 /// Which loops have which work, so that a visit touches only those.
 #[derive(Default)]

@@ -1,0 +1,176 @@
+//! What nodes record about their own actions. The checker, the metrics and the alarms all derive from these records.
+
+mod reader;
+mod writer;
+
+pub use reader::Block;
+pub use writer::BlockWriter;
+
+use quorumloop_protocol::{Milestones, RestartCause};
+use quorumloop_wire::{
+    CheckpointId, Digest, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
+};
+
+/// The interval at which a node records evidence that its peers are working.
+pub const WITNESS_PERIODS: Period = 8;
+
+/// Setpoints are little-endian `f32`. Times are on the recording node's shared clock.
+#[derive(Clone, Copy, Debug)]
+pub enum Record<'a> {
+    /// A sensor node sent this frame. A later record overrides an earlier one for its recipients.
+    Frame {
+        sample: Sample<'a>,
+        recipients: ReplicaSet,
+    },
+    /// A replica offered this operator command as input. The values are its frame.
+    Command(Sample<'a>),
+    /// A replica executed a decided slot, at the block's time.
+    Decision(Decision<'a>),
+    /// An actuator node verified this [`SignedBatch`](quorumloop_wire::SignedBatch) of outputs.
+    Votes {
+        replica: usize,
+        payload: &'a [u8],
+    },
+    /// `delay` is the time from the block's clock reading to the application.
+    Applied {
+        loop_id: LoopId,
+        epoch: Epoch,
+        period: Period,
+        voters: ReplicaSet,
+        delay: Time,
+        setpoints: &'a [u8],
+    },
+    /// `setpoints` are the values held.
+    Missed {
+        loop_id: LoopId,
+        first_period: Period,
+        period_count: i64,
+        setpoints: &'a [u8],
+    },
+    /// A replica replaced its state by that of this [`Certificate`](quorumloop_wire::Certificate).
+    Installed {
+        certificate: &'a [u8],
+    },
+    /// A replica's newest certificate, about once a second. Re-execution starts there if earlier records are missing.
+    Certified {
+        certificate: &'a [u8],
+    },
+    Rejoined {
+        loop_id: LoopId,
+        checkpoint_period: Period,
+        signers: ReplicaSet,
+    },
+    Restarted {
+        loop_id: LoopId,
+        cause: RestartCause,
+    },
+    Stalled {
+        loop_id: LoopId,
+        last_period: Period,
+        voters: ReplicaSet,
+    },
+    /// A datagram was handled, at the block's time, more than the delay bound after what caused it.
+    LateHop {
+        peer: NodeId,
+        caused_at: Time,
+    },
+    /// Datagrams or messages of one link were dropped since the last such record.
+    Dropped {
+        peer: NodeId,
+        reason: DropReason,
+        count: u32,
+    },
+    /// A worker repeated the shard's work because another had held it for too long.
+    Repeated,
+    /// An authentic datagram of `peer` was accepted. Recorded once per link and [`WITNESS_PERIODS`].
+    Heard {
+        peer: NodeId,
+    },
+    /// An actuator node no longer needed this batch of outputs, so it checked only the MAC. Recorded in one period of
+    /// every [`WITNESS_PERIODS`], so that the slower replicas can be judged too.
+    SurplusVotes {
+        replica: usize,
+        payload: &'a [u8],
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Decision<'a> {
+    pub loop_id: LoopId,
+    pub position: CheckpointId,
+    pub period: Period,
+    /// From [`truncate_digest`]; 0 if the frame is absent.
+    pub frames: [u64; SOURCE_COUNT_MAX],
+    pub setpoints: &'a [u8],
+    /// From [`hash_state`].
+    pub state_hash: u64,
+    /// The replica was voting and signed these setpoints.
+    pub is_output: bool,
+    pub was_candidate: bool,
+    pub execution_count: u8,
+    pub milestones: Milestones,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DropReason {
+    Unauthenticated,
+    Malformed,
+    /// For an epoch, slot, period or ballot that the node does not store.
+    OutOfRange,
+    InvalidSignature,
+    /// The peer exceeded its limit of signatures.
+    OverBudget,
+    /// Another worker held the shard for too long.
+    ShardLocked,
+    /// The send buffer was full.
+    Overflow,
+    /// It waited in the socket while the node was stopped.
+    Backlog,
+    ControllerDiffers,
+    TimingDiffers,
+    PlacementDiffers,
+}
+
+impl DropReason {
+    pub const ALL: [Self; 11] = [
+        Self::Unauthenticated,
+        Self::Malformed,
+        Self::OutOfRange,
+        Self::InvalidSignature,
+        Self::OverBudget,
+        Self::ShardLocked,
+        Self::Overflow,
+        Self::Backlog,
+        Self::ControllerDiffers,
+        Self::TimingDiffers,
+        Self::PlacementDiffers,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Unauthenticated => "unauthenticated",
+            Self::Malformed => "malformed",
+            Self::OutOfRange => "out_of_range",
+            Self::InvalidSignature => "invalid_signature",
+            Self::OverBudget => "over_budget",
+            Self::ShardLocked => "shard_locked",
+            Self::Overflow => "overflow",
+            Self::Backlog => "backlog",
+            Self::ControllerDiffers => "controller_differs",
+            Self::TimingDiffers => "timing_differs",
+            Self::PlacementDiffers => "placement_differs",
+        }
+    }
+}
+
+/// The first 8 bytes of a digest. Printed as 16 hexadecimal digits, they are a prefix of the digest.
+#[inline]
+pub fn truncate_digest(digest: &Digest) -> u64 {
+    u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 20 bytes"))
+}
+
+/// A fast hash that identifies a state in a recording. It detects faults, not forgery.
+#[inline]
+pub fn hash_state(state: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(state)
+}
