@@ -199,7 +199,8 @@ fn a_rotated_recording_stays_within_its_budget_and_replays() {
 fn each_mistake_at_start_up_gets_one_line() {
     let site = Site::new(1);
     let subnet = &site.subnet;
-    let _tcp = [format!("{subnet}.1:7400"), format!("{subnet}.2:7401")].map(|x| TcpListener::bind(x).unwrap());
+    let _tcp =
+        [format!("{subnet}.1:7400"), format!("{subnet}.2:7401")].map(|address| TcpListener::bind(address).unwrap());
     let _udp = UdpSocket::bind(format!("{subnet}.3:7400")).unwrap();
     for (arguments, expected) in [
         ("replica replica0", ".1:7400 for management: Address already in use"),

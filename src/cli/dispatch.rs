@@ -80,7 +80,9 @@ impl DispatchArguments {
         Ok(Command {
             sequence: self.sequence.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64),
             activation_period,
-            expiry_period: self.duration_ms.map_or(Period::MAX, |x| activation_period.saturating_add(count_periods(x))),
+            expiry_period: self
+                .duration_ms
+                .map_or(Period::MAX, |duration_ms| activation_period.saturating_add(count_periods(duration_ms))),
             values: order_values(&self.values, fields)?,
             fallback: fallback.transpose()?,
         })

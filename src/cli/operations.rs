@@ -117,7 +117,8 @@ pub fn show_status(arguments: StatusArguments, registry: &Registry) -> Result<Ex
 pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
     let node = configuration.get_node_by_name(&arguments.name)?;
-    let [peer_timeout, duration] = [arguments.wait_s, arguments.duration_s].map(|x| Duration::from_secs(x.into()));
+    let [peer_timeout, duration] =
+        [arguments.wait_s, arguments.duration_s].map(|time_s| Duration::from_secs(time_s.into()));
     eprintln!("Measuring. Each peer must run preflight or its node within {peer_timeout:?}.");
     let findings = run_preflight(&configuration, node, &PreflightOptions { peer_timeout, duration })?;
     println!("{findings}");

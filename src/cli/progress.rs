@@ -24,8 +24,9 @@ impl<'a> ProgressDisplay<'a> {
         let Some(elapsed) = elapsed.map(|elapsed| elapsed.min(self.scenario.duration)) else { return };
         let (erase, interval, ending) =
             if self.is_terminal { ("\r\x1b[K", SECOND / 10, "") } else { ("", SECOND, "\n") };
-        for fault in
-            self.scenario.faults[self.announced_fault_count..].iter().take_while(|x| x.interval.start <= elapsed)
+        for fault in self.scenario.faults[self.announced_fault_count..]
+            .iter()
+            .take_while(|fault| fault.interval.start <= elapsed)
         {
             let target = fault.node.map_or("network".into(), get_node_name);
             eprintln!(

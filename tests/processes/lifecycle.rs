@@ -76,7 +76,10 @@ fn killing_the_launcher_ends_every_process_and_leaves_no_report() {
 fn two_runs_share_a_machine() {
     let workspaces = [(); 2].map(|()| Workspace::new(2000, &[]));
     let outcomes = std::thread::scope(|scope| {
-        workspaces.each_ref().map(|workspace| scope.spawn(|| workspace.run_scenario())).map(|x| x.join().unwrap())
+        workspaces
+            .each_ref()
+            .map(|workspace| scope.spawn(|| workspace.run_scenario()))
+            .map(|thread| thread.join().unwrap())
     });
     for outcome in outcomes {
         outcome.expect_service_after(1000, 0..4);

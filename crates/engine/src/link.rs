@@ -88,7 +88,9 @@ impl Inbox {
     #[cold]
     fn discard_backlog<State>(&mut self, lane: &Lane<State>, link: &Link, host: &mut dyn Host) {
         let receptions = std::iter::from_fn(|| host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes));
-        let counts = receptions.take(DISCARD_READ_COUNT_MAX).map(|x| x.size.div_ceil(x.segment_size.max(1)) as u32);
+        let counts = receptions
+            .take(DISCARD_READ_COUNT_MAX)
+            .map(|reception| reception.size.div_ceil(reception.segment_size.max(1)) as u32);
         lane.count_drops(link, DropReason::Backlog, counts.sum());
     }
 

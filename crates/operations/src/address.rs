@@ -22,7 +22,8 @@ pub(crate) fn split_address(text: &str) -> Result<(String, Option<u16>)> {
         }
         None => (text, None),
     };
-    let is_name = !host.is_empty() && host.chars().all(|x| x.is_ascii_alphanumeric() || "-._".contains(x));
+    let is_name = !host.is_empty()
+        && host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character));
     let is_valid = parse_ip(host).map_or(is_name, |ip| !ip.is_unspecified() && !ip.is_multicast());
     ensure!(is_valid, "address {text:?} does not name one host");
     Ok((parse_ip(host).map_or_else(|| host.to_lowercase(), |ip| ip.to_string()), port))
@@ -48,7 +49,9 @@ impl Address {
     /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
     pub fn resolve_host(&self) -> Result<SocketAddr> {
         let addresses = (&*self.host, self.port).to_socket_addrs().with_context(|| format!("cannot resolve {self}"))?;
-        addresses.min_by_key(|x| (x.ip().is_loopback(), x.ip())).with_context(|| format!("{self} has no IP address"))
+        addresses
+            .min_by_key(|address| (address.ip().is_loopback(), address.ip()))
+            .with_context(|| format!("{self} has no IP address"))
     }
 }
 

@@ -124,6 +124,9 @@ pub fn send_requests<R: Request<Response: Send> + Sync>(
     std::thread::scope(|scope| {
         let chunks = nodes.chunks(nodes.len().div_ceil(CLIENT_THREAD_COUNT).max(1));
         let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || send_chunk(chunk))).collect();
-        threads.into_iter().flat_map(|x| x.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     })
 }

@@ -18,7 +18,8 @@ fn replace_string(item: &mut Item, text: String) {
 pub fn replace_replica(configuration: &Configuration, name: &str, address: Option<&str>) -> Result<PathBuf> {
     let (node, secret_key) = (configuration.get_node_by_name(name)?, draw_secret_key()?);
     ensure!(node.kind == NodeKind::Replica, "the kind of {name} is {}, expected replica", node.kind);
-    let index = configuration.nodes[..usize::from(node.id)].iter().filter(|x| x.kind == NodeKind::Replica).count();
+    let index =
+        configuration.nodes[..usize::from(node.id)].iter().filter(|other| other.kind == NodeKind::Replica).count();
     let mut document: DocumentMut = configuration.text.parse()?;
     let table = &mut document["replica"][index];
     replace_string(&mut table["public_key"], format_public_key(&secret_key.derive_public_key()));

@@ -149,7 +149,11 @@ impl SharedSettings {
     }
 
     pub fn describe_differences(&self, expected: &Self) -> impl Iterator<Item = String> {
-        let pairs = self.list_settings().into_iter().zip(expected.list_settings()).filter(|(x, y)| x.1 != y.1);
+        let pairs = self
+            .list_settings()
+            .into_iter()
+            .zip(expected.list_settings())
+            .filter(|((_, value, _), (_, expected, _))| value != expected);
         pairs.map(|((name, value, _), (_, expected, _))| format!("its {name} is {value}, expected {expected}"))
     }
 

@@ -84,7 +84,9 @@ pub fn start_server(
             let (listener, serve_connection) = &*shared;
             for stream in listener.incoming() {
                 let connection = stream.and_then(|stream| Connection::new(stream, Instant::now() + CONNECTION_TIMEOUT));
-                if let Err(error) = connection.map_err(Into::into).and_then(|mut x| serve_connection(&mut x)) {
+                if let Err(error) =
+                    connection.map_err(Into::into).and_then(|mut connection| serve_connection(&mut connection))
+                {
                     tracing::debug!("a {name} connection failed: {error:#}");
                 }
                 std::thread::sleep(CONNECTION_INTERVAL);

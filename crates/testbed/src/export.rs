@@ -39,7 +39,9 @@ pub fn export_directory(
     }
     let printer = Printer { setup: &setup, periods: 0..0, output: BufWriter::with_capacity(1 << 16, output) };
     match (Exporter { printer, loops: states }).export_entries(directory) {
-        Err(error) if error.downcast_ref::<io::Error>().is_some_and(|x| x.kind() == io::ErrorKind::BrokenPipe) => {
+        Err(error)
+            if error.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) =>
+        {
             Ok(())
         }
         result => result,

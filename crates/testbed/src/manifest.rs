@@ -149,7 +149,8 @@ impl Setup {
     }
 
     pub fn get_node_name(&self, node: NodeId) -> String {
-        let name = self.manifest.deployment.as_ref().and_then(|x| x.node_names.get(usize::from(node)));
+        let name =
+            self.manifest.deployment.as_ref().and_then(|deployment| deployment.node_names.get(usize::from(node)));
         name.cloned().unwrap_or_else(|| get_node_name(node))
     }
 
@@ -175,7 +176,8 @@ impl Setup {
             Some(deployment) => deployment.shards.clone(),
             None => place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
         };
-        let loop_count = shards.iter().try_fold(0, |start, x| (x.loops.start == start).then_some(x.loops.end));
+        let loop_count =
+            shards.iter().try_fold(0, |start, shard| (shard.loops.start == start).then_some(shard.loops.end));
         ensure!(
             loop_count == Some(scenario.loop_count as LoopId),
             "{FILE_NAME}: the shards do not hold the loops in order"

@@ -298,6 +298,9 @@ impl fmt::Display for Report {
         if self.unverified_count > 0 {
             write!(formatter, " ({} checks lacked their records)", self.unverified_count)?;
         }
-        self.violations.iter().take(SUMMARY_VIOLATION_COUNT).try_for_each(|x| write!(formatter, "\n  {x}"))
+        self.violations
+            .iter()
+            .take(SUMMARY_VIOLATION_COUNT)
+            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
     }
 }

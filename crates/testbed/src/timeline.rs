@@ -39,7 +39,8 @@ pub fn plan_process_actions(scenario: &Scenario) -> Vec<(Time, NodeId, ProcessAc
                 actions.extend([(start, node, ProcessAction::Kill), (start, node, ProcessAction::Start(disk))])
             }
             FaultKind::Pause => {
-                let mut pauses = scenario.faults.iter().filter(|x| x.kind == FaultKind::Pause && x.node == fault.node);
+                let mut pauses =
+                    scenario.faults.iter().filter(|other| other.kind == FaultKind::Pause && other.node == fault.node);
                 let resume =
                     (!pauses.any(|other| other.interval.contains(&end))).then_some((end, node, ProcessAction::Resume));
                 actions.extend([(start, node, ProcessAction::Pause)].into_iter().chain(resume));

@@ -40,7 +40,7 @@ proptest! {
     ) {
         let input = Input { period, frames: frames.each_ref().map(Vec::as_slice) };
         let value = input.compute_value();
-        let mut history = History { observation: value, commit: commit_ballot.map(|x| (x, value)), ..History::default() };
+        let mut history = History { observation: value, commit: commit_ballot.map(|ballot| (ballot, value)), ..History::default() };
         for (period, frames) in (1..).zip(&prepared_frames) {
             let value = Input { period, frames: frames.each_ref().map(Vec::as_slice) }.compute_value();
             prop_assert!(history.prepared.record_prepare(ballot, &value));

@@ -82,7 +82,7 @@ pub fn create_replica_workers<'a>(
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
             let certificate = load_certificate(loop_id);
             if let Some(bytes) =
-                certificate.filter(|x| verifier.verify_certificate(&node, shard, x, None, host).is_ok())
+                certificate.filter(|bytes| verifier.verify_certificate(&node, shard, bytes, None, host).is_ok())
             {
                 // A certificate of another controller has another size. The peers then supply the state.
                 _ = replica.store_certificate(bytes);
@@ -239,7 +239,7 @@ impl ReplicaService {
             return Ok((slow_lane_index, Purpose::SlowStep(Priority::Decided)));
         }
         let candidate_lane =
-            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|x| x.0);
+            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|(index, _)| index);
         if let Some(lane_index) =
             candidate_lane.filter(|_| is_finished && self.start_speculation(pool.node.worker_count))
         {

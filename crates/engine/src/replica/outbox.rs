@@ -69,8 +69,9 @@ impl<'a> VisitEffects<'a> {
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
     pub fn record_certificate(&mut self, certificate: &[u8]) {
         let checkpoint = certificate.get(..Checkpoint::ENCODED_SIZE).and_then(|bytes| Checkpoint::parse(bytes).ok());
-        let get_phase =
-            |x: Checkpoint| (x.period / CHECKPOINT_PERIODS + i64::from(x.loop_id)) % RECORDED_CHECKPOINT_STRIDE;
+        let get_phase = |checkpoint: Checkpoint| {
+            (checkpoint.period / CHECKPOINT_PERIODS + i64::from(checkpoint.loop_id)) % RECORDED_CHECKPOINT_STRIDE
+        };
         if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0) {
             self.block.push_record(&Record::Certified { certificate });
         }

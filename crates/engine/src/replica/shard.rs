@@ -247,9 +247,10 @@ impl ReplicaShard {
     fn update_pending_step(&mut self, index: usize) {
         let (priority, pending) = (self.replicas[index].get_step_priority(), &mut self.pending);
         pending.decided_steps.set_member(index, priority == Some(Priority::Decided));
-        pending
-            .likely_steps
-            .set_member(index, priority.is_some_and(|x| (Priority::Observed..Priority::Decided).contains(&x)));
+        pending.likely_steps.set_member(
+            index,
+            priority.is_some_and(|priority| (Priority::Observed..Priority::Decided).contains(&priority)),
+        );
         pending.alternative_steps.set_member(index, priority == Some(Priority::Alternative));
     }
 
@@ -400,8 +401,8 @@ impl ReplicaShard {
             self.decided_periods.iter().enumerate().filter(|(index, _)| !self.slow_loops.contains(*index));
         let decided_period = quick_periods.map(|(_, &period)| period).min().unwrap_or(Period::MAX - 1);
         backlog.busy_from.store(self.timing.get_tick(decided_period + 1) - clock.get_offset(), Relaxed);
-        let is_ready =
-            self.has_waiting_step(false, Priority::Alternative) || pending.certificates.iter().any(|x| !x.is_empty());
+        let is_ready = self.has_waiting_step(false, Priority::Alternative)
+            || pending.certificates.iter().any(|loops| !loops.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };
         let background_at = (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at, Time::min);
         backlog.background_at.store(if is_ready { Time::MIN } else { background_at }, Relaxed);

@@ -119,7 +119,7 @@ impl Verifier {
         for (index, statement) in batch.get_statements().enumerate() {
             let checkpoint = Checkpoint::parse(statement)?;
             let loop_index = shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
-            if self.signatures.iter().rev().take_while(|x| x.signer == signer).count()
+            if self.signatures.iter().rev().take_while(|signature| signature.signer == signer).count()
                 == SIGNATURE_COUNT_MAX / REPLICA_COUNT
             {
                 return Err(DropReason::OverBudget);

@@ -67,7 +67,8 @@ impl Host for TestHost<'_> {
     }
 
     fn poll_links(&mut self, _: ShardId) -> LinkSet {
-        let has_datagrams = |peer| self.world.links.get(&(peer, self.node_id)).is_some_and(|x| !x.queue.is_empty());
+        let has_datagrams =
+            |peer| self.world.links.get(&(peer, self.node_id)).is_some_and(|link| !link.queue.is_empty());
         let peers = self.shard.get_peers(self.node_id).into_iter().enumerate();
         peers.map(|(index, peer)| LinkSet::from(has_datagrams(peer)) << index).sum()
     }
@@ -180,7 +181,9 @@ impl TestCluster {
         measure(|| {
             for _ in 0..period_count * TIMING.period_ns / POLL_INTERVAL {
                 self.world.now += POLL_INTERVAL;
-                for (node_id, workers) in (0..).zip(&mut self.workers).filter(|x| faults.paused != Some(x.0)) {
+                for (node_id, workers) in
+                    (0..).zip(&mut self.workers).filter(|&(node_id, _)| faults.paused != Some(node_id))
+                {
                     let host =
                         &mut TestHost { node_id, shard: &self.cluster.shards[0], world: &mut self.world, faults };
                     workers.iter_mut().for_each(|worker| while worker.poll(host) == Poll::Busy {});

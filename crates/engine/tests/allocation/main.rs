@@ -19,7 +19,8 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
     let cluster = &mut TestCluster::new();
     let is_applied = |record: &Record| matches!(record, Record::Applied { .. });
     let is_installed = |record: &Record| matches!(record, Record::Installed { .. });
-    let is_restarted = |expected| move |x: &Record| matches!(x, Record::Restarted { cause, .. } if *cause == expected);
+    let is_restarted =
+        |expected| move |record: &Record| matches!(record, Record::Restarted { cause, .. } if *cause == expected);
     let has_recovered = |record: &Record| matches!(record, Record::Decision(x) if x.milestones.needed_recovery);
 
     // The cold start, with its new epoch, and the steady state with its checkpoints.
@@ -28,7 +29,9 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
 
     let lose_frames = |sender, recipient| sender == SENSORS && recipient != 0 || sender == 3;
     run_phase(cluster, 20, Faults { is_lost: lose_frames, ..Faults::default() }, has_recovered);
-    run_phase(cluster, 50, Faults { has_noise: true, ..Faults::default() }, |x| matches!(x, Record::Dropped { .. }));
+    run_phase(cluster, 50, Faults { has_noise: true, ..Faults::default() }, |record| {
+        matches!(record, Record::Dropped { .. })
+    });
 
     run_phase(cluster, 80, Faults { paused: Some(1), ..Faults::default() }, is_applied);
     run_phase(cluster, 20, Faults::default(), is_installed);
@@ -46,10 +49,12 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
     run_phase(cluster, 20, Faults::default(), is_restarted(RestartCause::ClockSteppedBack));
 
     let lose_votes = |_, recipient| recipient == ACTUATOR;
-    run_phase(cluster, 5, Faults { is_lost: lose_votes, ..Faults::default() }, |x| matches!(x, Record::Missed { .. }));
+    run_phase(cluster, 5, Faults { is_lost: lose_votes, ..Faults::default() }, |record| {
+        matches!(record, Record::Missed { .. })
+    });
     let split_replicas = |sender, recipient| sender < 4 && recipient < 4 && sender % 2 != recipient % 2;
-    run_phase(cluster, 140, Faults { is_lost: split_replicas, ..Faults::default() }, |x| {
-        matches!(x, Record::Stalled { .. })
+    run_phase(cluster, 140, Faults { is_lost: split_replicas, ..Faults::default() }, |record| {
+        matches!(record, Record::Stalled { .. })
     });
     run_phase(cluster, 60, Faults::default(), is_applied);
 }

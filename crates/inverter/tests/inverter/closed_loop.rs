@@ -93,7 +93,8 @@ fn measure_power_dip_kw(is_missed: bool, feedback: Option<[f32; 4]>) -> f32 {
     for index in 0..100 {
         run_periods(&mut site, 1, |readings| {
             if index == 0 {
-                readings[channel::FEEDBACK].copy_from_slice(feedback.as_ref().map_or(&stale_feedback, |x| &x[..]));
+                readings[channel::FEEDBACK]
+                    .copy_from_slice(feedback.as_ref().map_or(&stale_feedback, |values| &values[..]));
             }
             lowest_kw = quorumloop_controller::math::min(lowest_kw, readings[channel::ACTIVE_POWER]);
         });

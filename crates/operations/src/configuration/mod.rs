@@ -124,7 +124,10 @@ impl Configuration {
             ("controller", left.program.get_fingerprint() != right.program.get_fingerprint()),
             ("period_us", left.settings.timing.period_ns != right.settings.timing.period_ns),
             ("delay_bound_us", left.settings.timing != right.settings.timing),
-            ("the list of nodes", !self.nodes.iter().map(|x| &x.name).eq(other.nodes.iter().map(|x| &x.name))),
+            (
+                "the list of nodes",
+                !self.nodes.iter().map(|node| &node.name).eq(other.nodes.iter().map(|node| &node.name)),
+            ),
             ("the placement of loops", left.shards != right.shards),
         ];
         differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
@@ -148,11 +151,12 @@ impl Configuration {
         let nodes = list_nodes(&table)?;
         validation::check_identities(&nodes, &table.operator_public_key)?;
         let (sites, shards) = placement::place_sites(&table.site, &nodes, registration.program.get_description())?;
-        let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|x| x.public_key).collect());
+        let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|node| node.public_key).collect());
         let mode = ExecutionMode::Eager;
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
         let cluster = cluster.with_early_votes(table.early_votes);
-        let ride_through = table.ride_through.as_ref().map(|x| RideThrough::new(x, cluster.program.get_description()));
+        let ride_through =
+            table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = Cluster { ride_through: ride_through.transpose()?, ..cluster };
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {

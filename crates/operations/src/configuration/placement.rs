@@ -18,7 +18,7 @@ pub fn place_sites(
     description: &Description,
 ) -> Result<(Vec<Site>, Vec<Shard>)> {
     let node_ids: HashMap<&str, NodeId> = nodes.iter().map(|node| (&*node.name, node.id)).collect();
-    let mut replicas: Vec<_> = nodes.iter().filter(|x| x.kind == NodeKind::Replica).map(|x| x.id).collect();
+    let mut replicas: Vec<_> = nodes.iter().filter(|node| node.kind == NodeKind::Replica).map(|node| node.id).collect();
     // After this many shards, every replica node holds the same number of them.
     let cycle_length = (1..).find(|count| (count * REPLICA_COUNT).is_multiple_of(replicas.len())).unwrap_or(1);
     let (mut sites, mut shards, mut names) = (Vec::<Site>::new(), Vec::new(), HashSet::new());
@@ -57,12 +57,15 @@ pub fn place_sites(
 /// Returns the name of the sensor node of each source. A node without `sources` supplies all of them.
 fn assign_sources<'a>(site: &'a SiteTable, description: &Description) -> Result<Vec<&'a str>> {
     let known_names: Vec<_> = description.sources.iter().map(|source| source.name.clone()).collect();
-    for (sensor, name) in site.sensor.iter().flat_map(|x| x.sources.iter().flatten().map(move |name| (x, name))) {
+    for (sensor, name) in
+        site.sensor.iter().flat_map(|sensor| sensor.sources.iter().flatten().map(move |name| (sensor, name)))
+    {
         let (sensor, expected) = (&sensor.name, known_names.join(", "));
         ensure!(known_names.contains(name), "{sensor} lists the source {name:?}, expected one of: {expected}");
     }
     let find_sensor = |name: &String| {
-        let mut sensors = site.sensor.iter().filter(|x| x.sources.as_ref().is_none_or(|names| names.contains(name)));
+        let mut sensors =
+            site.sensor.iter().filter(|sensor| sensor.sources.as_ref().is_none_or(|names| names.contains(name)));
         match (sensors.next(), sensors.next()) {
             (Some(sensor), None) => Ok(&*sensor.name),
             (Some(first), Some(second)) => bail!("{} and {} both supply the source {name:?}", first.name, second.name),

@@ -17,7 +17,7 @@ pub fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInc
 
 pub fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
     // The name becomes a file name, a systemd instance name and a metric label.
-    let is_valid = table.name.chars().all(|x| x.is_ascii_alphanumeric() || "-_".contains(x));
+    let is_valid = table.name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character));
     ensure!(is_valid && (1..=64).contains(&table.name.len()), "a name must be 1 to 64 letters, digits, - or _");
     ensure!(table.name != OPERATOR_NAME, "this name is reserved for the operator's key");
     ensure!(kind == NodeKind::Sensor || table.sources.is_none(), "only a sensor node has the key `sources`");
@@ -47,7 +47,8 @@ pub fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &Publi
 pub fn check_ports(nodes: &[NodeConfiguration], cluster: &Cluster) -> Result<()> {
     // One port per shard, and one for probes.
     let count_ports = |node: &NodeConfiguration| cluster.get_shards_of(node.id).count() + 1;
-    let mut ranges: Vec<_> = nodes.iter().map(|x| (x, usize::from(x.address.port) + count_ports(x) - 1)).collect();
+    let mut ranges: Vec<_> =
+        nodes.iter().map(|node| (node, usize::from(node.address.port) + count_ports(node) - 1)).collect();
     ranges.sort_by_key(|(node, _)| &node.address);
     for (index, &(NodeConfiguration { name, address, .. }, last_port)) in ranges.iter().enumerate() {
         ensure!(last_port <= u16::MAX.into(), "{name} at {address} needs the ports up to {last_port}, above 65535");

@@ -191,5 +191,7 @@ impl Daemon {
 /// By default, loopback at the port after the node's own.
 fn resolve_metrics_address(node: &NodeConfiguration, address: SocketAddr) -> Result<SocketAddr> {
     let ip = if address.ip().is_loopback() { address.ip() } else { Ipv4Addr::LOCALHOST.into() };
-    node.metrics_address.as_ref().map_or(Ok(SocketAddr::new(ip, address.port() + 1)), |x| x.resolve_host())
+    node.metrics_address
+        .as_ref()
+        .map_or(Ok(SocketAddr::new(ip, address.port() + 1)), |configured| configured.resolve_host())
 }

@@ -51,7 +51,8 @@ pub fn dispatch_command(configuration: &Configuration, signed: &SignedCommand) -
         return Ok(Outcome::Unconfirmed { replies });
     }
     // A replica that timed out would delay every poll.
-    let responsive: Vec<_> = replicas.iter().zip(&responses).filter(|(_, x)| x.is_ok()).map(|(&x, _)| x).collect();
+    let responsive: Vec<_> =
+        replicas.iter().zip(&responses).filter(|(_, response)| response.is_ok()).map(|(&replica, _)| replica).collect();
     let effect_period = wait_for_effect(configuration, &responsive, signed, command.get_entry_periods());
     Ok(effect_period.map_or(Outcome::Unconfirmed { replies }, |period| Outcome::InEffect { period }))
 }

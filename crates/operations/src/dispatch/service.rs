@@ -25,7 +25,10 @@ pub fn add_handlers(handlers: &mut Handlers, configuration: Arc<Configuration>, 
     let status_service = service.clone();
     handlers.add_handler(move |LastCommandRequest { loop_id }| {
         let accepted = read_status(&status_service.lock_mailbox(), loop_id)?.accepted;
-        Ok(accepted.map(|x| LastCommand { frame: x.command.encode().to_vec(), effect_period: x.effect_period }))
+        Ok(accepted.map(|accepted| LastCommand {
+            frame: accepted.command.encode().to_vec(),
+            effect_period: accepted.effect_period,
+        }))
     });
     handlers.add_handler(move |signed: SignedCommand| {
         let refusal = service.submit_command(&signed).err().map(|error| format!("{error:#}"));

@@ -44,10 +44,14 @@ impl DeadlineCounter {
     }
 
     pub fn summarize_deadlines(&self, period_ns: Time, monotonic: Time) -> Deadlines {
-        let recent = self.seconds.iter().filter(|x| monotonic / 1_000_000_000 - x.index < RECENT_DURATION_S as i64);
+        let recent =
+            self.seconds.iter().filter(|second| monotonic / 1_000_000_000 - second.index < RECENT_DURATION_S as i64);
         Deadlines {
             recent_missed_count: recent.clone().map(|second| second.missed_count).sum(),
-            recent_margin_us: recent.filter_map(|second| second.latency_max).max().map(|x| (period_ns - x) / 1000),
+            recent_margin_us: recent
+                .filter_map(|second| second.latency_max)
+                .max()
+                .map(|latency| (period_ns - latency) / 1000),
             ..self.totals.clone()
         }
     }

@@ -132,11 +132,11 @@ impl Observer {
         };
         let report_shard = |state: &ShardState| {
             let count_loops =
-                |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|x| predicate(x)).count();
+                |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|votes| predicate(votes)).count();
             let count_votes = |replica: usize| VoteCounts {
-                matching_loop_count: count_loops(&|x| is_within(x.voters[replica].matched_period, timeout)),
-                contradicting_loop_count: count_loops(&|x| {
-                    is_within(x.voters[replica].contradicted_period, CONTRADICTION_TIMEOUT)
+                matching_loop_count: count_loops(&|votes| is_within(votes.voters[replica].matched_period, timeout)),
+                contradicting_loop_count: count_loops(&|votes| {
+                    is_within(votes.voters[replica].contradicted_period, CONTRADICTION_TIMEOUT)
                 }),
             };
             ShardReport {

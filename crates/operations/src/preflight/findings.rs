@@ -115,7 +115,8 @@ pub fn judge_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -> F
         let advice = "run preflight or the node there at the same time; allow its UDP ports and an MTU of 1500";
         return create_finding(subject, "no answer".into(), Some((Outcome::Fail, advice.into())));
     };
-    let [median, slow] = compute_percentiles(link.samples.iter().map(|x| x.round_trip).collect(), [50.0, 99.0]);
+    let [median, slow] =
+        compute_percentiles(link.samples.iter().map(|sample| sample.round_trip).collect(), [50.0, 99.0]);
     let (offset, lost_count) =
         (quickest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
     let measurement = format!(
@@ -149,8 +150,9 @@ impl Findings {
 
 impl fmt::Display for Findings {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let format_row =
-            |x: &Finding| [format!("{:?}", x.outcome).to_lowercase(), x.subject.clone(), x.measurement.clone()];
+        let format_row = |finding: &Finding| {
+            [format!("{:?}", finding.outcome).to_lowercase(), finding.subject.clone(), finding.measurement.clone()]
+        };
         write_table(formatter, ["RESULT", "CHECK", "MEASURED"], self.findings.iter().map(format_row))?;
         writeln!(formatter)?;
         for finding in self.findings.iter().filter(|finding| finding.outcome != Outcome::Pass) {

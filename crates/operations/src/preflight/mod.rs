@@ -105,10 +105,12 @@ pub fn run_preflight(
         (resolve_probe_address(configuration, node)?, Vec::from_iter(configuration.get_peers(node.id)));
     let remotes = peers.iter().map(|peer| resolve_probe_address(configuration, peer)).collect::<Result<Vec<_>>>()?;
     let probers = remotes.iter().map(|&remote| Prober::connect(local.ip(), remote)).collect::<Result<Vec<_>, _>>()?;
-    let answered_at = match start_responder(local, move |ip| remotes.iter().any(|x| x.ip() == ip)) {
+    let answered_at = match start_responder(local, move |ip| remotes.iter().any(|remote| remote.ip() == ip)) {
         // The node is running, and answers the probes itself.
         Err(error)
-            if error.downcast_ref().is_some_and(|x: &std::io::Error| x.kind() == std::io::ErrorKind::AddrInUse) =>
+            if error
+                .downcast_ref()
+                .is_some_and(|cause: &std::io::Error| cause.kind() == std::io::ErrorKind::AddrInUse) =>
         {
             None
         }
@@ -116,8 +118,12 @@ pub fn run_preflight(
     };
     let (timing, interval) = (configuration.cluster.settings.timing, PROBE_INTERVAL * peers.len().div_ceil(8) as u32);
     let links: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = probers.iter().map(|x| scope.spawn(move || measure_link(x, options, interval))).collect();
-        threads.into_iter().map(|x| x.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        let threads: Vec<_> =
+            probers.iter().map(|prober| scope.spawn(move || measure_link(prober, options, interval))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     });
     let mut findings = judge_host(timing, measure_host(configuration, node, options.duration)?);
     findings.extend(peers.iter().zip(links).map(|(peer, link)| judge_link(timing, &peer.name, &link)));

@@ -28,7 +28,8 @@ pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
         if let Ok(segments) = list_segments(&directory.join(DIRECTORY_NAME)) {
             recordings.push(segments.into_iter().map(|(_, path)| path).collect());
         } else if depth < SEARCH_DEPTH {
-            directories.extend(directory.read_dir().into_iter().flatten().flatten().map(|x| (x.path(), depth + 1)));
+            directories
+                .extend(directory.read_dir().into_iter().flatten().flatten().map(|entry| (entry.path(), depth + 1)));
         }
     }
     recordings.sort();
@@ -101,7 +102,11 @@ impl Merger<'_> {
         loop {
             for index in advanced.drain(..) {
                 heads.extend(
-                    sources[index].peek_entry().map(|x| self.get_order(x)).transpose()?.map(|x| Reverse((x, index))),
+                    sources[index]
+                        .peek_entry()
+                        .map(|entry| self.get_order(entry))
+                        .transpose()?
+                        .map(|order| Reverse((order, index))),
                 );
             }
             let Some(Reverse((_, index))) = heads.pop() else { return Ok(()) };

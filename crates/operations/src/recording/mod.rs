@@ -21,7 +21,8 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut segments = Vec::new();
     for entry in std::fs::read_dir(directory)? {
         let entry = entry?;
-        segments.extend(entry.file_name().to_str().and_then(|name| name.parse().ok()).map(|x| (x, entry.path())));
+        segments
+            .extend(entry.file_name().to_str().and_then(|name| name.parse().ok()).map(|number| (number, entry.path())));
     }
     segments.sort();
     Ok(segments)

@@ -64,7 +64,9 @@ impl Recorder {
     /// A failure raises the alarm and drops the input. The next attempt starts a new segment.
     pub fn record_input(&mut self, input: RecorderInput) {
         let result = match input {
-            RecorderInput::Entries(_) if self.failure.as_ref().is_some_and(|x| x.1.elapsed() < RETRY_INTERVAL) => {
+            RecorderInput::Entries(_)
+                if self.failure.as_ref().is_some_and(|(_, failed_at)| failed_at.elapsed() < RETRY_INTERVAL) =>
+            {
                 return;
             }
             RecorderInput::Entries(entries) => self.write_entries(&entries),

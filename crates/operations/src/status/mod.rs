@@ -178,11 +178,12 @@ impl SiteStatus {
         Self {
             name: site.name.clone(),
             loop_count: site.loops.len(),
-            controlled_loop_count: report.map(|x| x.shards.values().map(|shard| shard.controlled_loop_count).sum()),
-            applied_count: deadlines.map(|x| x.applied_count),
-            missed_count: deadlines.map(|x| x.missed_count),
-            recent_missed_count: deadlines.map(|x| x.recent_missed_count),
-            recent_margin_us: deadlines.and_then(|x| x.recent_margin_us),
+            controlled_loop_count: report
+                .map(|report| report.shards.values().map(|shard| shard.controlled_loop_count).sum()),
+            applied_count: deadlines.map(|deadlines| deadlines.applied_count),
+            missed_count: deadlines.map(|deadlines| deadlines.missed_count),
+            recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
+            recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
         }
     }
 }

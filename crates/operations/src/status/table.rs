@@ -18,7 +18,9 @@ pub(crate) fn write_table<const WIDTH: usize>(
     header: [&str; WIDTH],
     rows: impl Iterator<Item = [String; WIDTH]>,
 ) -> fmt::Result {
-    let clean_cell = |cell: String| cell.chars().filter(|x| !x.is_control()).take(CELL_LENGTH_MAX).collect::<String>();
+    let clean_cell = |cell: String| {
+        cell.chars().filter(|character| !character.is_control()).take(CELL_LENGTH_MAX).collect::<String>()
+    };
     let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).map(|row| row.map(clean_cell)).collect();
     let widths: [_; WIDTH] = std::array::from_fn(|index| rows.iter().map(|row| row[index].len()).max().unwrap_or(0));
     for row in rows {

@@ -17,7 +17,8 @@ fn init_writes_private_keys_and_overwrites_nothing() {
     let blueprint = create_blueprint(4, 1, 1);
     let (directory, configuration) = initialize_directory(&blueprint);
     let operator = ("operator", &configuration.operator_public_key);
-    let owners: Vec<_> = configuration.nodes.iter().map(|x| (&*x.name, &x.public_key)).chain([operator]).collect();
+    let owners: Vec<_> =
+        configuration.nodes.iter().map(|node| (&*node.name, &node.public_key)).chain([operator]).collect();
     assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), "quorumloop.toml exists");
     fs::remove_file(&configuration.path).unwrap();
     assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), ".key exists");
@@ -65,7 +66,8 @@ fn each_mistake_in_the_file_gets_one_line() {
 fn each_mistake_with_a_key_file_gets_one_line() {
     let (directory, configuration) = initialize_directory(&create_blueprint(4, 1, 1));
     let read_key = |path: &_| read_key_file(path, "replica0", &configuration.get_node(2).public_key);
-    let [own_path, other_path, missing_path] = ["replica0", "replica1", "x"].map(|x| get_key_path(directory.path(), x));
+    let [own_path, other_path, missing_path] =
+        ["replica0", "replica1", "x"].map(|name| get_key_path(directory.path(), name));
     assert_error_line(read_key(&other_path), "replica1.key is not the key of replica0");
     assert_error_line(read_key(&missing_path), "cannot read the key file");
     assert_error_line(read_key(&configuration.path), "is not a key file");

@@ -69,8 +69,10 @@ fn compare_stalls(stalls: impl Iterator<Item = Range<Time>>, scenario: &Scenario
     };
     let stalled: Vec<_> =
         stalls.flat_map(get_periods).filter(|period| (0..report.period_count).contains(period)).collect();
-    let coinciding =
-        report.missed_periods.iter().filter(|x| stalled.contains(&x.period) || stalled.contains(&(x.period - 1)));
+    let coinciding = report
+        .missed_periods
+        .iter()
+        .filter(|missed| stalled.contains(&missed.period) || stalled.contains(&(missed.period - 1)));
     ProbeResult {
         stalled_ppm: stalled.len() as f64 * 1e6 / report.period_count.max(1) as f64,
         coinciding_miss_count: coinciding.map(|missed| missed.loop_count).sum(),
@@ -98,7 +100,9 @@ impl Measurement {
             self.probe
                 .as_ref()
                 .map_or("-".into(), |probe| format!("{}/{}", probe.coinciding_miss_count, report.missed_count)),
-            largest.map_or("-".into(), |x| format!("{:?} {} {}", x.stage, x.node, x.missed_count).to_lowercase()),
+            largest.map_or("-".into(), |largest| {
+                format!("{:?} {} {}", largest.stage, largest.node, largest.missed_count).to_lowercase()
+            }),
         ];
         let violations =
             if report.violation_count > 0 { format!(" {} VIOLATIONS", report.violation_count) } else { String::new() };

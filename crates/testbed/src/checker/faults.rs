@@ -117,7 +117,8 @@ impl Condition {
     ) -> Self {
         let (mut condition, bound) = (Self::HEALTHY, scenario.timing.delay_bound_ns);
         for (replica, &node) in shard.replicas.iter().enumerate() {
-            let own_faults = faults.get_faults(scenario).filter(|x| x.node == Some(node) && x.loops.contains(loop_id));
+            let own_faults =
+                faults.get_faults(scenario).filter(|fault| fault.node == Some(node) && fault.loops.contains(loop_id));
             let has_clock_offset = faults.has_clock_offset(scenario, node, bound);
             if has_clock_offset || own_faults.clone().any(|fault| is_lie(&fault.kind)) {
                 condition.liars = condition.liars.add_replica(replica);

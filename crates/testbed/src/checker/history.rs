@@ -161,7 +161,9 @@ impl History {
         let is_match = |Application { vote, early_slot, .. }: &Application| {
             vote.epoch == position.epoch && (vote.period == period || *early_slot == Some(position.slot))
         };
-        if let Some(application) = self.unmatched.iter().position(is_match).and_then(|x| self.unmatched.remove(x)) {
+        if let Some(application) =
+            self.unmatched.iter().position(is_match).and_then(|index| self.unmatched.remove(index))
+        {
             self.check_application(application, context);
         }
     }
@@ -209,7 +211,8 @@ impl History {
         };
         self.remember_state(origin);
         // A restart of the unreplicated baseline has no epoch number.
-        let period = self.epochs[index].get_slots().next().filter(|_| epoch == 0).map_or(epoch, |x| x.outcome.period);
+        let period =
+            self.epochs[index].get_slots().next().filter(|_| epoch == 0).map_or(epoch, |slot| slot.outcome.period);
         if index > 0 && context.periods.contains(&period) {
             let lost_periods = last_period.map_or(0, |last_period| (last_period - origin_period).max(0));
             context.statistics.count_epoch_change(Discontinuity { period, loop_id: context.loop_id, lost_periods });

@@ -67,7 +67,7 @@ impl Checker {
             Entry::Block { node, shard, bytes } => self.shards[usize::from(shard) / self.stride]
                 .check_block(node, bytes, statistics)
                 .with_context(|| format!("malformed block of {} for shard {shard}", get_node_name(node)))?,
-            Entry::Start { first_period } => self.shards.iter_mut().for_each(|x| x.start_periods(first_period)),
+            Entry::Start { first_period } => self.shards.iter_mut().for_each(|shard| shard.start_periods(first_period)),
             Entry::Process { node, change, at } => {
                 self.shards.iter_mut().for_each(|shard| shard.note_process_change(node, change, at, statistics))
             }

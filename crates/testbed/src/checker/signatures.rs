@@ -153,7 +153,9 @@ impl SignatureVerifier {
     /// Parsing has checked the number of signers and the state's digest.
     pub fn verify_certificate(&mut self, certificate: &Certificate) -> bool {
         let mut proofs = certificate.proofs.iter().enumerate();
-        proofs.all(|(replica, proof)| proof.is_none_or(|x| self.verify_statement(replica, &x, certificate.statement)))
+        proofs.all(|(replica, proof)| {
+            proof.is_none_or(|proof| self.verify_statement(replica, &proof, certificate.statement))
+        })
     }
 }
 

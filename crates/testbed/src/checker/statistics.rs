@@ -57,7 +57,10 @@ impl Durations {
     fn get_buckets(&self, width_us: u64) -> BTreeMap<u64, u64> {
         let mut buckets = BTreeMap::new();
         let values = self.histogram.iter_recorded();
-        add_counts(&mut buckets, values.map(|x| (x.value_iterated_to() / width_us * width_us, x.count_at_value())));
+        add_counts(
+            &mut buckets,
+            values.map(|value| (value.value_iterated_to() / width_us * width_us, value.count_at_value())),
+        );
         buckets
     }
 }
@@ -181,7 +184,9 @@ impl Statistics {
             healthy_stale_input_count: self.healthy_stale_input_count,
             healthy_stale_ppm: divide_counts(self.healthy_stale_input_count * 1_000_000, healthy_loop_period_count),
             latency_us: self.latency.get_latency(),
-            stage_latency_us: Stage::ALL.map(|x| (x, self.stage_latencies[x as usize].get_latency())).into(),
+            stage_latency_us: Stage::ALL
+                .map(|stage| (stage, self.stage_latencies[stage as usize].get_latency()))
+                .into(),
             rejoin_periods_max: self.rejoin_periods_max,
             candidate_count_max: self.candidate_count_max,
             eager_hit_ratio: divide_counts(self.eager_hit_count, self.decision_count),

@@ -51,8 +51,8 @@ impl Equivocator {
         let body = match message.body {
             Body::Observation(input) => return self.send_variants(message, &input, variant_count, outgoing),
             Body::Logged(input) => {
-                return alter_input(&input, u16::MAX, |x| {
-                    outgoing.push_message(&Message { body: Body::Logged(x), ..*message })
+                return alter_input(&input, u16::MAX, |altered| {
+                    outgoing.push_message(&Message { body: Body::Logged(altered), ..*message })
                 });
             }
             Body::Prepare(ballot, _) => Body::Prepare(ballot, claim),

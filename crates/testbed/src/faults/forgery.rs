@@ -55,7 +55,8 @@ impl Forger {
 
     /// Sends a real certificate with one field changed, and a false decision for the requested slot.
     pub fn answer_fetch(&mut self, fetch: &Message, outgoing: &mut Outgoing) {
-        let Some(certificate) = self.certificates.get(&fetch.loop_id).and_then(|x| Certificate::parse(x).ok()) else {
+        let Some(certificate) = self.certificates.get(&fetch.loop_id).and_then(|bytes| Certificate::parse(bytes).ok())
+        else {
             return;
         };
         let (mut checkpoint, mut state) = (certificate.checkpoint, certificate.state.to_vec());
@@ -64,7 +65,7 @@ impl Forger {
             .proofs
             .iter()
             .zip(&mut proofs)
-            .for_each(|(proof, bytes)| proof.iter().for_each(|x| x.encode(bytes)));
+            .for_each(|(proof, bytes)| proof.iter().for_each(|proof| proof.encode(bytes)));
         match outgoing.random.u8(..5) {
             0 => {
                 *state.last_mut().expect("a state has a channel") ^= 1;

@@ -157,7 +157,9 @@ impl Splitter {
 
     pub fn select_loops(&mut self, route: Route, datagrams: &[u8], is_selected: impl Fn(LoopId) -> bool) -> &[u8] {
         self.buffer.clear();
-        for (_, kind, payload) in datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok()) {
+        for (_, kind, payload) in
+            datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok())
+        {
             split_payload(kind, payload, &is_selected, &mut self.buffer);
         }
         let key = route.injector.node.keyring.get_outgoing_key(route.peer);
@@ -169,18 +171,20 @@ impl Splitter {
 fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
     let mut bytes = Vec::with_capacity(payload.len());
     match kind {
-        Kind::Messages => {
-            decode_messages(payload).filter(|x| is_selected(x.loop_id)).for_each(|x| x.encode(&mut bytes))
-        }
-        Kind::Frames | Kind::Feedback => {
-            decode_samples(payload).filter(|x| is_selected(x.loop_id)).for_each(|x| x.encode(&mut bytes))
-        }
+        Kind::Messages => decode_messages(payload)
+            .filter(|message| is_selected(message.loop_id))
+            .for_each(|message| message.encode(&mut bytes)),
+        Kind::Frames | Kind::Feedback => decode_samples(payload)
+            .filter(|sample| is_selected(sample.loop_id))
+            .for_each(|sample| sample.encode(&mut bytes)),
         Kind::Outputs | Kind::EarlyOutputs | Kind::Checkpoints => {
             let mut tree = MerkleTree::default();
-            let Ok(batch) = SignedBatch::parse(payload).and_then(|x| x.compute_root(&mut tree).map(|_| x)) else {
+            let Ok(batch) = SignedBatch::parse(payload).and_then(|batch| batch.compute_root(&mut tree).map(|_| batch))
+            else {
                 return;
             };
-            let selection: Vec<bool> = batch.get_statements().map(|x| is_selected(get_statement_loop(x))).collect();
+            let selection: Vec<bool> =
+                batch.get_statements().map(|statement| is_selected(get_statement_loop(statement))).collect();
             let mut start = 0;
             for run in selection.chunk_by(|first, second| first == second) {
                 if run[0] {

@@ -144,9 +144,8 @@ impl Transport {
         for (_, kind, payload) in datagrams.clone() {
             match kind {
                 Kind::Frames => rewrite_frames(payload, &mut outgoing, parts.block),
-                Kind::Messages => {
-                    decode_messages(payload).for_each(|x| parts.equivocator.rewrite_message(&x, &mut outgoing))
-                }
+                Kind::Messages => decode_messages(payload)
+                    .for_each(|message| parts.equivocator.rewrite_message(&message, &mut outgoing)),
                 _ => parts.forger.collect_statements(kind, payload, &mut outgoing),
             }
         }
@@ -168,7 +167,9 @@ impl Transport {
     ) {
         let route = Route::new(injector, active, shard, peer, host.read_clock().now);
         let (mut outgoing, parts) = self.start_buffer(route, host);
-        let payloads = datagrams.filter_map(|datagram| parse_datagram(datagram).ok()).filter(|x| x.1 == Kind::Messages);
+        let payloads = datagrams
+            .filter_map(|datagram| parse_datagram(datagram).ok())
+            .filter(|&(_, kind, _)| kind == Kind::Messages);
         for message in payloads.flat_map(|(_, _, payload)| decode_messages(payload)) {
             if matches!(message.body, Body::Fetch(_)) && active.has_kind(message.loop_id, &FaultKind::FalseCheckpoint) {
                 parts.forger.answer_fetch(&message, &mut outgoing);

@@ -31,8 +31,11 @@ impl Scale {
     pub fn get_ticks(&self, count_max: u32) -> Vec<(f64, String)> {
         let step_min = (self.values.end - self.values.start) / f64::from(count_max);
         let magnitude = 10f64.powf(step_min.log10().floor());
-        let step =
-            [1.0, 2.0, 5.0].map(|x| x * magnitude).into_iter().find(|&x| x >= step_min).unwrap_or(10.0 * magnitude);
+        let step = [1.0, 2.0, 5.0]
+            .map(|factor| factor * magnitude)
+            .into_iter()
+            .find(|&step| step >= step_min)
+            .unwrap_or(10.0 * magnitude);
         let decimal_count = (-step.log10().floor()).max(0.0) as usize;
         let first_multiple = (self.values.start / step).ceil();
         let values = (0..=count_max).map(|index| (first_multiple + f64::from(index)) * step);

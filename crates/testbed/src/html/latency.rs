@@ -12,7 +12,8 @@ const LABEL_WIDTH: f64 = 36.0;
 pub fn draw_histogram(report: &Report, period_us: u64) -> Markup {
     let (deadline_us, bucket_us) = (period_us as f64, period_us as f64 / 100.0);
     let x = Scale { values: 0.0..deadline_us * 1.09, pixels: PLOT };
-    let count_max = report.latency_histogram_us.values().fold(report.missed_count.max(10), |max, &x| max.max(x));
+    let count_max =
+        report.latency_histogram_us.values().fold(report.missed_count.max(10), |max, &count| max.max(count));
     let y = Scale { values: -0.3..(count_max as f64).log10(), pixels: BOTTOM..TOP };
     let exponents = (0..=count_max.ilog10()).step_by(count_max.ilog10().div_ceil(6) as usize);
     let ticks = exponents.map(|exponent| (exponent.into(), format_count(10u64.pow(exponent)))).collect();

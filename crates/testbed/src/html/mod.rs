@@ -128,7 +128,8 @@ fn render_violations(report: &Report) -> Markup {
 }
 
 fn render_stages(report: &Report) -> Markup {
-    let stages = Stage::ALL.iter().filter_map(|x| Some((get_variant_name(x), *report.stage_latency_us.get(x)?)));
+    let stages =
+        Stage::ALL.iter().filter_map(|stage| Some((get_variant_name(stage), *report.stage_latency_us.get(stage)?)));
     html! {
         section {
             h2 { "Latency by stage" small { "µs from the end of the previous stage" } }

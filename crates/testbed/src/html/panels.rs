@@ -55,9 +55,9 @@ pub fn draw_panels(setup: &Setup, report: &Report, timeline: &Timeline) -> Marku
             @for (index, &lane) in lanes.iter().enumerate() { (panels.draw_lane(lane, index as f64 * LANE_HEIGHT)) }
             (panels.draw_misses(misses_top))
             (panels.draw_events(timeline, get_top(1)..bottom))
-            (panels.draw_signal("Latency of all loops in µs: mean and range", "latency", get_top(0), |x| x.latency_us))
-            (panels.draw_signal(&channel_title, "reading", get_top(1), |x| x.reading))
-            (panels.draw_signal(&setpoint_title, "setpoint", get_top(2), |x| x.setpoint))
+            (panels.draw_signal("Latency of all loops in µs: mean and range", "latency", get_top(0), |bucket| bucket.latency_us))
+            (panels.draw_signal(&channel_title, "reading", get_top(1), |bucket| bucket.reading))
+            (panels.draw_signal(&setpoint_title, "setpoint", get_top(2), |bucket| bucket.setpoint))
         }
     }
 }
@@ -101,7 +101,8 @@ impl Panels<'_> {
     fn draw_lane(&self, lane: Lane, top: f64) -> Markup {
         let faults: Vec<_> = self.get_faults().filter(|fault| fault.node == lane).collect();
         let groups: Vec<_> = faults.chunk_by(|first, second| first.interval == second.interval).collect();
-        let rejoins = self.buckets.iter().filter_map(|(periods, x)| Some((periods, *x.rejoin_counts.get(&lane?)?)));
+        let rejoins =
+            self.buckets.iter().filter_map(|(periods, bucket)| Some((periods, *bucket.rejoin_counts.get(&lane?)?)));
         html! {
             (draw_lane_frame(&lane.map_or("network".into(), get_node_name), top))
             @for (index, group) in groups.iter().enumerate() {
@@ -154,8 +155,11 @@ impl Panels<'_> {
 
     fn draw_signal(&self, title: &str, class: &str, top: f64, select: impl Fn(&Bucket) -> Envelope) -> Markup {
         let get_center = |columns: Range<f64>| round_pixel(columns.start.midpoint(columns.end));
-        let points: Vec<_> =
-            self.buckets.iter().map(|(x, bucket)| (get_center(self.map_periods(x)), select(bucket))).collect();
+        let points: Vec<_> = self
+            .buckets
+            .iter()
+            .map(|(periods, bucket)| (get_center(self.map_periods(periods)), select(bucket)))
+            .collect();
         let mut total = Envelope::default();
         points.iter().for_each(|&(_, envelope)| total.merge(envelope));
         let y = Scale::enclose(total.min, total.max, top + PANEL_HEIGHT..top);

@@ -65,7 +65,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
 
     let mailbox_host = host.clone();
     let origin: Origin = Arc::new(move || {
-        Some(mailbox_host.get_rings().get_mailbox()[ORIGIN_WORD].load(Relaxed) as Time).filter(|&x| x != 0)
+        Some(mailbox_host.get_rings().get_mailbox()[ORIGIN_WORD].load(Relaxed) as Time).filter(|&origin| origin != 0)
     });
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =

@@ -61,7 +61,7 @@ impl<'a> CsvFile<'a> {
         });
         let outputs = ["output", "actuator"]
             .into_iter()
-            .flat_map(|prefix| description.setpoints.iter().map(move |x| format!("{prefix}.{}", x.name)));
+            .flat_map(|prefix| description.setpoints.iter().map(move |setpoint| format!("{prefix}.{}", setpoint.name)));
         file.write_cells(FIXED_COLUMNS.map(String::from).into_iter().chain(inputs).chain(outputs))?;
         Ok(file)
     }
@@ -72,7 +72,7 @@ impl<'a> CsvFile<'a> {
         let inputs = description.sources.iter().enumerate().flat_map(|(index, source)| {
             format_floats(step.map(|step| &step.readings[index]), source.channel_indexes.len())
         });
-        let outputs = [step.map(|step| &step.setpoints), row.actuation.as_ref().map(|x| &x.setpoints)];
+        let outputs = [step.map(|step| &step.setpoints), row.actuation.as_ref().map(|actuation| &actuation.setpoints)];
         let outputs = outputs.into_iter().flat_map(|bytes| format_floats(bytes, setpoint_count));
         let fixed_cells = self.format_fixed_cells(row).map(Option::unwrap_or_default);
         self.write_cells(fixed_cells.into_iter().chain(inputs).chain(outputs))

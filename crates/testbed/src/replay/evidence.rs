@@ -137,7 +137,7 @@ impl<'a> Evidence<'a> {
         let (subject, period) = (self.subject, self.absolute_period);
         let statements = SignedBatch::parse(payload).into_iter().flat_map(|batch| batch.get_statements());
         let statements = statements.filter_map(|bytes| OutputStatement::parse(bytes).ok());
-        for statement in statements.filter(|x| x.loop_id == subject.loop_id && Some(x.period) == period) {
+        for statement in statements.filter(|vote| vote.loop_id == subject.loop_id && Some(vote.period) == period) {
             let signer = subject.format_replicas(ReplicaSet::from_replica(replica));
             let kind = if statement.early_slot.is_some() { "early vote" } else { "vote" };
             let text = format!("{verb} the {kind} of {signer} for {}", format_floats(statement.setpoints));

@@ -39,7 +39,7 @@ impl Explanation<'_> {
         let (timing, period) = (self.subject.setup.scenario.timing, self.row.period);
         let (time_s, deadline_us) = (timing.get_tick(period) as f64 / 1e9, timing.period_ns / 1000);
         let time =
-            self.subject.find_utc_time(self.row.absolute_period).map_or(format!("{time_s} s"), |x| x.to_string());
+            self.subject.find_utc_time(self.row.absolute_period).map_or(format!("{time_s} s"), |time| time.to_string());
         write!(formatter, "loop {}, period {period} (at {time}): ", self.subject.loop_id)?;
         let Some(Miss { cause, stage, node }) = self.row.miss else {
             let latency_us = self.row.actuation.as_ref().and_then(|actuation| actuation.latency).unwrap_or(0) / 1000;
@@ -53,9 +53,11 @@ impl Explanation<'_> {
     fn write_faults(&self, formatter: &mut Formatter) -> fmt::Result {
         let Subject { setup, shard, loop_id } = self.subject;
         let [tick, deadline] = [0, 1].map(|offset| setup.scenario.timing.get_tick(self.row.period + offset));
-        let faults = setup.scenario.faults.iter().filter(|x| x.interval.start < deadline && x.interval.end >= tick);
-        for fault in faults.filter(|x| x.loops.contains(loop_id) && x.node.is_none_or(|x| shard.find_role(x).is_some()))
-        {
+        let faults =
+            setup.scenario.faults.iter().filter(|fault| fault.interval.start < deadline && fault.interval.end >= tick);
+        for fault in faults.filter(|fault| {
+            fault.loops.contains(loop_id) && fault.node.is_none_or(|node| shard.find_role(node).is_some())
+        }) {
             let target = fault.node.map_or("the network".into(), |node| self.subject.get_name(node));
             let start_s = fault.interval.start as f64 / 1e9;
             writeln!(formatter, "  injected  {} on {target}, from {start_s} s", fault.kind.get_name())?;
@@ -66,7 +68,9 @@ impl Explanation<'_> {
     fn compare_claim(&self, claim: Option<Claim>) -> &'static str {
         match claim.zip(self.row.step.as_ref().map(|step| step.outcome)) {
             Some((claim, outcome)) if claim.output_hash != outcome.output_hash => "  <- wrong setpoints",
-            Some((claim, outcome)) if claim.state_hash.is_some_and(|x| x != outcome.state_hash) => "  <- wrong state",
+            Some((claim, outcome)) if claim.state_hash.is_some_and(|hash| hash != outcome.state_hash) => {
+                "  <- wrong state"
+            }
             _ => "",
         }
     }
@@ -111,7 +115,7 @@ impl Explanation<'_> {
         if let Some(Command { sequence, values, .. }) = self.row.find_command() {
             writeln!(formatter, "  command   sequence={sequence} values={values:?}")?;
         }
-        write_values(formatter, "output", description.setpoints.iter().map(|x| &x.name), &step.setpoints)
+        write_values(formatter, "output", description.setpoints.iter().map(|setpoint| &setpoint.name), &step.setpoints)
     }
 }
 

@@ -91,7 +91,8 @@ impl RowQueue {
         discard_before(&mut self.steps, period);
         discard_before(&mut self.decisions, period);
         let mut step = self.steps.remove(&period)?;
-        let matches = self.decisions.get(&period).into_iter().flatten().filter(|(_, x)| **x == step.outcome);
+        let matches =
+            self.decisions.get(&period).into_iter().flatten().filter(|(_, outcome)| **outcome == step.outcome);
         if step.reexecution == Reexecution::Differs && matches.count() >= self.vote_quorum {
             step.reexecution = Reexecution::Reproduced;
         }

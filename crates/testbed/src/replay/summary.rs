@@ -44,7 +44,9 @@ impl Summary {
         }
         let Some(miss) = row.miss else { return };
         self.missed_count += 1;
-        if let Some((run, _)) = self.miss_runs.last_mut().filter(|(run, x)| run.end == row.period && *x == miss.cause) {
+        if let Some((run, _)) =
+            self.miss_runs.last_mut().filter(|(run, cause)| run.end == row.period && *cause == miss.cause)
+        {
             run.end += 1;
         } else if self.miss_runs.len() < EXAMPLE_COUNT_MAX {
             self.miss_runs.push((row.period..row.period + 1, miss.cause));

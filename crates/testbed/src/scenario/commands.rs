@@ -61,7 +61,9 @@ impl Scenario {
         let command = Command {
             sequence: table.sequence.unwrap_or(activation_period as u64 + 1),
             activation_period,
-            expiry_period: duration.transpose()?.map_or(Period::MAX, |x| activation_period + self.timing.get_period(x)),
+            expiry_period: duration
+                .transpose()?
+                .map_or(Period::MAX, |duration| activation_period + self.timing.get_period(duration)),
             values: convert_values("values", table.values)?,
             fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
         };

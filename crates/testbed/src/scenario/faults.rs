@@ -77,7 +77,7 @@ impl Scenario {
 
     pub(super) fn convert_nodes(&self, key: &str, names: Option<Vec<String>>) -> Checked<Vec<NodeId>> {
         names.map_or(Ok(self.get_node_ids().collect()), |names| {
-            names.iter().map(|x| self.convert_node(key, x)).collect()
+            names.iter().map(|name| self.convert_node(key, name)).collect()
         })
     }
 

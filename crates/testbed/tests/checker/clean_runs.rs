@@ -73,7 +73,8 @@ fn stale_inputs_and_recovery_ballots_are_counted_by_loop() {
 
 #[test]
 fn a_power_loss_is_reported_with_the_periods_that_it_lost() {
-    let restarts = [0, 1, 2, 3].map(|x| format!("at_ms = 100, kind = 'restart', node = 'replica{x}', disk = 'empty'"));
+    let restarts =
+        [0, 1, 2, 3].map(|replica| format!("at_ms = 100, kind = 'restart', node = 'replica{replica}', disk = 'empty'"));
     let report = Trace::simulate(400, &restarts.each_ref().map(String::as_str)).expect_clean();
     assert_eq!(report.epoch_change_count, 1);
     assert!((50..60).contains(&report.discontinuities[0].lost_periods), "{:?}", report.discontinuities);
@@ -142,7 +143,8 @@ fn missing_blocks_are_unverified_only_if_their_loss_is_reported() {
 fn a_step_of_the_machines_own_clock_gives_no_violation() {
     let nodes = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
     for offset_us in [-30_000, 1_000_000] {
-        let faults = nodes.map(|x| format!("at_ms = 20, kind = 'clock_offset', node = '{x}', offset_us = {offset_us}"));
+        let faults =
+            nodes.map(|node| format!("at_ms = 20, kind = 'clock_offset', node = '{node}', offset_us = {offset_us}"));
         let trace = Trace::simulate(500, &faults.each_ref().map(String::as_str));
         trace.expect_violations(&[]);
         trace.edit_manifest(|manifest| manifest.scenario = format_scenario(500, 1, &[])).expect_violations(&[]);

@@ -19,7 +19,8 @@ fn format_commands(duration_ms: u32, faults: &[&str], commands: &[&str]) -> Stri
 fn find_mode_changes(duration_ms: u32, faults: &[&str], commands: &[&str]) -> Vec<(i64, f32)> {
     let trace = Trace::simulate_text(&format_commands(duration_ms, faults, commands));
     assert_eq!(trace.expect_clean().missed_count, 0, "{faults:?}");
-    let mut modes: Vec<_> = trace.get_actuations().iter().map(|x| (x.period, x.setpoints[2])).collect();
+    let mut modes: Vec<_> =
+        trace.get_actuations().iter().map(|actuation| (actuation.period, actuation.setpoints[2])).collect();
     modes.dedup_by_key(|(_, mode)| *mode);
     modes
 }
@@ -55,7 +56,8 @@ fn a_command_that_is_due_in_an_outage_takes_effect_after_it() {
     let outage = "at_ms = 20, duration_ms = 60, kind = 'partition', sides = [['replica0', 'replica1'], ['replica2', 'replica3']]";
     let trace = Trace::simulate_text(&format_commands(300, &[outage], &["at_ms = 40, values = [0, 0, 3]"]));
     assert!(trace.expect_clean().missed_count >= 30);
-    let first_applied = trace.get_actuations().into_iter().find(|x| x.period > 20 && x.is_applied).unwrap();
+    let first_applied =
+        trace.get_actuations().into_iter().find(|actuation| actuation.period > 20 && actuation.is_applied).unwrap();
     assert_eq!(first_applied.setpoints[2], TRIP);
 }
 
@@ -81,7 +83,8 @@ fn an_invalid_command_in_a_scenario_is_named() {
 
 #[test]
 fn a_trip_stays_latched_through_a_new_epoch_from_old_disks_and_an_actuator_restart() {
-    let replicas = [0, 1, 2, 3].map(|x| format!("at_ms = 100, kind = 'restart', node = 'replica{x}', disk = 'old'"));
+    let replicas =
+        [0, 1, 2, 3].map(|replica| format!("at_ms = 100, kind = 'restart', node = 'replica{replica}', disk = 'old'"));
     let replicas = replicas.each_ref().map(String::as_str);
     let actuator = ["at_ms = 100, kind = 'restart', node = 'actuators'"];
     // After its expiry the command asks for power again, so only the latch keeps the site off.

@@ -82,7 +82,13 @@ fn promise_1_rejects_an_application_whose_slot_decides_another_period() {
         Record::Decision(decision) if origin.period == PERIOD => decision.period += 1000,
         _ => {}
     });
-    assert!(trace.create_report().violations.iter().any(|x| (x.check, x.period) == (DecidedOutput, PERIOD)));
+    assert!(
+        trace
+            .create_report()
+            .violations
+            .iter()
+            .any(|violation| (violation.check, violation.period) == (DecidedOutput, PERIOD))
+    );
 }
 
 #[test]

@@ -71,7 +71,8 @@ fn nothing_within_the_fault_limit_explains_a_miss() {
     ];
     for fault in faults {
         let report = plant_miss(&Trace::simulate(140, &[fault])).create_report();
-        let violations: Vec<_> = report.violations.iter().map(|x| (x.check, x.period)).collect();
+        let violations: Vec<_> =
+            report.violations.iter().map(|violation| (violation.check, violation.period)).collect();
         assert_eq!(violations, [(Check::UnexplainedMiss, MISSED_PERIOD)], "{fault}\n{report}");
         assert_eq!(report.missed_periods, [MissedPeriod { period: MISSED_PERIOD, loop_count: 1 }]);
         assert_eq!(report.miss_histogram_ms, [(100, 1)].into());
@@ -123,7 +124,11 @@ fn a_step_that_does_not_fit_is_attributed_to_the_execution() {
     let trace = Trace::simulate_text(&(format_scenario(40, 1, &[]) + "load = [{ extra_step_us = 1950 }]"));
     let report = trace.expect_clean();
     assert_eq!(get_causes(&report), [MissCause::SlowStep]);
-    assert!(report.miss_attribution.iter().all(|x| x.stage == Stage::Execution), "{:?}", report.miss_attribution);
+    assert!(
+        report.miss_attribution.iter().all(|attribution| attribution.stage == Stage::Execution),
+        "{:?}",
+        report.miss_attribution
+    );
 }
 
 #[test]
@@ -135,7 +140,14 @@ fn a_second_faulty_replica_and_a_stopped_actuator_are_named() {
     ];
     let report = Trace::simulate(140, &faults).expect_clean();
     assert_eq!((report.miss_causes[&MissCause::FaultLimit], report.miss_causes[&MissCause::ActuatorDown]), (10, 5));
-    let get_count = |node| report.miss_attribution.iter().filter(|x| x.node == node).map(|x| x.missed_count).sum();
+    let get_count = |node| {
+        report
+            .miss_attribution
+            .iter()
+            .filter(|attribution| attribution.node == node)
+            .map(|attribution| attribution.missed_count)
+            .sum()
+    };
     assert_eq!((get_count("replica2"), get_count("actuators")), (10u64, 5u64), "{:?}", report.miss_attribution);
     assert_eq!(report.consecutive_miss_max, 10);
 }

@@ -33,7 +33,9 @@ fn edit_period(trace: &Trace, mut edit: impl FnMut(Origin, &mut Record)) -> Trac
 
 fn edit_decisions(replicas: &[usize], edit: impl Fn(&mut Decision)) -> Trace {
     edit_period(&HEALTHY, |origin, record| match record {
-        Record::Decision(decision) if replicas.iter().any(|&x| get_replica_node(x) == origin.node) => edit(decision),
+        Record::Decision(decision) if replicas.iter().any(|&replica| get_replica_node(replica) == origin.node) => {
+            edit(decision)
+        }
         _ => {}
     })
 }
@@ -107,8 +109,8 @@ fn promise_2_rejects_replicas_that_disagree() {
 
 #[test]
 fn promise_2_rejects_a_state_or_output_that_all_replicas_got_wrong() {
-    edit_decisions(&[0, 1, 2, 3], |x| x.state_hash ^= 1).expect_violations(&[Reexecution, Agreement]);
-    edit_decisions(&[0, 1, 2, 3], |x| x.setpoints = flip_bit(x.setpoints, 0))
+    edit_decisions(&[0, 1, 2, 3], |decision| decision.state_hash ^= 1).expect_violations(&[Reexecution, Agreement]);
+    edit_decisions(&[0, 1, 2, 3], |decision| decision.setpoints = flip_bit(decision.setpoints, 0))
         .expect_violations(&[Reexecution, Agreement]);
 }
 
@@ -132,12 +134,15 @@ fn promise_2_rejects_a_replica_that_skips_a_slot() {
 #[test]
 fn promise_2_rejects_two_results_for_one_period() {
     let report = edit_decisions(&[0, 1, 2, 3], |decision| decision.period -= 1).create_report();
-    assert!(report.violations.iter().any(|x| (x.check, x.period) == (ResultPerPeriod, PERIOD - 1)), "{report}");
+    assert!(
+        report.violations.iter().any(|violation| (violation.check, violation.period) == (ResultPerPeriod, PERIOD - 1)),
+        "{report}"
+    );
 }
 
 #[test]
 fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
-    let restarts = [0, 1, 2, 3].map(|x| format!("at_ms = 1200, kind = 'restart', node = 'replica{x}'"));
+    let restarts = [0, 1, 2, 3].map(|replica| format!("at_ms = 1200, kind = 'restart', node = 'replica{replica}'"));
     let trace = simulate_clean(1500, &restarts.each_ref().map(String::as_str));
     // Without the first epoch and the checkpoints on the disks, only the initial state is known.
     let trace = trace.remove_records(|origin, record| match record {
@@ -149,7 +154,8 @@ fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
         Entry::Start { first_period } => Entry::Start { first_period: first_period + 600 },
         entry => entry,
     });
-    let trace = trace.replace_entries(entries).edit_manifest(|x| x.scenario = format_scenario(300, 1, &[]));
+    let trace =
+        trace.replace_entries(entries).edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[]));
     trace.expect_violations(&[EpochOrigin]);
 }
 
@@ -173,7 +179,10 @@ fn promise_3_rejects_an_old_period_after_an_actuator_restart() {
         _ => {}
     });
     let report = edited.create_report();
-    assert!(report.violations.iter().any(|x| (x.check, x.period) == (PeriodOrder, PERIOD)), "{report}");
+    assert!(
+        report.violations.iter().any(|violation| (violation.check, violation.period) == (PeriodOrder, PERIOD)),
+        "{report}"
+    );
 }
 
 #[test]

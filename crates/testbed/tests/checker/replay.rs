@@ -117,7 +117,7 @@ fn one_replica_with_wrong_records_is_outvoted_even_if_the_scenario_names_no_faul
         _ => {}
     });
     let [expected, actual] =
-        [&*FAULTY_RUN, &trace].map(|x| replay_loop(x.write_directory().path(), LOOP_ID, None, None));
+        [&*FAULTY_RUN, &trace].map(|trace| replay_loop(trace.write_directory().path(), LOOP_ID, None, None));
     assert_eq!(actual.unwrap().summary, expected.unwrap().summary);
     expect_line(&explain_period(&trace, 30), &["replica0", "wrong state"]);
 }

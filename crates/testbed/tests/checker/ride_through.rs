@@ -20,7 +20,7 @@ fn an_outage_of_any_length_causes_no_power_step() {
             // The controller ramps by 25 kW, from a feedback that is one 15 kW step of the actuator's ramp behind.
             assert!((next.setpoints[0] - previous.setpoints[0]).abs() < 41.0, "{previous:?}, {next:?}");
         }
-        let lowest_kw = actuations[49..].iter().map(|x| x.setpoints[0]).fold(f32::MAX, f32::min);
+        let lowest_kw = actuations[49..].iter().map(|actuation| actuation.setpoints[0]).fold(f32::MAX, f32::min);
         let expected_kw = 750.0 * (75.0 - miss_count.clamp(25, 75) as f32) / 50.0;
         assert!((lowest_kw - expected_kw).abs() < 10.0, "{lowest_kw} kW after {miss_count} misses");
     }
@@ -34,7 +34,11 @@ fn the_latch_refuses_setpoints_until_a_reset() {
     let report = trace.expect_clean();
     assert_eq!((report.missed_count, report.miss_causes[&MissCause::Latched]), (101, 91));
     let actuations = trace.get_actuations();
-    assert!(actuations[53..=150].iter().all(|x| !x.is_applied && x.setpoints == [0.0, 0.0, 0.0, 100.0]));
+    assert!(
+        actuations[53..=150]
+            .iter()
+            .all(|actuation| !actuation.is_applied && actuation.setpoints == [0.0, 0.0, 0.0, 100.0])
+    );
     assert!(actuations[151].is_applied && actuations[151].setpoints[0] == 25.0, "{:?}", actuations[151]);
 
     let without_reset = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("[300]", "[]"));
@@ -45,7 +49,8 @@ fn the_latch_refuses_setpoints_until_a_reset() {
 fn the_latch_admits_a_trip() {
     let trace = simulate_outage(300, 10, &format!("command = [{{ at_ms = 200, values = [0, 0, 3] }}]\n{SHORT_POLICY}"));
     trace.expect_clean();
-    let first_applied = trace.get_actuations().into_iter().find(|x| x.period > 50 && x.is_applied).unwrap();
+    let first_applied =
+        trace.get_actuations().into_iter().find(|actuation| actuation.period > 50 && actuation.is_applied).unwrap();
     assert_eq!((first_applied.period, &first_applied.setpoints[..3]), (100, &[0.0, 0.0, 3.0][..]));
 }
 

@@ -86,8 +86,13 @@ fn all_nodes_recover_from_a_common_clock_step() {
         let format_step = |node| format_clock_step(&get_node_name(node), offset_us, "at_ms = 10, duration_ms = 600");
         let run = Run::simulate("duration_ms = 1240", &Vec::from_iter((0..6).map(format_step)));
         let recovered_period = 305 + offset_us.max(0) / 2000 + RECOVERY_PERIODS_MAX;
-        let applied_periods = run.get_records(ACTUATOR_NODE).filter(|x| matches!(x.1, Record::Applied { .. }));
-        assert_eq!(applied_periods.filter(|x| (255..305).contains(&x.0)).count(), 50, "no service on the wrong clock");
+        let applied_periods =
+            run.get_records(ACTUATOR_NODE).filter(|(_, record)| matches!(record, Record::Applied { .. }));
+        assert_eq!(
+            applied_periods.filter(|(period, _)| (255..305).contains(period)).count(),
+            50,
+            "no service on the wrong clock"
+        );
         assert!(run.report.missed_periods.iter().all(|missed| missed.period < recovered_period), "{run}");
     }
 }

@@ -19,7 +19,8 @@ fn count_overlapping_steps(run: &Run, replica: usize) -> usize {
             (other.context.loop_id, other.context.previous_period)
                 == (step.context.loop_id, step.context.previous_period)
         };
-        let overlapping = steps.clone().filter(is_same_slot).filter(|x| x.interval.contains(&step.interval.start));
+        let overlapping =
+            steps.clone().filter(is_same_slot).filter(|other| other.interval.contains(&step.interval.start));
         let workers: BTreeSet<_> = overlapping.clone().map(|other| other.worker_index).collect();
         assert_eq!(workers.len(), overlapping.count());
         workers.len()
@@ -33,7 +34,8 @@ fn get_execution_delay_max(run: &Run, loop_id: LoopId) -> Time {
         let decisions = run.get_decisions(replica).filter(|(_, decision)| decision.loop_id == loop_id);
         decisions.filter_map(move |(_, decision)| {
             let steps = run.probe.steps.iter().filter(|step| step.node == get_replica_node(replica));
-            let mut steps = steps.filter(|x| (x.context.loop_id, x.context.period) == (loop_id, decision.period));
+            let mut steps =
+                steps.filter(|step| (step.context.loop_id, step.context.period) == (loop_id, decision.period));
             let decided_at = decision.milestones.decided_at - run.first_period * PERIOD_NS;
             Some(steps.next_back()?.interval.start - decided_at)
         })

@@ -91,7 +91,8 @@ impl Run {
 
     /// The records of `node` from time 0 on, each with the true period in which it was made.
     pub fn get_records(&self, node: NodeId) -> impl Iterator<Item = (Period, Record<'_>)> {
-        let blocks = self.blocks.iter().filter(move |block| block.0 == node).map(|x| Block::parse(&x.1).unwrap());
+        let blocks =
+            self.blocks.iter().filter(move |block| block.0 == node).map(|(_, bytes)| Block::parse(bytes).unwrap());
         let records = blocks.flat_map(|block| {
             let period = (block.clock.monotonic + self.monotonic_offset) / PERIOD_NS - self.first_period;
             block.map(move |record| (period, record.unwrap()))
@@ -114,7 +115,9 @@ impl Run {
 
     /// The true periods in which `replica` signed an output of the loop.
     pub fn get_output_periods(&self, replica: usize, loop_id: LoopId) -> impl Iterator<Item = Period> {
-        self.get_decisions(replica).filter(move |(_, x)| x.is_output && x.loop_id == loop_id).map(|(period, _)| period)
+        self.get_decisions(replica)
+            .filter(move |(_, decision)| decision.is_output && decision.loop_id == loop_id)
+            .map(|(period, _)| period)
     }
 
     /// Requires that `replica` signs nothing during `absence`, and for every loop within 50 periods of its end.
@@ -123,7 +126,10 @@ impl Run {
         for loop_id in 0..self.report.loop_count as LoopId {
             let period = self.get_output_periods(replica, loop_id).find(|&period| period >= absence.start);
             let expected = absence.end..=absence.end + REJOIN_PERIODS_MAX;
-            assert!(period.is_some_and(|x| expected.contains(&x)), "loop {loop_id} signed next in {period:?}\n{self}");
+            assert!(
+                period.is_some_and(|period| expected.contains(&period)),
+                "loop {loop_id} signed next in {period:?}\n{self}"
+            );
         }
     }
 
@@ -154,14 +160,15 @@ impl Run {
 
     pub fn get_datagrams(&self, sender: NodeId) -> impl Iterator<Item = (&Delivery, Header, Kind, &[u8])> {
         self.probe.deliveries.iter().filter(move |delivery| delivery.sender == sender).flat_map(|delivery| {
-            let datagrams = delivery.datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|x| parse_datagram(x).ok());
+            let datagrams =
+                delivery.datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
             datagrams.map(move |(header, kind, payload)| (delivery, header, kind, payload))
         })
     }
 
     /// The agreement messages that `replica` got through to its peers.
     pub fn get_messages(&self, replica: usize) -> impl Iterator<Item = (&Delivery, Message<'_>)> {
-        let datagrams = self.get_datagrams(get_replica_node(replica)).filter(|x| x.2 == Kind::Messages);
+        let datagrams = self.get_datagrams(get_replica_node(replica)).filter(|&(_, _, kind, _)| kind == Kind::Messages);
         datagrams.flat_map(|(delivery, _, _, payload)| {
             let mut reader = Reader::new(payload);
             std::iter::from_fn(move || Some((delivery, Message::decode(&mut reader).ok()?)))
@@ -171,7 +178,7 @@ impl Run {
     /// The time from each datagram's cause to its arrival.
     pub fn get_hop_times(&self, sender: NodeId) -> impl Iterator<Item = Time> {
         let origin = self.first_period * PERIOD_NS;
-        let datagrams = self.get_datagrams(sender).filter(|x| x.2 != Kind::Feedback);
+        let datagrams = self.get_datagrams(sender).filter(|&(_, _, kind, _)| kind != Kind::Feedback);
         datagrams.map(move |(delivery, header, ..)| origin + delivery.arrived_at - header.caused_at)
     }
 }

@@ -35,8 +35,8 @@ fn get_equivocated_loops(run: &Run, replica: usize) -> Vec<LoopId> {
 /// The votes of `replica` that reached the actuator node, each with whether it is for the applied setpoints.
 fn get_votes(run: &Run, replica: usize) -> Vec<(LoopId, bool)> {
     let applied = [0, 1, 2, 3].map(|loop_id| run.get_setpoints(loop_id));
-    let batches = run.get_datagrams(get_replica_node(replica)).filter(|x| x.2 == Kind::Outputs);
-    let statements = batches.flat_map(|x| SignedBatch::parse(x.3).unwrap().get_statements());
+    let batches = run.get_datagrams(get_replica_node(replica)).filter(|&(_, _, kind, _)| kind == Kind::Outputs);
+    let statements = batches.flat_map(|(.., payload)| SignedBatch::parse(payload).unwrap().get_statements());
     let votes = statements.filter_map(|statement| {
         let vote = OutputStatement::parse(statement).unwrap();
         let setpoints = applied[vote.loop_id as usize].get(&(vote.period - run.first_period))?;
@@ -57,7 +57,7 @@ fn false_outputs_are_masked_even_under_other_replicas_names() {
     let votes = get_votes(&run, 1);
     assert!(votes.len() >= 5 * 400 && votes.iter().all(|(_, is_correct)| !is_correct));
     let is_liars_vote = |(_, record): &(_, Record)| matches!(record, Record::Votes { replica: 1, .. });
-    assert!(run.get_records(ACTUATOR_NODE).any(|x| is_liars_vote(&x)), "no false vote was validly signed");
+    assert!(run.get_records(ACTUATOR_NODE).any(|record| is_liars_vote(&record)), "no false vote was validly signed");
     assert!(run.count_drops("malformed") >= 300, "{run}");
 }
 
@@ -65,7 +65,8 @@ fn false_outputs_are_masked_even_under_other_replicas_names() {
 fn withholding_is_masked() {
     let run = simulate_lies(&["kind = 'withhold', node = 'replica2'"]);
     assert_eq!(get_votes(&run, 2), []);
-    let links: BTreeSet<_> = run.get_messages(2).map(|(x, _)| (x.arrived_at / PERIOD_NS, x.recipient)).collect();
+    let links: BTreeSet<_> =
+        run.get_messages(2).map(|(delivery, _)| (delivery.arrived_at / PERIOD_NS, delivery.recipient)).collect();
     assert_eq!(links.iter().filter(|(period, _)| *period < 100).count(), 100, "expected one peer per period");
 }
 
@@ -89,7 +90,8 @@ fn a_flood_is_dropped_and_its_requests_are_rate_limited() {
         assert!(run.count_drops(reason) > 0, "nothing was dropped as {reason}\n{run}");
     }
     let count_messages = |sender, recipient, is_counted: fn(&Body) -> bool| {
-        let messages = run.get_messages(sender).filter(|(x, _)| x.recipient == get_replica_node(recipient));
+        let messages =
+            run.get_messages(sender).filter(|(delivery, _)| delivery.recipient == get_replica_node(recipient));
         messages.filter(|(_, message)| is_counted(&message.body)).count()
     };
     let request_count = count_messages(0, 1, |body| matches!(body, Body::Fetch(_)));
@@ -105,7 +107,9 @@ fn false_checkpoints_do_not_mislead_a_replica_that_catches_up() {
     ];
     let run = simulate_lies(&faults);
     assert!(run.count_drops("invalid_signature") > 0, "{run}");
-    assert!(run.get_messages(0).any(|(_, x)| matches!(x.body, Body::Checkpoint(_)) && x.slot > 1 << 60));
+    assert!(
+        run.get_messages(0).any(|(_, message)| matches!(message.body, Body::Checkpoint(_)) && message.slot > 1 << 60)
+    );
     run.expect_rejoin(1, 35..35);
 }
 

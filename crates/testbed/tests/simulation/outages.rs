@@ -90,7 +90,8 @@ fn a_liar_that_stalls_a_loop_after_a_restart_raises_an_alarm_that_names_the_loop
     let run = simulate_outage(&faults, 800, MissCause::LiarAndRestart);
     assert_eq!(run.report.alarms.stalled_loops, [1]);
     assert_eq!(run.get_setpoints(0).range(..670).count(), 670, "the other loop was affected");
-    let alarms = run.get_records(get_replica_node(2)).filter(|(_, x)| matches!(x, Record::Stalled { loop_id: 1, .. }));
+    let alarms =
+        run.get_records(get_replica_node(2)).filter(|(_, record)| matches!(record, Record::Stalled { loop_id: 1, .. }));
     assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
 }
 

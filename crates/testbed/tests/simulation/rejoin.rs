@@ -47,9 +47,11 @@ fn a_restarted_replica_sends_no_vote_before_it_has_caught_up() {
 
     // The slots that follow these periods may hold votes of the old process.
     let fence = first_delivery.arrived_at / PERIOD_NS + 2;
-    let (_, last_fenced) = run.get_decisions(0).find(|(_, x)| x.period == run.first_period + fence).unwrap();
+    let (_, last_fenced) =
+        run.get_decisions(0).find(|(_, decision)| decision.period == run.first_period + fence).unwrap();
     let is_vote = |body: &Body| matches!(body, Body::Observation(_)) || body.get_ballot().is_some();
-    let first_voted_slot = messages().filter(|(_, message)| is_vote(&message.body)).map(|(_, x)| x.slot).min();
+    let first_voted_slot =
+        messages().filter(|(_, message)| is_vote(&message.body)).map(|(_, message)| message.slot).min();
     assert_eq!(first_voted_slot, Some(last_fenced.position.slot + 1));
 }
 
@@ -113,8 +115,11 @@ fn a_panicking_step_stops_only_its_own_loop_on_its_own_replica() {
     let fault = "kind = 'panic_step', node = 'replica1', loops = [2], at_ms = 20, duration_ms = 100";
     let run = Run::simulate("duration_ms = 240; loop_count = 4; shard_count = 1", &[fault]).expect_no_miss();
     let restarts = get_self_restarts(&run, 1);
-    assert!(!restarts.is_empty() && restarts.iter().all(|x| (x.1, x.2) == (2, RestartCause::StepFailed)));
-    let count_outputs = |loop_id| run.get_output_periods(1, loop_id).filter(|x| (10..60).contains(x)).count();
+    assert!(
+        !restarts.is_empty()
+            && restarts.iter().all(|&(_, loop_id, cause)| (loop_id, cause) == (2, RestartCause::StepFailed))
+    );
+    let count_outputs = |loop_id| run.get_output_periods(1, loop_id).filter(|period| (10..60).contains(period)).count();
     assert_eq!([0, 1, 2, 3].map(count_outputs), [50, 50, 0, 50]);
     assert!(run.get_output_periods(1, 2).any(|period| (60..60 + REJOIN_PERIODS_MAX).contains(&period)));
 }

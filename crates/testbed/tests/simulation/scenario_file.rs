@@ -70,7 +70,8 @@ fn a_crash_ends_with_a_restart_and_a_restart_ends_a_lie() {
     let text = "duration_ms = 25\nfault = [{ kind = 'withhold', node = 'replica0' },
                 { kind = 'crash', node = 'replica0', at_ms = 1.5, duration_ms = 2, repeat_ms = 20 }]";
     let faults = parse_scenario(text).unwrap().faults.into_iter();
-    let faults: Vec<_> = faults.map(|x| (x.kind, x.interval.start / 1000..x.interval.end / 1000)).collect();
+    let faults: Vec<_> =
+        faults.map(|fault| (fault.kind, fault.interval.start / 1000..fault.interval.end / 1000)).collect();
     let expected = [
         (FaultKind::Withhold, 0..3500),
         (FaultKind::Crash, 1500..3500),
@@ -84,7 +85,9 @@ fn a_crash_ends_with_a_restart_and_a_restart_ends_a_lie() {
 #[test]
 fn every_shipped_scenario_is_valid() {
     let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
-    let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some_and(|x| x == "toml"));
+    let paths = entries
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "toml"));
     let scenarios: Vec<_> = paths.map(|path| Scenario::read_file(&path, &create_registry()).unwrap()).collect();
     assert!(scenarios.iter().any(|scenario| !scenario.faults.is_empty()));
 }

@@ -81,7 +81,9 @@ fn a_trip_stays_latched_through_the_loss_of_all_state() {
         format!("duration_ms = 1520; loop_count = 2; event = [{{ kind = 'trace', loops = [0], file = {path:?} }}]");
     let run = Run::simulate(&keys, &format_power_loss(1000, ["empty"; 4]));
     let run = run.expect_misses(MissCause::Recovery, 500..500 + RECOVERY_PERIODS_MAX);
-    let get_modes = |loop_id| Vec::from_iter(run.get_setpoints(loop_id).range(490..).map(|x| Mode::from_value(x.1[2])));
+    let get_modes = |loop_id| {
+        Vec::from_iter(run.get_setpoints(loop_id).range(490..).map(|(_, setpoints)| Mode::from_value(setpoints[2])))
+    };
     assert!(get_modes(0).len() > 20 && get_modes(0).iter().all(|&mode| mode == Mode::Trip), "{:?}", get_modes(0));
     assert_eq!(get_modes(1).last(), Some(&Mode::Run));
 }

@@ -24,7 +24,7 @@ fn simulate_faulty_replicas(source_faults: &[&str], mut check_run: impl FnMut(&R
     for (index, (kinds, link)) in cases.enumerate() {
         let (faulty, at_ms) = (index % 4, index as f64 / 8.0);
         let faults = kinds.iter().map(|kind| format!("kind = '{kind}', node = 'replica{faulty}', at_ms = {at_ms}"));
-        let faults: Vec<_> = faults.chain(source_faults.iter().chain([&link]).map(|x| x.to_string())).collect();
+        let faults: Vec<_> = faults.chain(source_faults.iter().chain([&link]).map(|fault| fault.to_string())).collect();
         let run = Run::simulate_with_probe(&format!("{TIGHT_TIMING}; seed = {index}"), &faults).expect_no_miss();
 
         let correct_nodes = (0..4).filter(|&replica| replica != faulty).map(get_replica_node);

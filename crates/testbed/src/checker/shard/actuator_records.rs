@@ -89,7 +89,7 @@ impl ShardChecker {
         let latency = (visit.clock.now - visit.clock_offset + delay).saturating_sub(self.timing.get_tick(period));
         let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
         state.actuation.check_application(period, statement.setpoints, latency, visit.clock_offset, context);
-        let has_correct_voter = signers.is_empty() || signers.iter().any(|x| self.nodes[x].is_always_correct);
+        let has_correct_voter = signers.is_empty() || signers.iter().any(|signer| self.nodes[signer].is_always_correct);
         state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
         if let Some(facts) = self.timeline.find_facts(period) {
             facts.applied |= 1 << index;

@@ -40,7 +40,8 @@ pub struct NodeState {
 
 impl NodeState {
     pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex) -> Self {
-        let faults = scenario.faults.iter().filter(|x| x.node.and_then(|node| find_role(shard, node)) == Some(role));
+        let faults =
+            scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);

@@ -119,7 +119,8 @@ impl ShardChecker {
         if executed_at <= self.timing.get_hop_time(period + 1, -1) {
             return;
         }
-        let late_stage = get_durations().max_by_key(|&(_, duration)| duration).map(|x| (x.0, visit.role as u8));
+        let late_stage =
+            get_durations().max_by_key(|&(_, duration)| duration).map(|(stage, _)| (stage, visit.role as u8));
         if let Some(facts) = self.timeline.find_facts(period) {
             facts.late_stages[index] = facts.late_stages[index].into_iter().chain(late_stage).min();
         }
