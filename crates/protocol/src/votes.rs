@@ -128,17 +128,17 @@ impl Votes {
         self.count_commits(ballot, id);
     }
 
-    /// A false first `DECIDED` is never replaced. If another replica is down, only a recovery ballot can bring the
-    /// sender's true vote here after it has stopped lying, so conflicting `DECIDED`s contest the slot.
+    /// A false first `DECIDED` is never replaced, but its sender may be repaired and then needed. So a later one still
+    /// confirms another replica's, and conflicting `DECIDED`s contest the slot for a recovery ballot.
     #[inline]
     pub fn store_decision(&mut self, sender: usize, id: ValueId) {
         let tallies = &mut self.tallies;
         tallies.has_conflict |= has_other_vote(&tallies.decisions, id);
-        let id = *tallies.decisions[sender].get_or_insert(id);
-        if count_votes(&tallies.decisions, id) >= 2 {
+        let first = *tallies.decisions[sender].get_or_insert(id);
+        if count_votes(&tallies.decisions, id) + usize::from(first != id) >= 2 {
             tallies.decided = Some(id);
-        } else if tallies.decided != Some(id) {
-            self.tallies.commit_ballots.into_iter().for_each(|ballot| self.count_commits(ballot, id));
+        } else if tallies.decided != Some(first) {
+            self.tallies.commit_ballots.into_iter().for_each(|ballot| self.count_commits(ballot, first));
         }
     }
 
