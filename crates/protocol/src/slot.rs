@@ -153,8 +153,8 @@ impl Slot {
         self.is_contested |= self.votes.tallies.has_conflict;
     }
 
-    /// Keeps only frames that a stored observation or `DECIDED`, a commit quorum or this replica's next prepare names, so that a
-    /// peer cannot fill the table.
+    /// Keeps only frames that a stored observation or `DECIDED`, a commit quorum or this replica's next prepare names,
+    /// so that a peer cannot fill the table.
     fn store_needed_frames(&mut self, input: &Input) {
         let Tallies { observations, decisions, decided, .. } = self.votes.tallies;
         let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen.as_ref());
@@ -294,12 +294,19 @@ impl Slot {
     }
 
     /// Repeats the observation, with its readings, for each peer that turns out to have observed something else.
+    ///
+    /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
+    /// readings of each slot, it would always decide too late to observe in the next.
     #[inline]
     fn send_readings(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
         if !self.is_contested {
             return false;
         }
-        let still_uninformed = self.uninformed.remove_replicas(self.find_dissenters(context.index));
+        let Tallies { observations, decision, .. } = &self.votes.tallies;
+        let is_running = decision.is_none() && self.get_ballot() == 0;
+        let lacks_readings =
+            |peer: usize| observations[peer].map_or(!is_running, |id| Some(id) != observations[context.index]);
+        let still_uninformed = self.uninformed.remove_replicas(ReplicaSet::from_predicate(lacks_readings));
         let recipients = std::mem::replace(&mut self.uninformed, still_uninformed).remove_replicas(still_uninformed);
         let observation = self.find_observation(context.index).filter(|_| !recipients.is_empty());
         let input = observation.and_then(|value| self.frames.find_input(value));

@@ -29,7 +29,8 @@ impl Suspicion {
         self.suspects = ReplicaSet::from_predicate(is_suspect);
     }
 
-    /// True if `body` comes from a suspect and could only contest a slot or disturb its recovery. Votes that agree with this replica count.
+    /// True if `body` comes from a suspect and could contest a slot or disturb its recovery. Comparing digests would
+    /// take hashing, so only an observation with readings is kept for agreeing with this replica.
     #[inline]
     pub fn is_ignored(
         &self,

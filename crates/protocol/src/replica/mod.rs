@@ -186,6 +186,11 @@ impl Replica {
         self.membership.get_voters(self.is_voting())
     }
 
+    /// The peers whose dissent is ignored, because a recent vote proved them faulty.
+    pub fn get_suspects(&self) -> ReplicaSet {
+        self.suspicion.suspects
+    }
+
     fn is_unreplicated(&self) -> bool {
         self.settings.mode == ExecutionMode::Unreplicated
     }
@@ -296,7 +301,9 @@ impl Replica {
             slot.apply_next_rule(&context, recovery_pool, &mut |recipients, body| send(head.slot, recipients, body))
         }) || slots[0].apply_next_rule(&context, recovery_pool, &mut |recipients, body| {
             match body {
-                Body::Observation(_) | Body::Prepare(0, _) => milestones.observed_at = context.now,
+                Body::Observation(_) | Body::Prepare(0, _) if milestones.observed_at == 0 => {
+                    milestones.observed_at = context.now
+                }
                 Body::Commit(..) => milestones.committed_at = context.now,
                 Body::Status(..) => milestones.needed_recovery = true,
                 _ => {}

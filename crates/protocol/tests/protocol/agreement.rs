@@ -1,4 +1,4 @@
-//! Rules D, K, O, C and S at one replica.
+//! Rules D, K, O, C, S and V at one replica.
 
 use crate::fixture::{EPOCH, Node, TIMING, create_input};
 use quorumloop_wire::{Body, History, Status};
@@ -128,6 +128,48 @@ fn a_prepare_waits_for_its_readings() {
     node.receive_message(&[1], 1, Body::Readings(input));
     node.apply_rules();
     assert!(node.has_sent(1, |body| body == Body::Prepare(ballot, input.compute_value())));
+}
+
+/// Replica 3 reports an invented commit and replica 2 is late, so the vector yields no value.
+#[test]
+fn a_late_status_repeats_the_choice() {
+    let (mut node, ballot) = (start_observing(), EPOCH + 1);
+    let [observation, forged] = [b"true", b"fake"].map(|readings| create_input(ballot, readings).compute_value());
+    let [true_status, false_status] = [None, Some((0, forged))].map(|commit| {
+        let mut bytes = Vec::new();
+        History { observation, commit, ..History::default() }.encode(&mut bytes);
+        bytes
+    });
+    let statuses = [None, Some(&true_status), None, Some(&false_status)].map(|x| x.map(|x| Status::parse(x).unwrap()));
+    node.set_time(ballot, 5);
+    for (origin, status) in statuses.into_iter().enumerate() {
+        status.iter().for_each(|&status| node.receive_message(&[origin], 1, Body::Status(ballot, status)));
+        node.receive_message(&[1, 3], 1, Body::Relay { ballot, origin, status });
+    }
+    let get_prepares = |node: &Node| {
+        let bodies = node.get_sent_messages().map(|message| message.body);
+        Vec::from_iter(bodies.filter_map(|body| if let Body::Prepare(_, value) = body { Some(value) } else { None }))
+    };
+    node.apply_rules();
+    assert_eq!(get_prepares(&node), []);
+    for _ in 0..2 {
+        node.receive_message(&[2], 1, Body::Status(ballot, Status::parse(&true_status).unwrap()));
+        node.apply_rules();
+        assert_eq!(get_prepares(&node), [observation]);
+    }
+}
+
+/// Replica 3 has been repaired and is fenced, and replica 2 is down, so no recovery ballot can decide.
+#[test]
+fn a_true_decision_counts_after_a_false_one() {
+    let (mut node, input) = (start_observing(), create_input(EPOCH + 1, b"true"));
+    node.receive_message(&[3], 1, Body::Logged(create_input(EPOCH + 1, b"fake")));
+    node.receive_message(&[3, 3], 1, Body::Logged(input));
+    node.apply_rules();
+    assert_eq!(node.recorder.output_periods, []);
+    node.receive_message(&[1, 3], 1, Body::Logged(input));
+    node.apply_rules();
+    assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
 }
 
 /// The false one is never replaced, so only a recovery ballot can collect its sender's true vote.

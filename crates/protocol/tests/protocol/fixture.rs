@@ -91,7 +91,12 @@ pub struct Node {
 impl Node {
     /// A new process with the epoch's first certificate on its disk.
     pub fn start_at(index: usize, period: Period, hop_count: i64) -> Self {
-        let mut replica = Replica::new(&create_settings(), 0, index, 0, &[0; 8], create_clock(period, hop_count));
+        Self::start_with_readings_periods(index, period, hop_count, u32::MAX)
+    }
+
+    pub fn start_with_readings_periods(index: usize, period: Period, hop_count: i64, readings_periods: u32) -> Self {
+        let settings = Settings { readings_periods, ..create_settings() };
+        let mut replica = Replica::new(&settings, 0, index, 0, &[0; 8], create_clock(period, hop_count));
         replica.store_certificate(&create_certificate(0)).unwrap();
         let mut node = Self { replica, recorder: Recorder::default(), step_count: 0 };
         node.apply_rules();

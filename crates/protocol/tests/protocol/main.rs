@@ -5,5 +5,7 @@ mod agreement;
 mod cluster;
 mod early_votes;
 mod fixture;
+mod readings;
 mod rejoin;
 mod state_transfer;
+mod suspicion;
