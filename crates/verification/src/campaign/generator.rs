@@ -2,6 +2,7 @@
 
 use super::faults::*;
 use crate::random::Random;
+use quorumloop_protocol::READINGS_PERIODS;
 use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
 
@@ -41,6 +42,8 @@ struct Generator {
     worker_count: usize,
     faults: Vec<String>,
     loads: Vec<String>,
+    /// Fault-free periods at the start. All other periods of the generator count from their end.
+    lead_periods: Period,
     /// The first period after the last fault.
     end_period: Period,
 }
@@ -49,6 +52,8 @@ impl Case {
     pub fn generate(family: Family, seed: u64) -> Self {
         let random = Random::new(seed ^ (family as u64) << 56);
         let mut generator = Generator::new(random, family);
+        // Replicas send digests only after `READINGS_PERIODS` without dissent.
+        generator.lead_periods = if seed % 3 == 2 { Period::from(READINGS_PERIODS) + 8 } else { 0 };
         match family {
             Family::SingleFault => generator.add_single_faults(),
             Family::FaultPerLoop => generator.add_faults_per_loop(),
@@ -61,6 +66,7 @@ impl Case {
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
         generator.add_source_faults(recovered_period);
         generator.add_tight_timing();
+        let recovered_period = generator.lead_periods + recovered_period;
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
         Self { text, first_reliable_period: if is_within_limit { 0 } else { recovered_period } }
     }
@@ -72,7 +78,7 @@ impl Generator {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = if random.draw_chance(4) { random.draw_item(&[16, 64]) } else { few_loops };
         let worker_count = random.draw_item(&[1, 2, 2, 3]);
-        Self { random, loop_count, worker_count, faults: Vec::new(), loads: Vec::new(), end_period: 0 }
+        Self { random, loop_count, worker_count, faults: Vec::new(), loads: Vec::new(), lead_periods: 0, end_period: 0 }
     }
 
     /// Uses up the slack that the promises leave: hops near the delay bound, and a step that barely fits.
@@ -98,7 +104,8 @@ impl Generator {
 
     fn format_times(&mut self, interval_us: Range<i64>) -> String {
         self.end_period = self.end_period.max(interval_us.end / PERIOD_US + 1);
-        let [at_ms, duration_ms] = [interval_us.start, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
+        let start_us = self.lead_periods * PERIOD_US + interval_us.start;
+        let [at_ms, duration_ms] = [start_us, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
         format!("at_ms = {at_ms}, duration_ms = {duration_ms}")
     }
 

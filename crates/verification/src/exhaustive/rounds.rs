@@ -78,9 +78,8 @@ impl Rounds {
 
     /// Rule C. The prepares are those of `prepare_ballot`, which may be older than the replicas' own ballot.
     pub fn run_commit_round(&self, state: &State, prepare_ballot: Ballot, now: Time, successors: &mut StateSet) {
-        let create_prepare = |sender, value: Proposal| match prepare_ballot {
-            0 => Envelope::new(sender, ReplicaSet::ALL, Body::Observation(value.to_input())),
-            _ => Envelope::new(sender, ReplicaSet::ALL, Body::Prepare(prepare_ballot, value.to_value())),
+        let create_prepare = |sender, value: Proposal| {
+            Envelope::new(sender, ReplicaSet::ALL, Body::Prepare(prepare_ballot, value.to_value()))
         };
         let sent = state.each_ref().map(|Participant { index, votes, .. }| {
             let prepares = votes.prepares.iter().copied().chain([(0, votes.observation)]);

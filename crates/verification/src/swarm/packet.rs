@@ -3,6 +3,7 @@
 use crate::proposal::Proposal;
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader, ReplicaSet, Sample,
+    Value,
 };
 use std::fmt;
 use std::rc::Rc;
@@ -14,7 +15,9 @@ pub const PROOF: [u8; 66] = [1; _];
 /// Groups of packets that faults and attacks treat alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
+    /// With readings or with digests.
     Observation,
+    /// Of a recovery ballot.
     Prepare,
     Commit,
     Decided,
@@ -36,7 +39,7 @@ impl Class {
 
     fn from_body(body: &Body) -> Self {
         match body {
-            Body::Observation(_) => Self::Observation,
+            Body::Observation(_) | Body::Prepare(0, _) => Self::Observation,
             Body::Prepare(..) => Self::Prepare,
             Body::Commit(..) => Self::Commit,
             Body::Decided(_) | Body::Logged(_) => Self::Decided,
@@ -88,6 +91,15 @@ impl Packet {
 
     pub fn decode_vote(&self) -> OutputStatement<'_> {
         OutputStatement::parse(&self.bytes).expect("an encoded vote decodes")
+    }
+}
+
+/// Returns the value of an observation in either form.
+pub fn find_observation(body: &Body) -> Option<Value> {
+    match body {
+        Body::Observation(input) => Some(input.compute_value()),
+        Body::Prepare(0, value) => Some(*value),
+        _ => None,
     }
 }
 

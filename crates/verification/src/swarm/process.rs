@@ -6,7 +6,7 @@ use super::scenario::NodeFault;
 use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{Clock, Effects, Event, Execution, Replica, RestartCause, StepJob};
+use quorumloop_protocol::{Clock, Effects, Event, Execution, READINGS_PERIODS, Replica, RestartCause, StepJob};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -138,16 +138,25 @@ impl<'a> Process<'a> {
     /// Returns a process that is already voting, and started either just now or before any clock step can reach.
     pub fn start_voting(schedule: &'a Schedule, index: usize, clock: Clock, mut random: Random) -> Self {
         let age = random.draw_item(&[8 * schedule.get_period_ns(), 2 * CLOCK_STEP_MAX]);
-        let state = create_state(1, schedule.settings.state_size);
-        let disk = vec![encode_certificate(&get_first_checkpoint(schedule), ReplicaSet::ALL, &state)];
-        let started = Clock { now: clock.now - age, monotonic: clock.monotonic - age };
-        let mut process = Self::start_fenced(schedule, index, started, random.fork(), disk, Some(0));
-        process.replica.set_clock(clock, &mut process.outbox);
+        let get_past_clock = |age| Clock { now: clock.now - age, monotonic: clock.monotonic - age };
+        let mut process = Self::start_from_first_checkpoint(schedule, index, get_past_clock(age), random.fork());
+        // An old process has seen no dissent for `READINGS_PERIODS`, so it starts with digests.
+        let tick_ages = (0..=i64::from(READINGS_PERIODS)).rev().map(|count| count * schedule.get_period_ns());
+        for tick_age in tick_ages.filter(|&tick_age| tick_age < age) {
+            process.replica.set_clock(get_past_clock(tick_age), &mut process.outbox);
+        }
         let greeting = Message { loop_id: LOOP_ID, voters: ReplicaSet::ALL, epoch: 0, slot: 0, body: Body::Contested };
         for peer in ReplicaSet::ALL.remove_replica(index).iter() {
             process.replica.store_message(peer, &greeting).expect("the replica is at slot 0 of epoch 0");
         }
         process
+    }
+
+    /// Returns a new process with only the first checkpoint on its disk.
+    pub fn start_from_first_checkpoint(schedule: &'a Schedule, index: usize, clock: Clock, random: Random) -> Self {
+        let state = create_state(1, schedule.settings.state_size);
+        let disk = vec![encode_certificate(&get_first_checkpoint(schedule), ReplicaSet::ALL, &state)];
+        Self::start_fenced(schedule, index, clock, random, disk, Some(0))
     }
 
     /// Replaces the process by a new one, whose disk is intact, old or empty.
@@ -168,6 +177,7 @@ impl<'a> Process<'a> {
     ) -> Self {
         let (settings, phase) = (&schedule.settings, schedule.checkpoint_phase);
         let mut replica = Replica::new(settings, LOOP_ID, index, phase, &create_state(0, settings.state_size), clock);
+        replica.set_speculation(random.draw_chance(70));
         if let Some(disk_index) = disk_index {
             replica.store_certificate(&disk[disk_index]).expect("a saved certificate is valid");
         }

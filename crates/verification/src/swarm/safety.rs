@@ -2,14 +2,14 @@
 
 use super::packet::Packet;
 use super::process::{Executed, compute_setpoints, get_first_checkpoint};
-use super::scenario::{NodeFault, Scenario};
+use super::scenario::{Expectation, NodeFault, Scenario};
 use super::schedule::{ACTUATOR, Schedule};
 use super::sensors::PeriodFrames;
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, Time, decode_floats,
+    Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, Time, Value, decode_floats,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -20,8 +20,8 @@ pub struct SafetyChecker<'a> {
     pub results: BTreeMap<Period, Executed>,
     /// By epoch: the highest period that it has executed.
     epoch_ends: BTreeMap<Epoch, Period>,
-    /// The slots in which each replica has sent an observation since it last forgot its votes, and before that.
-    observed_slots: [BTreeSet<CheckpointId>; REPLICA_COUNT],
+    /// The observations that each replica has sent since it last forgot its votes, and the slots of those before that.
+    observations: [BTreeMap<CheckpointId, Value>; REPLICA_COUNT],
     forgotten_slots: [BTreeSet<CheckpointId>; REPLICA_COUNT],
     signatures: HashSet<(usize, Checkpoint)>,
     votes: BTreeMap<Period, Vec<Packet>>,
@@ -39,7 +39,7 @@ impl<'a> SafetyChecker<'a> {
             decisions: BTreeMap::new(),
             results: BTreeMap::new(),
             epoch_ends: [(checkpoint.id.epoch, checkpoint.period)].into(),
-            observed_slots: Default::default(),
+            observations: Default::default(),
             forgotten_slots: Default::default(),
             signatures: (0..REPLICA_COUNT).map(|signer| (signer, checkpoint)).collect(),
             votes: BTreeMap::new(),
@@ -71,21 +71,33 @@ impl<'a> SafetyChecker<'a> {
     }
 
     pub fn record_restart(&mut self, replica: usize) {
-        self.forgotten_slots[replica].append(&mut self.observed_slots[replica]);
+        self.forgotten_slots[replica].extend(std::mem::take(&mut self.observations[replica]).into_keys());
     }
 
+    /// The digests, the pushed readings and every retransmission must name one value.
+    ///
     /// A replica whose clock is wrong while it rejoins may vote twice: that is unsafe combination 1.
     pub fn check_observation(
         &mut self,
         replica: usize,
         slot: CheckpointId,
+        value: Value,
         is_clock_correct: bool,
     ) -> Result<(), Violation> {
-        let is_retransmission = !self.observed_slots[replica].insert(slot);
-        let is_exempt =
-            is_retransmission || !is_clock_correct || self.get_scenario().node_fault == NodeFault::ClockSkew;
+        if let Some(first) = self.observations[replica].insert(slot, value) {
+            check_property!(first == value, "one observation", "replica={replica}, {value:?}, expected={first:?}");
+            return Ok(());
+        }
+        let is_exempt = !is_clock_correct || self.get_scenario().node_fault == NodeFault::ClockSkew;
         let is_forgotten = self.forgotten_slots[replica].contains(&slot);
         check_property!(is_exempt || !is_forgotten, "no vote before catch-up", "replica={replica}, slot={slot:?}");
+        Ok(())
+    }
+
+    pub fn check_suspects(&self, replica: usize, suspects: ReplicaSet) -> Result<(), Violation> {
+        let is_justified = suspects.iter().all(|suspect| Some(suspect) == self.schedule.find_byzantine_replica());
+        let is_exempt = self.get_scenario().expectation == Expectation::Unsafe;
+        check_property!(is_justified || is_exempt, "no correct suspect", "replica={replica}, suspects={suspects:?}");
         Ok(())
     }
 
@@ -93,7 +105,7 @@ impl<'a> SafetyChecker<'a> {
     pub fn check_frames(&self, proposal: Proposal) -> Result<(), Violation> {
         let is_sent = |(source, &variant): (usize, &u8)| {
             let frames = self.frames.get(&proposal.period).into_iter().flat_map(|frames| frames[source]);
-            let is_correct = |replica| Some(replica) != self.schedule.find_byzantine_replica();
+            let is_correct = |replica| !self.schedule.is_byzantine_in(replica, proposal.period);
             variant == ABSENT || frames.enumerate().any(|(i, frame)| frame.variant == variant && is_correct(i))
         };
         check_property!(proposal.variants.iter().enumerate().all(is_sent), "no forged frame", "value={proposal:?}");

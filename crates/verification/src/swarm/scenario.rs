@@ -51,6 +51,8 @@ pub enum NodeFault {
     SlowSteps,
     /// The actuator restarts, and its clock steps.
     Actuator,
+    /// The Byzantine replica restarts as a correct one. Then another crashes, while peers still store the lies.
+    Repair,
 }
 
 /// What must hold besides safety.
@@ -150,6 +152,8 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("failed-steps", CORRECT, Net::None, Node::FailedSteps, 20, 0, Masked),
         ("failed-steps-byzantine", Byzantine, Net::Asynchrony, Node::FailedSteps, 12, 0, RecoversOrAlarms),
         ("slow-steps", Byzantine, Net::None, Node::SlowSteps, 200, 0, Recovers(30)),
+        ("repair", Byzantine, Net::None, Node::Repair, 12, 12, Recovers(150)),
+        ("repair-async", Byzantine, Net::Asynchrony, Node::Repair, 12, 12, Recovers(150)),
         ("actuator", Byzantine, Net::None, Node::Actuator, 150, 0, Recovers(150)),
     ];
     let mut rows = rows.map(|row| (row.0.to_string(), row.1, row.2, row.3, row.4, row.5, row.6)).to_vec();

@@ -3,7 +3,7 @@
 use super::scenario::{Expectation, NetworkFault, NodeFault, PermanentFault, Scenario};
 use crate::proposal::{FRAME_SIZE, SOURCE_COUNT};
 use crate::random::Random;
-use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
+use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
 
 /// Δ.
@@ -33,6 +33,8 @@ pub enum Fault {
     CorruptSteps(usize),
     FailSteps(usize),
     RestartActuator,
+    /// A new, correct process replaces the Byzantine replica.
+    RepairByzantine,
     /// The replica's fault has ended, so its time to rejoin starts.
     ExpectRejoin(usize),
 }
@@ -70,7 +72,7 @@ fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, ra
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
         early_votes,
-        readings_periods: u32::MAX,
+        readings_periods: random.draw_item(&[0, 4, READINGS_PERIODS, u32::MAX]),
         frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], sensor_count),
         // A certificate of the larger state takes 2 messages.
         state_size: random.draw_item(&[8, 8, 8, 1600]),
@@ -127,6 +129,13 @@ impl<'a> Schedule<'a> {
 
     pub fn find_byzantine_replica(&self) -> Option<usize> {
         self.scenario.is_byzantine().then_some(self.roles[0])
+    }
+
+    /// True if the Byzantine replica is `replica`, and no correct process of it can receive a frame of `period`.
+    pub fn is_byzantine_in(&self, replica: usize, period: Period) -> bool {
+        let repaired_in = self.settings.timing.get_period(self.onset_ends_at);
+        let is_repaired = self.scenario.node_fault == NodeFault::Repair && period >= repaired_in - 1;
+        Some(replica) == self.find_byzantine_replica() && !is_repaired
     }
 
     /// Returns `count` replicas, the permanently faulty one last.
@@ -197,6 +206,11 @@ impl<'a> Schedule<'a> {
             }
             NodeFault::Corruption => self.faults.push((self.onset_ends_at, Fault::CorruptSteps(affected))),
             NodeFault::FailedSteps => self.faults.push((self.onset_ends_at, Fault::FailSteps(affected))),
+            NodeFault::Repair => {
+                let crashed_at = random.draw_number(self.onset_ends_at..=self.faults_end_at);
+                self.faults
+                    .extend([(self.onset_ends_at, Fault::RepairByzantine), (crashed_at, Fault::Crash(affected))]);
+            }
             NodeFault::Actuator => {
                 // A process that starts with a wrong clock has nothing to compare it with.
                 let stepped_at = self.draw_clock_step(ACTUATOR, random);

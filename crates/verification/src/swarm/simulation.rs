@@ -4,7 +4,7 @@ use super::adversary::{Adversary, World};
 use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
-use super::packet::{Class, LOOP_ID, Packet};
+use super::packet::{Class, LOOP_ID, Packet, find_observation};
 use super::process::{Effect, Job, Process};
 use super::safety::SafetyChecker;
 use super::scenario::{Expectation, NodeFault};
@@ -202,6 +202,13 @@ impl<'a> Simulation<'a> {
                 self.disrupted = self.disrupted.add_replica(replica);
             }
             Fault::RestartActuator => self.actuator = Actuator::new(&self.schedule.settings, self.get_clock(ACTUATOR)),
+            Fault::RepairByzantine => {
+                let (replica, random) = (self.schedule.roles[0], self.random.fork());
+                let process =
+                    Process::start_from_first_checkpoint(self.schedule, replica, self.get_clock(replica), random);
+                (self.adversary, self.processes[replica]) = (None, Some(process));
+                self.disrupted = self.disrupted.add_replica(replica);
+            }
             Fault::ExpectRejoin(replica) => self.liveness.expect_rejoin(self.now, replica),
         }
     }
@@ -236,7 +243,7 @@ impl<'a> Simulation<'a> {
         process.poll(now, clock);
         check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
-        let early_vote = process.take_early_vote();
+        let (early_vote, suspects) = (process.take_early_vote(), process.replica.get_suspects());
         let (voters, survivors) = (process.replica.get_voters(), self.schedule.get_survivors());
         if self.schedule.scenario.expectation == Expectation::RecoversOrAlarms
             && survivors.contains(&replica)
@@ -248,6 +255,7 @@ impl<'a> Simulation<'a> {
         let may_stop_voting = self.disrupted.contains(replica) || self.schedule.scenario.allows_new_epoch();
         check_property!(voters.contains(replica) || may_stop_voting, "keeps voting", "replica={replica}");
         self.safety.check_head(replica, head, head_period)?;
+        self.safety.check_suspects(replica, suspects)?;
 
         let mut send_count = self.draw_stall(replica, effects.len());
         for effect in effects {
@@ -333,7 +341,8 @@ impl<'a> Simulation<'a> {
             Some(Class::Observation) => {
                 let message = packet.decode_message();
                 let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
-                self.safety.check_observation(sender, slot, self.clock_errors[sender] == 0)?;
+                let value = find_observation(&message.body).expect("the packet is an observation");
+                self.safety.check_observation(sender, slot, value, self.clock_errors[sender] == 0)?;
             }
             Some(Class::Status) => {
                 let is_stall = self.schedule.scenario.node_fault == NodeFault::Stalls;

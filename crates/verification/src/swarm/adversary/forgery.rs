@@ -10,7 +10,7 @@ use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
     Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, Period,
-    ReplicaSet, Status,
+    ReplicaSet, SOURCE_COUNT_MAX, Status,
 };
 
 /// The largest period, slot or ballot that decodes.
@@ -37,7 +37,7 @@ impl Forger<'_> {
     pub fn forge_packets(&mut self, class: Class) -> Vec<Packet> {
         let proposal = self.draw_proposal();
         let body = match class {
-            Class::Observation => Body::Observation(proposal.to_input()),
+            Class::Observation => return self.forge_observation(proposal),
             Class::Prepare => Body::Prepare(self.draw_ballot(), proposal.to_value()),
             Class::Commit => {
                 let ballots = [0, self.draw_ballot()];
@@ -63,6 +63,24 @@ impl Forger<'_> {
             Class::Signature => return vec![Packet::from_signature(self.index, &self.draw_checkpoint())],
         };
         vec![self.create_packet(body)]
+    }
+
+    /// Sends readings or digests. A digest may name a frame that nobody holds, or one of another period, and the
+    /// readings that follow it may be those of another value.
+    fn forge_observation(&mut self, proposal: Proposal) -> Vec<Packet> {
+        let (mut value, mut pushed) = (proposal.to_value(), proposal);
+        match self.random.draw_index(12) {
+            0..5 => return vec![self.create_packet(Body::Observation(proposal.to_input()))],
+            5 => value.frames[self.random.draw_index(SOURCE_COUNT_MAX)] = Digest::compute(&[b"no frame"]),
+            6 | 7 => {
+                pushed.period = (pushed.period - 1).max(0);
+                value.frames = pushed.to_value().frames;
+            }
+            8 => pushed = self.draw_proposal(),
+            _ => {}
+        }
+        let push = self.random.draw_chance(60).then(|| Body::Observation(pushed.to_input()));
+        [Body::Prepare(0, value)].into_iter().chain(push).map(|body| self.create_packet(body)).collect()
     }
 
     fn get_period(&self) -> Period {

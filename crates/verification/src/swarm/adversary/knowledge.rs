@@ -46,6 +46,7 @@ impl Knowledge {
         let votes = &mut self.slots.entry(slot).or_default()[sender];
         match &message.body {
             Body::Observation(input) => votes.observation = Some(Proposal::from_input(input)),
+            Body::Prepare(0, value) => votes.observation = Some(Proposal::from_value(value)),
             Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
             Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
             Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),

@@ -73,6 +73,7 @@ impl<'a> Adversary<'a> {
     pub fn observe_packet(&mut self, world: &World, recipients: ReplicaSet, packet: &Packet) {
         let Some(class) = packet.class else { return };
         let mut slot = world.get_open_slot(packet.sender);
+        let mut is_broadcast = recipients.len() > 1;
         if class == Class::Signature {
             let signers = ReplicaSet::from_replica(packet.sender).add_replica(self.index);
             self.knowledge.record_signature(
@@ -84,12 +85,15 @@ impl<'a> Adversary<'a> {
         } else {
             let message = packet.decode_message();
             slot = CheckpointId { epoch: message.epoch, slot: message.slot };
+            // An observation is split by form, so its first part may have a single recipient.
+            let votes = self.knowledge.find_votes(slot, packet.sender);
+            is_broadcast |= class == Class::Observation && votes.is_none_or(|votes| votes.observation.is_none());
             self.knowledge.record_message(packet.sender, &message);
             if self.strategy.ambushes_degraded_mode && matches!(message.body, Body::Status(_, Status::UNKNOWN)) {
                 self.strategy.shunned = ReplicaSet::EMPTY;
             }
         }
-        if recipients.len() == 1 {
+        if !is_broadcast {
             return;
         }
         for recipient in self.peers {
