@@ -2,12 +2,15 @@
 
 use anyhow::{Context, Result};
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// Connections served at once. Further ones wait in the kernel's queue.
-const THREAD_COUNT: usize = 4;
+/// Connections served at once, in all and per client address. Further ones are closed, so a faulty host can lock out
+/// only itself.
+const CONNECTION_COUNT_MAX: usize = 64;
+const CLIENT_CONNECTION_COUNT_MAX: usize = 8;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A thread pauses after each connection, which limits the CPU time that clients can take.
 const CONNECTION_INTERVAL: Duration = Duration::from_millis(2);
@@ -78,20 +81,58 @@ pub fn start_server(
     listener: TcpListener,
     serve_connection: impl Fn(&mut Connection) -> Result<()> + Send + Sync + 'static,
 ) -> io::Result<()> {
-    let shared = Arc::new((listener, serve_connection));
-    for shared in std::iter::repeat_n(shared, THREAD_COUNT) {
-        std::thread::Builder::new().name(name.into()).spawn(move || {
-            let (listener, serve_connection) = &*shared;
-            for stream in listener.incoming() {
-                let connection = stream.and_then(|stream| Connection::new(stream, Instant::now() + CONNECTION_TIMEOUT));
-                if let Err(error) =
-                    connection.map_err(Into::into).and_then(|mut connection| serve_connection(&mut connection))
-                {
-                    tracing::debug!("a {name} connection failed: {error:#}");
-                }
+    let serve_connection = Arc::new(serve_connection);
+    let serve_stream = move |stream| {
+        let connection = Connection::new(stream, Instant::now() + CONNECTION_TIMEOUT);
+        if let Err(error) = connection.map_err(Into::into).and_then(|mut connection| serve_connection(&mut connection))
+        {
+            tracing::debug!("a {name} connection failed: {error:#}");
+        }
+        std::thread::sleep(CONNECTION_INTERVAL);
+    };
+    Builder::new().name(name.into()).spawn(move || {
+        let mut clients: Vec<(IpAddr, JoinHandle<()>)> = Vec::new();
+        loop {
+            let Ok((stream, address)) = listener.accept() else {
                 std::thread::sleep(CONNECTION_INTERVAL);
+                continue;
+            };
+            clients.retain(|(_, thread)| !thread.is_finished());
+            let client_count = clients.iter().filter(|(client, _)| *client == address.ip()).count();
+            if clients.len() < CONNECTION_COUNT_MAX && client_count < CLIENT_CONNECTION_COUNT_MAX {
+                let serve_stream = serve_stream.clone();
+                let thread = Builder::new().name(name.into()).spawn(move || serve_stream(stream));
+                clients.extend(thread.map(|thread| (address.ip(), thread)));
             }
-        })?;
-    }
+        }
+    })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
+
+    #[test]
+    fn idle_connections_of_one_host_do_not_lock_out_another() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        start_server("test", listener, |connection| {
+            connection.read_exact(&mut [0])?;
+            Ok(connection.write_all(b"!")?)
+        })
+        .unwrap();
+        let open_idle_connection = |_| {
+            let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+            bind(&socket, &SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
+            connect(&socket, &address).map(|()| socket).unwrap()
+        };
+        let _idle_connections: Vec<_> = (0..CONNECTION_COUNT_MAX + 8).map(open_idle_connection).collect();
+
+        let (mut connection, mut response) = (Connection::connect(address, 2 * CONNECTION_TIMEOUT).unwrap(), [0]);
+        connection.write_all(b"?").unwrap();
+        connection.read_exact(&mut response).unwrap();
+        assert_eq!(&response, b"!");
+    }
 }
