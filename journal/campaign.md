@@ -37,3 +37,10 @@ peer. No fault kind does that. Limiting it would slow a rejoin, which needs exac
 - The process tests require some applied setpoint after each fault, so they fail on a machine that stays too slow
   throughout. With all 13 at once on 2 cores and a load average of 60, 1 of 24 repetitions failed that way: agreement
   took up to 100 ms for the whole 2 s run, and every miss was signalled and explained. I left the test as it is.
+
+## A pause that came late
+
+`a_replica_catches_up_after_a_pause_a_partition_and_a_clock_step` failed once, while other jobs wrote gigabytes: a
+replica decided during its absence. Twelve repetitions did not show it again. The launcher read every checkpoint file
+just before time 0, and a blocked read would delay a fault at time 0. It now reads them only for an `old` disk, and
+before it chooses time 0. That cause is inferred, not observed. The test is unchanged.

@@ -170,15 +170,18 @@ impl Supervisor<'_> {
         // An `old` disk must hold a checkpoint, and the first is written within this time.
         let has_old_disk =
             self.scenario.faults.iter().any(|fault| fault.kind == crate::scenario::FaultKind::Restart(Disk::Old));
-        let notice = START_NOTICE + if has_old_disk { 2 * SAVE_INTERVAL.as_nanos() as Time } else { 0 };
+        if has_old_disk {
+            self.wait_until(read_monotonic_time() + 2 * SAVE_INTERVAL.as_nanos() as Time)?;
+            // A busy disk can block a read for long, so this precedes the choice of time 0.
+            self.processes.iter_mut().for_each(NodeProcess::remember_old_disk);
+        }
 
-        let first_period = timing.get_period(read_monotonic_time() + self.clock_offset + notice) + 1;
+        let first_period = timing.get_period(read_monotonic_time() + self.clock_offset + START_NOTICE) + 1;
         let origin = timing.get_tick(first_period) - self.clock_offset;
         rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
         self.send_entry(Entry::Start { first_period });
         self.wait_until(origin - START_NOTICE / 4)?;
         for process in &mut self.processes {
-            process.remember_old_disk();
             process.sample_usage()?;
             process.cpu_s = 0.0;
         }
