@@ -40,7 +40,7 @@ class Node:
         self.loop_ids = range(site["loop_count"])
 
         key_path = configuration_path.parent / "keys" / f"{tables[node_id]['name']}.key"
-        secret = bytes.fromhex(key_path.read_text(encoding="utf-8-sig"))
+        secret = bytes.fromhex(key_path.read_text(encoding="utf-8-sig").removeprefix("quorumloop-key-1 "))
         self.peers: dict[int, Peer] = {}
         for peer_id, table in enumerate(tables):
             public_key = bytes.fromhex(table["public_key"])

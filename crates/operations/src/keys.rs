@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 /// The name of the key that signs operator commands. No node may have it.
 pub const OPERATOR_NAME: &str = "operator";
+/// Names the format and its version.
+const KEY_PREFIX: &str = "quorumloop-key-1 ";
 
 /// Where `init` puts the key of `name`, given the directory of the configuration file.
 pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {
@@ -25,7 +27,7 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<()> {
     let write_file = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(Path::new("")))?;
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(key.0))?;
+        writeln!(file, "{KEY_PREFIX}{}", hex::encode(key.0))?;
         file.sync_all()
     };
     write_file().with_context(|| format!("cannot create the key file {}", path.display()))
@@ -36,10 +38,10 @@ pub fn read_key_file(path: &Path, name: &str, public_key: &PublicKey) -> Result<
     let shown_path = path.display();
     let bytes = std::fs::read(path).with_context(|| format!("cannot read the key file {shown_path}"))?;
     let mut key = SecretKey([0; 32]);
-    let digits = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
+    let line = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
     ensure!(
-        hex::decode_to_slice(digits, &mut key.0).is_ok(),
-        "{shown_path} is not a key file: expected 64 hexadecimal digits"
+        line.strip_prefix(KEY_PREFIX.as_bytes()).is_some_and(|digits| hex::decode_to_slice(digits, &mut key.0).is_ok()),
+        "{shown_path} is not a key file: expected {KEY_PREFIX:?} and 64 hexadecimal digits"
     );
     let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
     ensure!(mode & 0o007 == 0, "{shown_path} has mode {mode:o}, which exposes it to all users: run chmod 600 on it");
