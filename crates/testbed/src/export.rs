@@ -4,7 +4,7 @@ use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
 use crate::entry::Entry;
 use crate::manifest::{Manifest, NodeKeys, Setup};
 use crate::recording::RecordingReader;
-use crate::scenario::find_replica_number;
+use crate::scenario::{FaultKind, find_replica_number};
 use anyhow::{Context, Result, bail};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
@@ -16,6 +16,7 @@ use quorumloop_wire::{
 use serde::{Serialize, Serializer};
 use serde_json::ser::Formatter;
 use serde_json::value::{RawValue, to_raw_value};
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -38,7 +39,9 @@ pub fn export_directory(
         *state = Some(LoopState::default());
     }
     let printer = Printer { setup: &setup, periods: 0..0, output: BufWriter::with_capacity(1 << 16, output) };
-    match (Exporter { printer, loops: states }).export_entries(directory) {
+    let clock_faults = setup.scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+    let stepped_nodes = clock_faults.filter_map(|fault| fault.node).collect();
+    match (Exporter { printer, loops: states, stepped_nodes }).export_entries(directory) {
         Err(error)
             if error.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) =>
         {
@@ -252,6 +255,8 @@ struct Exporter<'a, W: Write> {
     printer: Printer<'a, W>,
     /// `None` for a loop that is not selected.
     loops: Vec<Option<LoopState>>,
+    /// The nodes whose clock the scenario steps.
+    stepped_nodes: BTreeSet<NodeId>,
 }
 
 impl<W: Write> Exporter<'_, W> {
@@ -281,7 +286,11 @@ impl<W: Write> Exporter<'_, W> {
 
     fn export_block(&mut self, shard: &Shard, node: NodeId, bytes: &[u8]) -> Result<()> {
         let block = Block::parse(bytes)?;
-        let time = get_true_time(&self.printer.setup.manifest, block.clock);
+        // The manifest's offset is exact to a few microseconds only, enough to move an application past its deadline.
+        let time = match self.stepped_nodes.contains(&node) {
+            true => get_true_time(&self.printer.setup.manifest, block.clock),
+            false => block.clock.now,
+        };
         for record in block {
             match record.context("malformed record")? {
                 Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,

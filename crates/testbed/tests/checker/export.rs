@@ -170,3 +170,20 @@ fn a_closed_pipe_ends_the_export_but_a_full_output_is_an_error() {
     export_directory(directory.path(), &create_registry(), None, writer).unwrap();
     export_directory(directory.path(), &create_registry(), None, &mut [0; 100][..]).unwrap_err();
 }
+
+#[test]
+fn times_do_not_depend_on_the_error_of_the_launchers_clock_reading() {
+    let trace = Trace::simulate_text(&format_scenario(10, 1, &[]));
+    let shifted = trace.edit_manifest(|manifest| *manifest.monotonic_offset.as_mut().unwrap() += 2_000);
+    let lines = export_lines(&trace.write_directory(), None);
+    assert!(lines.iter().any(|line| line["type"] == "applied"));
+    assert_eq!(export_lines(&shifted.write_directory(), None), lines);
+}
+
+#[test]
+fn times_exclude_an_injected_clock_step() {
+    let fault = "at_ms = 2, kind = 'clock_offset', node = 'actuators', offset_us = -5000";
+    let lines = export_lines(&Trace::simulate_text(&format_scenario(20, 1, &[fault])).write_directory(), None);
+    let applied = lines.iter().filter(|line| line["type"] == "applied");
+    assert_eq!(Vec::from_iter(applied.map(|line| get_number(&line["time_us"]) / 2000)), Vec::from_iter(0..10));
+}
