@@ -39,13 +39,15 @@ impl Display for KindName {
 }
 
 /// The keys of every kind. Validation takes those of one kind, and reports any that is left.
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct FaultTable {
+    #[serde(skip_serializing)]
     kind: KindName,
-    #[serde(default)]
+    #[serde(default, skip_serializing)]
     at_ms: f64,
     duration_ms: Option<f64>,
+    #[serde(skip_serializing)]
     repeat_ms: Option<f64>,
     node: Option<String>,
     loops: Option<Vec<LoopId>>,
@@ -194,25 +196,9 @@ impl Scenario {
 
 impl FaultTable {
     fn check_keys_taken(&self) -> Checked<()> {
-        let keys = [
-            ("duration_ms", self.duration_ms.is_some()),
-            ("node", self.node.is_some()),
-            ("loops", self.loops.is_some()),
-            ("disk", self.disk.is_some()),
-            ("from", self.from.is_some()),
-            ("to", self.to.is_some()),
-            ("sides", self.sides.is_some()),
-            ("loss", self.loss.is_some()),
-            ("delay_us", self.delay_us.is_some()),
-            ("jitter_us", self.jitter_us.is_some()),
-            ("duplicate", self.duplicate.is_some()),
-            ("offset_us", self.offset_us.is_some()),
-            ("interval_periods", self.interval_periods.is_some()),
-            ("variant_count", self.variant_count.is_some()),
-            ("rate_per_s", self.rate_per_s.is_some()),
-        ];
-        let Some((key, _)) = keys.iter().find(|(_, is_left)| *is_left) else { return Ok(()) };
-        Err(format!("the key {key} does not apply to kind = {}", self.kind))
+        let remaining = toml::Table::try_from(self).map_err(|error| error.to_string())?;
+        let Some((key, value)) = remaining.iter().next() else { return Ok(()) };
+        Err(format!("{key} = {value} does not apply to kind = {}", self.kind))
     }
 }
 

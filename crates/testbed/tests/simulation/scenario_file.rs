@@ -51,7 +51,7 @@ fn an_error_names_the_file_the_key_and_the_value() {
 fn a_missing_key_and_a_key_of_another_kind_are_named_with_their_table() {
     for (text, expected) in [
         ("fault = [{ kind = 'link' }, { kind = 'crash' }]", "[[fault]] number 2: the key node is missing"),
-        ("fault = [{ kind = 'link', disk = 'old' }]", "the key disk does not apply to kind = \"link\""),
+        ("fault = [{ kind = 'link', disk = 'old' }]", "disk = \"old\" does not apply to kind = \"link\""),
         ("load = [{ noise_scale = 2, at_ms = 5 }]", "[[load]] number 1: noise_scale applies to the whole run"),
     ] {
         let error = parse_scenario(text).expect_err(text);
