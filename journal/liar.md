@@ -34,6 +34,11 @@ Rejected: suspecting a peer that merely keeps dissenting. It may be correct and 
 would miss a deadline when another replica then crashes. Also rejected: stretching the timers to an eighth of the period,
 which would take 250 of the 400 us that a contested period leaves for the step.
 
+With a recovery ballot on every loop and hops beyond Δ, a loop that once loses its suspect tends to keep missing: in
+`simulate` with 60 to 180 us of extra delay, 13,600 ppm with a liar against 0 with a crash. I guessed that the liar's
+`DECIDED` arrived after the once-per-period review, and also reviewed each slot as it left the window. The result was
+identical, so that is not the cause. It is still open.
+
 ## A test that failed
 
 `replayed_messages_are_dropped` expects over 1,000 drops and counted 998, because the replaying replica now has fewer

@@ -13,6 +13,7 @@ use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::LoopId;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -119,7 +120,8 @@ pub fn catch_interrupts() -> Result<Arc<AtomicBool>> {
 }
 
 fn print_report(report: &Report, directory: &Path) -> ExitCode {
-    println!("{}\nReport and recording: {}", report.to_string().trim_end(), directory.display());
+    // The exit status must stand even if the reader of the summary has gone.
+    _ = writeln!(std::io::stdout(), "{}\nReport and recording: {}", report.to_string().trim_end(), directory.display());
     ExitCode::from(u8::from(report.violation_count > 0))
 }
 
