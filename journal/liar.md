@@ -37,7 +37,9 @@ which would take 250 of the 400 us that a contested period leaves for the step.
 With a recovery ballot on every loop and hops beyond Δ, a loop that once loses its suspect tends to keep missing: in
 `simulate` with 60 to 180 us of extra delay, 13,600 ppm with a liar against 0 with a crash. I guessed that the liar's
 `DECIDED` arrived after the once-per-period review, and also reviewed each slot as it left the window. The result was
-identical, so that is not the cause. It is still open.
+identical. The export showed the real cause: one failed ballot outlasts the 4 periods of suspicion, a stalled loop
+yields no new proof, and the liar then spoils most ballots for as long as hops exceed Δ. Suspecting it again in every
+other ballot of a stalled slot should fix that without blocking a repaired replica. It is not built.
 
 ## A test that failed
 
