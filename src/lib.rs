@@ -5,6 +5,7 @@
 
 mod cli;
 mod devices;
+mod merge;
 
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;

@@ -2,11 +2,12 @@
 
 use super::deployment::{ConfigurationArguments, start_logging};
 use super::testbed::LibraryArguments;
+use crate::merge::merge_recordings;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
-use quorumloop_operations::recording::{find_node_recordings, merge_recordings};
+use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_operations::status::{FleetStatus, fetch_status};
 use quorumloop_operations::{Configuration, replace_replica};
 use std::io::{IsTerminal, Write};
@@ -152,7 +153,7 @@ pub fn with_recording<T>(
     registry: &Registry,
     read_directory: impl FnOnce(&Path) -> Result<T>,
 ) -> Result<T> {
-    let is_merged = directory.join(quorumloop_testbed::recording::FILE_NAME).exists();
+    let is_merged = directory.join(quorumloop_files::recording::FILE_NAME).exists();
     let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
     if recordings.is_empty() {
         return read_directory(directory);

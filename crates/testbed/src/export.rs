@@ -1,14 +1,14 @@
 //! Prints a recording as JSON Lines. `docs/recordings.md` lists the fields.
 
 use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
-use crate::entry::Entry;
 use crate::manifest::{Manifest, NodeKeys, Setup};
-use crate::recording::RecordingReader;
 use crate::scenario::{FaultKind, find_replica_number};
 use anyhow::{Context, Result, bail};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{
     Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
     SignedBatch, Time, VerifyingKey, decode_floats,

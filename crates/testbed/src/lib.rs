@@ -3,7 +3,6 @@
 mod assembly;
 pub mod benchmark;
 mod checker;
-pub mod entry;
 pub mod export;
 mod faults;
 mod html;
@@ -11,10 +10,8 @@ pub mod launcher;
 pub mod manifest;
 pub mod monitor;
 mod operator;
-pub mod recording;
 pub mod replay;
 pub mod report;
 pub mod scenario;
 pub mod simulator;
 mod timeline;
-pub mod toml_file;

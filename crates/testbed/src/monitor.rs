@@ -1,13 +1,13 @@
 //! Records and checks a stream of entries, while a run goes on or from its directory afterwards.
 
 use crate::checker::{Checker, Coverage, Statistics};
-use crate::entry::Entry;
 use crate::html::{self, Timeline};
 use crate::manifest::{Manifest, Setup};
-use crate::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use crate::report::{self, Report};
 use anyhow::{Context, Result, anyhow};
 use quorumloop_controller::Registry;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};

@@ -1,8 +1,8 @@
 //! What the simulator and the launcher both decide: when time 0 is, and what happens to which process when.
 
-use crate::entry::Entry;
 use crate::scenario::{Disk, FaultKind, Scenario};
 use quorumloop_engine::{Block, Cluster, Record};
+use quorumloop_files::entry::Entry;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::HashSet;
 use std::sync::Arc;

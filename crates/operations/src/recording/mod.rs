@@ -1,13 +1,10 @@
 //! A node's production recording: a sequence of segments within a disk budget.
 //!
-//! A segment is a directory, named by its sequence number, that holds a recording file of the testbed's format and the
-//! configuration in force.
+//! A segment is a directory, named by its sequence number, that holds a recording file and the configuration in
+//! force.
 
-mod merge;
 mod recorder;
-mod source;
 
-pub use merge::{find_node_recordings, merge_recordings};
 pub(crate) use recorder::{Recorder, RecorderInput};
 
 use std::io;
@@ -15,6 +12,23 @@ use std::path::{Path, PathBuf};
 
 /// In a node's data directory.
 const DIRECTORY_NAME: &str = "recording";
+/// Levels of directories that are searched for recordings.
+const SEARCH_DEPTH: usize = 4;
+
+/// Returns the segments of each node's recording in or below `directory`.
+pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
+    let (mut recordings, mut directories) = (Vec::new(), vec![(directory.to_owned(), 0)]);
+    while let Some((directory, depth)) = directories.pop() {
+        if let Ok(segments) = list_segments(&directory.join(DIRECTORY_NAME)) {
+            recordings.push(segments.into_iter().map(|(_, path)| path).collect());
+        } else if depth < SEARCH_DEPTH {
+            directories
+                .extend(directory.read_dir().into_iter().flatten().flatten().map(|entry| (entry.path(), depth + 1)));
+        }
+    }
+    recordings.sort();
+    recordings
+}
 
 /// Returns the sequence number and the path of each segment, oldest first.
 fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {

@@ -3,8 +3,8 @@
 use super::{DIRECTORY_NAME, list_segments};
 use crate::{Configuration, init};
 use anyhow::{Context, Result};
+use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
 use quorumloop_node::write_atomically;
-use quorumloop_testbed::recording::{FILE_NAME, RecordingWriter, decode_entries};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

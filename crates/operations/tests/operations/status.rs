@@ -2,12 +2,12 @@
 
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_engine::{Block, Clock, Node};
+use quorumloop_files::entry::Entry;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::metrics::format_metrics;
 use quorumloop_operations::observer::Observer;
 use quorumloop_operations::report::{NodeReport, SharedSettings};
 use quorumloop_operations::status::{FleetStatus, State};
-use quorumloop_testbed::entry::Entry;
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, SecretKey};

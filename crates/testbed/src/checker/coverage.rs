@@ -1,10 +1,10 @@
 //! Validates the ids and times of entries, and tracks what concerns the whole run.
 
-use crate::entry::{Entry, ProcessChange, Usage};
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::scenario::get_node_name;
 use anyhow::{Context, Result, ensure};
 use quorumloop_engine::{Block, Clock};
+use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_wire::{NodeId, Period, ShardId, Time};
 use std::collections::BTreeSet;
 use std::ops::Range;

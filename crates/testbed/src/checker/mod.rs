@@ -29,11 +29,11 @@ pub(crate) use statistics::Statistics;
 pub(crate) use timing_evidence::ASYNCHRONY_PERIODS;
 pub(crate) use votes::{Vote, VoteStore, hash_output};
 
-use crate::entry::Entry;
 use crate::manifest::Setup;
 use crate::monitor::Progress;
 use crate::scenario::get_node_name;
 use anyhow::{Context, Result};
+use quorumloop_files::entry::Entry;
 use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
 

@@ -1,9 +1,9 @@
 //! Reduces a run to a bounded number of equal intervals, whose width doubles as the run goes on.
 
 use crate::checker::get_true_time;
-use crate::entry::Entry;
 use crate::manifest::Setup;
 use quorumloop_engine::{Block, Record};
+use quorumloop_files::entry::Entry;
 use quorumloop_wire::{LoopId, NodeId, Period, Sample, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,9 +1,9 @@
 //! Drains all nodes' record rings into one causally ordered stream.
 
 use super::child::DISK_ALARM_WORD;
-use crate::entry::{Entry, ProcessChange};
 use anyhow::Result;
 use quorumloop_engine::{Block, Cluster};
+use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_node::{RecordRings, read_system_clock};
 use quorumloop_wire::{NodeId, ShardId, Time};
 use std::sync::atomic::Ordering::Relaxed;

@@ -9,7 +9,6 @@ mod process;
 pub use child::{CHILD_COMMAND, run_child};
 pub use plan::{Plan, count_cores, get_default_loop_count};
 
-use crate::entry::{Entry, Usage};
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
 use crate::report::Report;
@@ -20,6 +19,7 @@ use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
 use process::NodeProcess;
 use quorumloop_controller::Registry;
+use quorumloop_files::entry::{Entry, Usage};
 use quorumloop_node::{RecordRings, SAVE_INTERVAL, draw_random_bytes, read_system_clock};
 use quorumloop_wire::{NodeId, SecretKey, Time};
 use std::net::SocketAddr;

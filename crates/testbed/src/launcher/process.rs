@@ -1,10 +1,10 @@
 //! Starts, stops and measures one node's process.
 
 use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
-use crate::entry::ProcessChange;
 use crate::scenario::get_node_name;
 use crate::timeline::{ProcessAction, select_disk_contents};
 use anyhow::{Context, Result, bail};
+use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::CheckpointFile;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;

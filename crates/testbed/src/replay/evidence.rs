@@ -2,8 +2,8 @@
 
 use super::Subject;
 use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
-use crate::entry::{Entry, ProcessChange};
 use quorumloop_engine::{Clock, Decision, Record, RestartCause, truncate_digest};
+use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_wire::{Digest, NodeId, OutputStatement, Period, ReplicaSet, SignedBatch, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -11,9 +11,7 @@ mod summary;
 pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, get_true_time};
-use crate::entry::Entry;
 use crate::manifest::{Driver, Manifest, Setup};
-use crate::recording::RecordingReader;
 use anyhow::{Context, Result};
 use chrono::{DateTime, Utc};
 use csv_file::CsvFile;
@@ -21,6 +19,8 @@ use evidence::Evidence;
 use explanation::Explanation;
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Shard};
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet};
 use rows::{Row, RowQueue};
 use std::path::Path;

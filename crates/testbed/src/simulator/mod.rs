@@ -8,7 +8,6 @@ mod probe;
 pub use probe::{Delivery, ExecutedStep, Probe};
 
 use crate::assembly::assemble_workers;
-use crate::entry::{Entry, ProcessChange, Usage};
 use crate::faults::{Delayed, Injector};
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::Monitor;
@@ -21,6 +20,7 @@ use fastrand::Rng;
 use host::{Effects, SEGMENT_COUNT_MAX, Socket, VirtualHost};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Node, Poll, Worker};
+use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey, ShardId, Time};
 use std::collections::{BTreeMap, HashMap};

@@ -1,7 +1,7 @@
 //! Runs that keep the promises give no violation, and their figures match their scenarios.
 
 use crate::fixture::{Trace, format_scenario};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
 use quorumloop_testbed::report::{MissCause, Report, Stage};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
 

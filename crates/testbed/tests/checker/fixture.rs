@@ -2,10 +2,10 @@
 
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, BlockWriter, Clock, Record};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::{decode_entries, encode_entry};
 use quorumloop_testbed::manifest::{Manifest, Setup};
 use quorumloop_testbed::monitor::Monitor;
-use quorumloop_testbed::recording::{decode_entries, encode_entry};
 use quorumloop_testbed::report::{Check, Report};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;

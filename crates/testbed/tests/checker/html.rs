@@ -1,7 +1,7 @@
 //! `report.html` of simulated runs.
 
 use crate::fixture::{Trace, format_scenario};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
 
 fn render_page(trace: &Trace) -> String {
     let page = std::fs::read_to_string(trace.write_directory().path().join("report.html")).unwrap();

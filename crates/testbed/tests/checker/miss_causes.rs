@@ -2,7 +2,7 @@
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
 use quorumloop_engine::{Clock, DropReason, Record};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
 use quorumloop_testbed::manifest::Driver;
 use quorumloop_testbed::report::{Check, MissCause, MissedPeriod, Report, Stage};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};

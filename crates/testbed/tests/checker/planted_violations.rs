@@ -2,7 +2,7 @@
 
 use crate::fixture::{Origin, PERIOD_NS, Trace, flip_bit, format_scenario};
 use quorumloop_engine::{Clock, Decision, Record};
-use quorumloop_testbed::entry::{Entry, ProcessChange};
+use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_testbed::report::Check::*;
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Certificate, Checkpoint, ReplicaSet};

@@ -1,11 +1,12 @@
 //! A recording gives the same report as the live check, and a damaged one gives an error or an incomplete report.
 
 use crate::fixture::{Trace, create_registry, format_scenario};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording;
 use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::monitor::check_directory;
+use quorumloop_testbed::report;
 use quorumloop_testbed::report::Report;
-use quorumloop_testbed::{recording, report};
 use std::fs;
 use std::sync::LazyLock;
 use tempfile::TempDir;

@@ -2,7 +2,7 @@
 
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Decision, Record};
-use quorumloop_testbed::entry::Entry;
+use quorumloop_files::entry::Entry;
 use quorumloop_testbed::report::{MissCause, Report};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
 use quorumloop_testbed::simulator::{Delivery, Probe, Simulator};

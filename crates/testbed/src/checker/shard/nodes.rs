@@ -5,10 +5,10 @@ use crate::checker::faults::{FaultCursor, find_role, get_loop_mask, is_lie, sele
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::{ACTUATOR_ROLE, LoopMask, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
-use crate::entry::ProcessChange;
 use crate::manifest::Driver;
 use crate::scenario::{Fault, FaultKind, Scenario};
 use quorumloop_engine::{Clock, DropReason, Shard};
+use quorumloop_files::entry::ProcessChange;
 use quorumloop_wire::{NodeId, Period, Time};
 use std::ops::RangeInclusive;
 

@@ -5,7 +5,7 @@ use quorumloop_wire::{NodeId, Period, ShardId, Time};
 /// A driver emits entries in causal order: a block follows every block whose effects it shows.
 #[derive(Clone, Copy, Debug)]
 pub enum Entry<'a> {
-    /// An encoded [`Block`](quorumloop_engine::Block).
+    /// An encoded `quorumloop_engine::Block`.
     Block { node: NodeId, shard: ShardId, bytes: &'a [u8] },
     /// The tick of this period is time 0. The entry precedes every block from that tick on.
     Start { first_period: Period },

@@ -1,40 +1,24 @@
 //! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
 
-use super::source::{Source, TimedEntry};
-use super::{DIRECTORY_NAME, list_segments};
-use crate::{Configuration, NodeKind, init};
+mod source;
+
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Record};
-use quorumloop_testbed::entry::{Entry, ProcessChange, Usage};
+use quorumloop_files::entry::{Entry, ProcessChange, Usage};
+use quorumloop_files::recording::{RecordingWriter, decode_entries};
+use quorumloop_operations::{Configuration, NodeKind, init};
 use quorumloop_testbed::manifest::{Deployment, Driver, Manifest, NodeKeys};
-use quorumloop_testbed::recording::{RecordingWriter, decode_entries};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_wire::{NodeId, Period, Time};
+use source::{Source, TimedEntry};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::path::{Path, PathBuf};
 
-/// Levels of directories that are searched for recordings.
-const SEARCH_DEPTH: usize = 4;
 /// The keys that mean the same in a configuration and in a scenario.
 const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
-
-/// Returns the segments of each node's recording in or below `directory`.
-pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
-    let (mut recordings, mut directories) = (Vec::new(), vec![(directory.to_owned(), 0)]);
-    while let Some((directory, depth)) = directories.pop() {
-        if let Ok(segments) = list_segments(&directory.join(DIRECTORY_NAME)) {
-            recordings.push(segments.into_iter().map(|(_, path)| path).collect());
-        } else if depth < SEARCH_DEPTH {
-            directories
-                .extend(directory.read_dir().into_iter().flatten().flatten().map(|entry| (entry.path(), depth + 1)));
-        }
-    }
-    recordings.sort();
-    recordings
-}
 
 /// Returns one of the segments' configurations, and each other key that a node has in any of them.
 fn read_configurations(

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use quorumloop_engine::Block;
-use quorumloop_testbed::entry::{Entry, ProcessChange};
-use quorumloop_testbed::recording::{RecordingReader, encode_entry};
+use quorumloop_files::entry::{Entry, ProcessChange};
+use quorumloop_files::recording::{RecordingReader, encode_entry};
 use quorumloop_wire::{NodeId, Time};
 use std::collections::VecDeque;
 use std::path::PathBuf;
