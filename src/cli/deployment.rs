@@ -1,5 +1,6 @@
 //! The commands `init`, `replica`, `sensor` and `actuator`.
 
+use super::get_default_controller;
 use crate::Devices;
 use anyhow::{Context, Result};
 use clap::Args;
@@ -75,8 +76,7 @@ fn parse_site(text: &str) -> Result<[String; 2]> {
 
 pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Result<ExitCode> {
     let InitArguments { directory, replicas, sites, loop_count, controller, period_us, delay_bound_us } = arguments;
-    let default_controller = registry.get_names().min_by_key(|&name| name != "inverter").map(String::from);
-    let controller = controller.or(default_controller).context("no controller is registered")?;
+    let controller = controller.map_or_else(|| get_default_controller(registry).map(String::from), Ok)?;
     let delay_bound_us = delay_bound_us.unwrap_or(period_us / 10.0);
     let blueprint = Blueprint { controller, period_us, delay_bound_us, loop_count, replicas, sites };
     let configuration = init::create_deployment(&directory, &blueprint, registry)?;
@@ -96,7 +96,7 @@ pub fn start_logging() {
 }
 
 impl NodeArguments {
-    pub fn open_daemon(self, kind: NodeKind, registry: &Registry) -> Result<Daemon> {
+    fn open_daemon(self, kind: NodeKind, registry: &Registry) -> Result<Daemon> {
         start_logging();
         let Self { name, configuration, key_file, data_directory } = self;
         let options =

@@ -10,9 +10,11 @@ mod replay;
 mod testbed;
 
 use crate::devices::{Devices, SimulatedDevices};
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
 use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
+use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
 use std::process::ExitCode;
 
 /// Byzantine state machine replication for hard real-time control.
@@ -62,6 +64,11 @@ enum Command {
     /// The node's name is an argument only so that process listings show it
     #[command(name = CHILD_COMMAND, hide = true)]
     Child { name: String },
+}
+
+/// The controller `inverter` if it is registered, and otherwise the first in alphabetical order.
+fn get_default_controller(registry: &Registry) -> Result<&str> {
+    registry.get_names().min_by_key(|&name| name != DEFAULT_CONTROLLER).context("no controller is registered")
 }
 
 /// Runs the command that the process's arguments name, with the controllers in `registry`.

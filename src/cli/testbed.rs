@@ -1,12 +1,14 @@
 //! The commands `run`, `simulate`, `check` and `export`.
 
+use super::get_default_controller;
 use super::operations::with_recording;
 use super::progress::ProgressDisplay;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::{Registration, Registry, TRACE_EVENT_KIND};
+use quorumloop_node::count_cores;
 use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::launcher::{Plan, count_cores, get_default_loop_count, run_scenario};
+use quorumloop_testbed::launcher::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count, run_scenario};
 use quorumloop_testbed::monitor::{Monitor, check_directory};
 use quorumloop_testbed::report::Report;
 use quorumloop_testbed::scenario::Scenario;
@@ -21,7 +23,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
 const DEFAULT_SCENARIO: &str = include_str!("../../scenarios/default.toml");
-const FULL_LOOP_COUNT: usize = 200;
 
 #[derive(Args)]
 pub struct OutputArguments {
@@ -96,13 +97,13 @@ impl OutputArguments {
 
 fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Scenario> {
     let loop_count = get_default_loop_count(core_count);
-    if loop_count < FULL_LOOP_COUNT {
+    if loop_count < DEFAULT_LOOP_COUNT_MAX {
         eprintln!(
-            "This machine has {core_count} cores, so the built-in scenario runs {loop_count} loops instead of {FULL_LOOP_COUNT}."
+            "This machine has {core_count} cores, so the built-in scenario runs {loop_count} loops instead of \
+             {DEFAULT_LOOP_COUNT_MAX}."
         );
     }
-    let controller =
-        registry.get_names().min_by_key(|&name| name != "inverter").context("no controller is registered")?;
+    let controller = get_default_controller(registry)?;
     let mut text = format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{DEFAULT_SCENARIO}");
     if let Some(kind) = registry.get(controller)?.event_kinds.iter().find(|&kind| kind != TRACE_EVENT_KIND) {
         text += &format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n");
@@ -140,7 +141,7 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
         scenario.duration as f64 / 1e9,
         scenario.replica_node_count,
         plan.replica_worker_count,
-        format!("{:?}", plan.polling).to_lowercase(),
+        plan.polling,
     );
     let is_interrupted = catch_interrupts()?;
     let mut display = ProgressDisplay::new(&scenario);

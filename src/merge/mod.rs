@@ -143,7 +143,7 @@ fn format_scenario(configuration: &Configuration, period_count: i64) -> Result<S
     table.retain(|key, _| SCENARIO_KEYS.contains(&key));
     let duration_ms = configuration.cluster.settings.timing.get_tick(period_count) as f64 / 1e6;
     table.insert("duration_ms".into(), duration_ms.into());
-    table.insert("loop_count".into(), configuration.sites.last().map_or(0, |site| site.loops.end).into());
+    table.insert("loop_count".into(), configuration.cluster.get_loop_count().into());
     table.insert("replica_node_count".into(), replica_node_count.into());
     Ok(table.to_string())
 }

@@ -140,6 +140,20 @@ impl Cluster {
         self
     }
 
+    #[must_use]
+    pub fn with_ride_through(self, ride_through: Option<RideThrough>) -> Self {
+        Self { ride_through, ..self }
+    }
+
+    pub fn get_loop_count(&self) -> LoopId {
+        self.shards.last().map_or(0, |shard| shard.loops.end)
+    }
+
+    /// The number of loops in which `node_id` has a role.
+    pub fn count_loops_of(&self, node_id: NodeId) -> usize {
+        self.get_shards_of(node_id).map(|shard| shard.loops.len()).sum()
+    }
+
     /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes.
     pub fn get_shards_of(&self, node_id: NodeId) -> impl Iterator<Item = &Shard> + Clone {
         self.shards.iter().filter(move |shard| shard.find_role(node_id).is_some())

@@ -17,8 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
 pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
-/// One send is limited to 65,507 bytes.
-const SEGMENT_COUNT_MAX: usize = 44;
+/// Datagrams per send, which is limited to 65,507 bytes.
+pub const SEGMENT_COUNT_MAX: usize = 44;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {

@@ -5,6 +5,7 @@ use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
 use rustix::thread::{CpuSet, sched_setaffinity, set_current_timer_slack};
+use std::fmt;
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -35,6 +36,16 @@ pub enum Polling {
     Hybrid,
 }
 
+impl fmt::Display for Polling {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Busy => "busy",
+            Self::Sleep => "sleep",
+            Self::Hybrid => "hybrid",
+        })
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Scheduling {
     pub polling: Polling,
@@ -52,6 +63,11 @@ pub struct Runtime {
     threads: Vec<JoinHandle<()>>,
     /// The scheduling in effect, for the operator.
     pub policy: String,
+}
+
+/// The cores that this process may use.
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 pub fn draw_random_bytes<const SIZE: usize>() -> io::Result<[u8; SIZE]> {
@@ -82,7 +98,7 @@ impl Runtime {
         }
         drop(policy_sender);
         for policy in policies {
-            runtime.policy = format!("{:?} polling, {}", scheduling.polling, policy?).to_lowercase();
+            runtime.policy = format!("{} polling, {}", scheduling.polling, policy?);
         }
         Ok(runtime)
     }

@@ -21,8 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
-pub const REQUEST_SIZE_MAX: usize = 256 << 10;
-pub const RESPONSE_SIZE_MAX: usize = 4 << 20;
+const REQUEST_SIZE_MAX: usize = 256 << 10;
+const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// Requests that [`send_requests`] has in flight.
 const CLIENT_THREAD_COUNT: usize = 64;
 

@@ -122,7 +122,7 @@ impl SharedSettings {
     pub fn new(cluster: &Cluster) -> Self {
         let (description, timing) = (cluster.program.get_description(), cluster.settings.timing);
         let (name, version, fingerprint) = (&description.name, description.version, cluster.fingerprint);
-        let loop_count = cluster.shards.last().map_or(0, |shard| shard.loops.end);
+        let loop_count = cluster.get_loop_count();
         let keys: Vec<_> = cluster.public_keys.iter().flat_map(|key| key.signing).collect();
         Self {
             controller: format!("{name} version {version} (hash {:08x})", fingerprint.controller),

@@ -1,9 +1,9 @@
 //! Prints a recording as JSON Lines. `docs/recordings.md` lists the fields.
 
 use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
-use crate::manifest::{Manifest, NodeKeys, Setup};
+use crate::manifest::{NodeKeys, Setup};
 use crate::scenario::{FaultKind, find_replica_number};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
@@ -29,14 +29,12 @@ pub fn export_directory(
     loops: Option<&[LoopId]>,
     output: impl Write,
 ) -> Result<()> {
-    let setup = Setup::new(Manifest::read_from(directory)?, registry)?;
+    let setup = Setup::read_from(directory, registry)?;
     let loop_count = setup.scenario.loop_count;
     let mut states: Vec<_> = (0..loop_count).map(|_| loops.is_none().then(LoopState::default)).collect();
     for &loop_id in loops.unwrap_or_default() {
-        let Some(state) = states.get_mut(loop_id as usize) else {
-            bail!("loop {loop_id} is not in the recording: expected 0 to {}", loop_count - 1)
-        };
-        *state = Some(LoopState::default());
+        setup.get_shard(loop_id)?;
+        states[loop_id as usize] = Some(LoopState::default());
     }
     let printer = Printer { setup: &setup, periods: 0..0, output: BufWriter::with_capacity(1 << 16, output) };
     let clock_faults = setup.scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));

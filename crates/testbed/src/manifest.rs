@@ -137,6 +137,11 @@ impl Setup {
         Self::from_scenario(manifest, scenario)
     }
 
+    /// As [`Self::new`], for the manifest in `directory`.
+    pub fn read_from(directory: &Path, registry: &Registry) -> Result<Self> {
+        Self::new(Manifest::read_from(directory)?, registry)
+    }
+
     /// Interprets the manifest of a run that this user started. It loads the scenario's library and traces.
     pub fn new_trusted(manifest: Manifest, registry: &Registry) -> Result<Self> {
         let scenario = Scenario::parse_in_directory(
@@ -146,6 +151,13 @@ impl Setup {
             registry,
         )?;
         Self::from_scenario(manifest, scenario)
+    }
+
+    /// Returns the shard of a loop that a user has named.
+    pub fn get_shard(&self, loop_id: LoopId) -> Result<&Shard> {
+        let last_loop_id = self.scenario.loop_count - 1;
+        let shard = self.cluster.find_shard(loop_id);
+        shard.with_context(|| format!("loop {loop_id} is not in the recording: expected 0 to {last_loop_id}"))
     }
 
     pub fn get_node_name(&self, node: NodeId) -> String {
@@ -191,8 +203,8 @@ impl Setup {
             shards,
             manifest.nodes.iter().map(PublicKey::from).collect(),
         )?
-        .with_early_votes(scenario.early_votes);
-        let cluster = Cluster { ride_through: scenario.ride_through, ..cluster };
+        .with_early_votes(scenario.early_votes)
+        .with_ride_through(scenario.ride_through);
         Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
     }
 }

@@ -2,12 +2,13 @@
 
 use crate::checker::{Checker, Coverage, Statistics};
 use crate::html::{self, Timeline};
-use crate::manifest::{Manifest, Setup};
+use crate::manifest::Setup;
 use crate::report::{self, Report};
 use anyhow::{Context, Result, anyhow};
 use quorumloop_controller::Registry;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
+use quorumloop_node::count_cores;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -172,9 +173,9 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.
 pub fn check_directory(directory: &Path, registry: &Registry) -> Result<Report> {
-    let setup = Setup::new(Manifest::read_from(directory)?, registry)?;
+    let setup = Setup::read_from(directory, registry)?;
     let mut reader = RecordingReader::open(directory)?;
-    let mut monitor = Monitor::new(&setup, None, std::thread::available_parallelism().map_or(1, usize::from))?;
+    let mut monitor = Monitor::new(&setup, None, count_cores())?;
     while reader.read_chunk(|entry| monitor.push_entry(entry))? {}
     Ok(Report { is_recording_over_budget: reader.is_over_budget, ..monitor.finish()? })
 }

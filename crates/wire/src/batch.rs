@@ -148,6 +148,11 @@ impl<'a> SignedBatch<'a> {
         self.statements.chunks_exact(self.statement_size)
     }
 
+    /// The statements that parse as votes. A faulty replica can sign others.
+    pub fn get_votes(&self) -> impl Iterator<Item = OutputStatement<'a>> + use<'a> {
+        self.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok())
+    }
+
     /// Returns the root whose signature must verify, and leaves the nodes in `tree`.
     pub fn compute_root(&self, tree: &mut MerkleTree) -> Result<Root, DecodeError> {
         self.proof.compute_root(self.get_statements(), tree)

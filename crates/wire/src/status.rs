@@ -19,7 +19,7 @@ pub struct Field {
 }
 
 impl Field {
-    pub fn split_value(value: &Value) -> [Self; FIELD_COUNT] {
+    fn split_value(value: &Value) -> [Self; FIELD_COUNT] {
         let mut period = Digest::ABSENT;
         period.0[..8].copy_from_slice(&value.period.to_le_bytes());
         std::array::from_fn(|index| Self {

@@ -154,10 +154,9 @@ impl Configuration {
         let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|node| node.public_key).collect());
         let mode = ExecutionMode::Eager;
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
-        let cluster = cluster.with_early_votes(table.early_votes);
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
-        let cluster = Cluster { ride_through: ride_through.transpose()?, ..cluster };
+        let cluster = cluster.with_early_votes(table.early_votes).with_ride_through(ride_through.transpose()?);
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),

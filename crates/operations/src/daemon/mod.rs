@@ -23,7 +23,8 @@ use quorumloop_engine::{
     create_sensor_workers,
 };
 use quorumloop_node::{
-    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, read_system_clock,
+    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, count_cores,
+    read_system_clock,
 };
 use quorumloop_wire::{LoopId, SecretKey, Time};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -76,7 +77,7 @@ impl Daemon {
         std::fs::create_dir_all(data_directory)
             .with_context(|| format!("cannot create {}", data_directory.display()))?;
 
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_cores();
         let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
         let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &peers.get_addresses());
         let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
@@ -97,7 +98,7 @@ impl Daemon {
         })
     }
 
-    pub fn get_engine_node(&self) -> &Node {
+    fn get_engine_node(&self) -> &Node {
         self.open_node.host.get_node()
     }
 

@@ -28,7 +28,7 @@ pub enum Outcome {
 pub fn dispatch_command(configuration: &Configuration, signed: &SignedCommand) -> Result<Outcome> {
     let loop_id = signed.loop_id;
     let shard = configuration.cluster.find_shard(loop_id).with_context(|| {
-        let loop_count = configuration.sites.last().map_or(0, |site| site.loops.end);
+        let loop_count = configuration.cluster.get_loop_count();
         format!("loop {loop_id} is not in {}: expected below {loop_count}", configuration.path.display())
     })?;
     let command = Command::decode(&signed.frame).context("the command has no values")?;

@@ -13,9 +13,9 @@ use crate::Configuration;
 use crate::management::Request;
 use anyhow::Result;
 use quorumloop_controller::Command;
+use quorumloop_node::read_system_clock;
 use quorumloop_wire::{ClusterId, Keyring, LoopId, Period, SecretKey, Time};
 use serde::{Deserialize, Serialize};
-use std::time::SystemTime;
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 1";
 /// How far ahead an activation may be. A pending command is only in memory, and this also bounds the time in which a
@@ -72,8 +72,7 @@ impl Request for LastCommandRequest {
 
 /// Returns the current period on this host's clock.
 pub fn read_period(configuration: &Configuration) -> Period {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    configuration.cluster.settings.timing.get_period(now.try_into().unwrap_or_default())
+    configuration.cluster.settings.timing.get_period(read_system_clock().now)
 }
 
 fn read_latest_activation(configuration: &Configuration) -> Period {

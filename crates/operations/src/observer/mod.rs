@@ -169,9 +169,8 @@ impl ShardState {
 
     fn note_votes(&mut self, replica: usize, payload: &[u8], current_period: Period) {
         let Ok(batch) = SignedBatch::parse(payload) else { return };
-        let votes = batch.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok());
         // A correct replica's early vote can differ from the decision, and its final vote follows anyway.
-        for vote in votes.filter(|vote| vote.early_slot.is_none()) {
+        for vote in batch.get_votes().filter(|vote| vote.early_slot.is_none()) {
             if let Some(index) = self.shard.find_loop_index(vote.loop_id) {
                 self.loops[index].note_vote(replica, &vote, current_period);
             }

@@ -68,10 +68,10 @@ fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, 
 }
 
 pub fn judge_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
-    let HostMeasurements { core_count, worker_count, loop_count, .. } = host;
+    let HostMeasurements { core_count, worker_count, polling, loop_count, .. } = host;
     let hop_time = HOP_COUNT * timing.delay_bound_ns;
     let work_time = (host.step_time + LOOP_OVERHEAD) * loop_count.div_ceil(worker_count.min(core_count)) as Time;
-    let polling = format!("{:?}", host.polling).to_lowercase();
+
     let work = format!("{loop_count} loops take about {} us per period", work_time / 1000);
     let cores = format!("{core_count} cores, {worker_count} workers, {polling} polling; {work}");
     let overload = (hop_time + work_time > timing.period_ns).then(|| {

@@ -11,7 +11,7 @@ use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::Result;
 use probe::{Prober, resolve_probe_address, start_responder};
 use quorumloop_controller::{ClosedLoop, PlantSettings};
-use quorumloop_node::{Polling, read_system_clock};
+use quorumloop_node::{Polling, count_cores, read_system_clock};
 use quorumloop_wire::Time;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -65,13 +65,13 @@ fn measure_host(
     node: &NodeConfiguration,
     duration: Duration,
 ) -> Result<HostMeasurements> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = count_cores();
     let (worker_count, scheduling) = plan_workers(configuration, node, core_count);
     Ok(HostMeasurements {
         core_count,
         worker_count,
         polling: scheduling.polling,
-        loop_count: configuration.cluster.get_shards_of(node.id).map(|shard| shard.loops.len()).sum(),
+        loop_count: configuration.cluster.count_loops_of(node.id),
         step_time: if node.kind == NodeKind::Replica { measure_step(configuration)? } else { 0 },
         stalls: measure_stalls(scheduling.polling, duration),
         socket_buffer_size: read_socket_limit("rmem_max").min(read_socket_limit("wmem_max")),

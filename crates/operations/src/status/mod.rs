@@ -115,7 +115,7 @@ impl NodeStatus {
             kind: node.kind,
             address: node.address.to_string(),
             state: if response.is_ok() { State::Running } else { State::Unreachable },
-            loop_count: configuration.cluster.get_shards_of(node.id).map(|shard| shard.loops.len()).sum(),
+            loop_count: configuration.cluster.count_loops_of(node.id),
             voting_loop_count: None,
             version: response.as_ref().ok().map(|report| report.version.clone()),
             warnings,

@@ -5,12 +5,12 @@ mod probe;
 
 pub use cases::{Case, create_cases};
 
-use crate::launcher::{Plan, count_cores, run_scenario};
+use crate::launcher::{Plan, run_scenario};
 use crate::report::{Report, Stage};
 use crate::scenario::Scenario;
 use anyhow::Result;
 use quorumloop_controller::Registry;
-use quorumloop_node::{Polling, read_system_clock};
+use quorumloop_node::{Polling, count_cores, read_system_clock};
 use quorumloop_wire::Time;
 use std::ops::Range;
 use std::path::Path;

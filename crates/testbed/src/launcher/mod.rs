@@ -7,7 +7,7 @@ mod plan;
 mod process;
 
 pub use child::{CHILD_COMMAND, run_child};
-pub use plan::{Plan, count_cores, get_default_loop_count};
+pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count};
 
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};

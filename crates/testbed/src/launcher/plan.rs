@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// Cores left for the checker, the recording and the kernel. Polling on every core multiplies the stalls.
 const RESERVED_CORE_COUNT: usize = 4;
 const WORKER_COUNT_MAX: usize = 4;
+/// The loops of the built-in scenario on a machine with enough cores.
+pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Plan {
@@ -16,10 +18,6 @@ pub struct Plan {
     /// For the sensor node, and for the actuator node.
     pub device_worker_count: usize,
     pub polling: Polling,
-}
-
-pub fn count_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// The workers per node that can each have a core. The baseline with one replica gets no more than one of four.
@@ -31,7 +29,7 @@ fn count_polling_workers(core_count: usize, replica_node_count: usize) -> usize 
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match count_polling_workers(core_count, 4) {
         0 => 4 * core_count,
-        worker_count => (100 * worker_count).min(200),
+        worker_count => (100 * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
 

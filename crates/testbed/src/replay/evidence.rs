@@ -4,7 +4,7 @@ use super::Subject;
 use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
 use quorumloop_engine::{Clock, Decision, Record, RestartCause, truncate_digest};
 use quorumloop_files::entry::{Entry, ProcessChange};
-use quorumloop_wire::{Digest, NodeId, OutputStatement, Period, ReplicaSet, SignedBatch, Time, decode_floats};
+use quorumloop_wire::{Digest, NodeId, Period, ReplicaSet, SignedBatch, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -135,8 +135,7 @@ impl<'a> Evidence<'a> {
 
     fn note_votes(&mut self, node: NodeId, time: Time, replica: usize, payload: &[u8], verb: &str) {
         let (subject, period) = (self.subject, self.absolute_period);
-        let statements = SignedBatch::parse(payload).into_iter().flat_map(|batch| batch.get_statements());
-        let statements = statements.filter_map(|bytes| OutputStatement::parse(bytes).ok());
+        let statements = SignedBatch::parse(payload).into_iter().flat_map(|batch| batch.get_votes());
         for statement in statements.filter(|vote| vote.loop_id == subject.loop_id && Some(vote.period) == period) {
             let signer = subject.format_replicas(ReplicaSet::from_replica(replica));
             let kind = if statement.early_slot.is_some() { "early vote" } else { "vote" };

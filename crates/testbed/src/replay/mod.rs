@@ -11,7 +11,7 @@ mod summary;
 pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, get_true_time};
-use crate::manifest::{Driver, Manifest, Setup};
+use crate::manifest::{Driver, Setup};
 use anyhow::{Context, Result};
 use chrono::{DateTime, Utc};
 use csv_file::CsvFile;
@@ -42,7 +42,7 @@ pub struct Replay {
 
 /// Reads the recording in `directory` once, in bounded memory.
 pub fn replay_directory(directory: &Path, registry: &Registry, request: Request) -> Result<Replay> {
-    let setup = Setup::new(Manifest::read_from(directory)?, registry)?;
+    let setup = Setup::read_from(directory, registry)?;
     let mut reader = RecordingReader::open(directory)?;
     let mut replayer = Replayer::new(&setup, request)?;
     while reader.read_chunk(|entry| replayer.push_entry(entry))? {}
@@ -109,12 +109,9 @@ impl Results<'_> {
 
 impl<'a> Replayer<'a> {
     fn new(setup: &'a Setup, Request { loop_id, period, csv_path }: Request<'a>) -> Result<Self> {
-        let shards = &setup.cluster.shards;
-        let shard = shards.iter().find(|shard| shard.loops.contains(&loop_id)).with_context(|| {
-            format!("loop {loop_id} is not in the recording: expected 0 to {}", setup.scenario.loop_count - 1)
-        })?;
+        let shard = setup.get_shard(loop_id)?;
         let subject = Subject { setup, shard, loop_id };
-        let mut checker = Checker::new(setup, shard.id.into(), shards.len())?;
+        let mut checker = Checker::new(setup, shard.id.into(), setup.cluster.shards.len())?;
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
             rows: RowQueue::new(loop_id, &setup.cluster.settings),

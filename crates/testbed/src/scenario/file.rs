@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-const DEFAULT_CONTROLLER: &str = "inverter";
+pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 

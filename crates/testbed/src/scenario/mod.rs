@@ -7,7 +7,7 @@ mod file;
 mod names;
 
 pub use commands::ScheduledCommand;
-pub use file::ScenarioError;
+pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_controller::{Registration, RideThrough, Trace};

@@ -5,7 +5,7 @@ use crate::scenario::Scenario;
 use crate::timeline::get_scenario_time;
 use quorumloop_controller::{StepContext, StepError};
 use quorumloop_engine::{Clock, Host, LinkSet, Reception, Step, Work};
-use quorumloop_node::CheckpointFile;
+use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,10 +18,6 @@ const MESSAGE_COST: Time = 100;
 const SIGN_COST: Time = 10_000;
 const VERIFY_COST: Time = 25_000;
 const STEP_COST: Time = 1_500;
-/// What the kernel holds for one socket.
-const SOCKET_BUFFER_SIZE: usize = 1 << 20;
-/// What one receive returns at most.
-pub const SEGMENT_COUNT_MAX: usize = 44;
 
 #[derive(Default)]
 pub struct Socket {

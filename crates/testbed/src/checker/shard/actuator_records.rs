@@ -43,8 +43,7 @@ impl ShardChecker {
             self.verify_queued_votes(statistics);
         }
         let current_period = self.timing.get_period(visit.clock.now.max(visit.time));
-        // A faulty replica can sign statements that the actuator cannot use.
-        for statement in batch.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok()) {
+        for statement in batch.get_votes() {
             let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
             let state = &mut self.loops[index];
             let vote = state.actuation.votes.store_vote(replica, &statement, (), current_period);
