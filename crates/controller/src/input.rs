@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use zerocopy::little_endian::{F32, U16};
 
-/// The age of a channel that has had no valid reading since the state was created or lost, or none for this many periods.
+/// The age of a channel that has had no valid reading since the state was created or lost, or none for this many
+/// periods.
 pub const AGE_UNKNOWN: u16 = u16::MAX;
 
 /// The agreed input of one step. Methods that take a channel index panic if it is out of range.

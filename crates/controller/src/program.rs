@@ -182,8 +182,8 @@ impl Program {
         self.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
     }
 
-    /// Like [`execute_step`](Self::execute_step), with `command` in place of the one in `state`. A command that does not
-    /// have one value within range per declared field is ignored.
+    /// Like [`execute_step`](Self::execute_step), with `command` in place of the one in `state`. A command that does
+    /// not have one value within range per declared field is ignored.
     pub fn execute_step_with_command(
         &self,
         context: &StepContext,

@@ -28,7 +28,8 @@ pub(crate) const EARLY_ROOT_BURST: usize = 2;
 
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
 pub trait ActuatorDevice: Send {
-    /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum signed.
+    /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
+    /// signed.
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]);
     /// `period` has ended without setpoints. The device must hold `held_setpoints`: the safe ones, or those of the
     /// ride-through policy. After a stall of the node, one call stands for all the periods since the previous call.

@@ -91,7 +91,8 @@ impl Protection {
         }
     }
 
-    /// Uses the last valid readings even if they are stale: losing a sensor during an excursion does not prevent a trip.
+    /// Uses the last valid readings even if they are stale: losing a sensor during an excursion does not prevent a
+    /// trip.
     fn must_trip(&mut self, settings: &Settings, input: &Input, observation: &Observation) -> bool {
         let mut has_limit_expired = false;
         for (timer, limit) in self.trip_timers.iter_mut().zip(&settings.trip_limits) {

@@ -96,7 +96,8 @@ impl SystemHost {
         let sleeper = &sleepers[self.worker_index];
         let mut descriptors = Vec::with_capacity(1 + network.get_lane_descriptors().count());
         move |duration, watches_network| {
-            // A worker that sleeps wakes for its own lanes. One that is awake may be busy, so its lanes are watched too.
+            // A worker that sleeps wakes for its own lanes. One that is awake may be busy, so its lanes are watched
+            // too.
             let is_watched = |lane_index| {
                 let usual_worker = node.get_usual_worker(lane_index);
                 watches_network

@@ -19,7 +19,7 @@ const FIRST_PORT: usize = 7400;
 const PORT_SPACING: usize = 100;
 
 /// Addresses are `HOST` or `HOST:PORT`.
-pub struct Blueprint {
+pub struct DeploymentParameters {
     pub controller: String,
     pub period_us: f64,
     pub delay_bound_us: f64,
@@ -31,14 +31,14 @@ pub struct Blueprint {
 }
 
 #[derive(Default)]
-struct Draft {
+struct DeploymentBuilder {
     secret_keys: Vec<(String, SecretKey)>,
     /// By host.
     node_counts: HashMap<String, usize>,
     port_spacing: usize,
 }
 
-impl Draft {
+impl DeploymentBuilder {
     /// Returns the public key.
     fn add_key(&mut self, name: &str) -> Result<String> {
         let key = draw_secret_key()?;
@@ -59,8 +59,8 @@ impl Draft {
         ))
     }
 
-    fn format_file(&mut self, blueprint: &Blueprint) -> Result<String> {
-        let Blueprint { controller, period_us, delay_bound_us, loop_count, .. } = blueprint;
+    fn format_file(&mut self, parameters: &DeploymentParameters) -> Result<String> {
+        let DeploymentParameters { controller, period_us, delay_bound_us, loop_count, .. } = parameters;
         let mut text = format!(
             include_str!("template.toml"),
             cluster_id = hex::encode(draw_random_bytes::<16>()?),
@@ -71,12 +71,12 @@ impl Draft {
             data_directory = DEFAULT_DATA_DIRECTORY,
             recording_budget_mib = DEFAULT_RECORDING_BUDGET_MIB,
         );
-        for (index, address) in blueprint.replicas.iter().enumerate() {
+        for (index, address) in parameters.replicas.iter().enumerate() {
             text += &self.add_node("[[replica]]", &format!("replica{index}"), address)?;
         }
         text +=
             "\n# A site's loops share its sensor and actuator nodes. Loops are numbered through the sites in order.";
-        for (index, [sensor, actuator]) in blueprint.sites.iter().enumerate() {
+        for (index, [sensor, actuator]) in parameters.sites.iter().enumerate() {
             text += &format!("\n[[site]]\nname = \"site{index}\"\nloop_count = {loop_count}\n");
             text += &self.add_node("[[site.sensor]]", &format!("sensor{index}"), sensor)?;
             text += &self.add_node("[site.actuator]", &format!("actuator{index}"), actuator)?;
@@ -86,19 +86,24 @@ impl Draft {
 }
 
 /// Writes nothing unless the configuration is valid and none of its files exists.
-pub fn create_deployment(directory: &Path, blueprint: &Blueprint, registry: &Registry) -> Result<Configuration> {
+pub fn create_deployment(
+    directory: &Path,
+    parameters: &DeploymentParameters,
+    registry: &Registry,
+) -> Result<Configuration> {
     let shard_count_max =
-        blueprint.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX).saturating_mul(blueprint.sites.len());
-    let port_spacing = (shard_count_max.min(u16::MAX.into()) + blueprint.replicas.len()).next_multiple_of(PORT_SPACING);
-    let mut draft = Draft { port_spacing, ..Draft::default() };
-    let (text, path) = (draft.format_file(blueprint)?, directory.join(FILE_NAME));
+        parameters.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX).saturating_mul(parameters.sites.len());
+    let port_spacing =
+        (shard_count_max.min(u16::MAX.into()) + parameters.replicas.len()).next_multiple_of(PORT_SPACING);
+    let mut builder = DeploymentBuilder { port_spacing, ..DeploymentBuilder::default() };
+    let (text, path) = (builder.format_file(parameters)?, directory.join(FILE_NAME));
     let configuration = Configuration::parse(&text, &path, registry)?;
-    let key_paths: Vec<_> = draft.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
+    let key_paths: Vec<_> = builder.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
     for path in std::iter::once(&path).chain(&key_paths) {
         ensure!(path.symlink_metadata().is_err(), "{} exists, and init never overwrites a file", path.display());
     }
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    for (path, (_, key)) in key_paths.iter().zip(&draft.secret_keys) {
+    for (path, (_, key)) in key_paths.iter().zip(&builder.secret_keys) {
         write_key_file(path, key)?;
     }
     let result = File::create_new(&path).and_then(|mut file| file.write_all(text.as_bytes()));

@@ -3,8 +3,8 @@
 use crate::faults::Injector;
 use crate::manifest::Setup;
 use crate::operator::{FirstPeriod, OperatorWorker};
+use crate::orchestration::Origin;
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
-use crate::timeline::Origin;
 use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
@@ -47,7 +47,7 @@ impl SensorDevice for ScenarioSensors {
     }
 }
 
-/// Has only a reset button: the engine itself reports the setpoints to the sensor node, where the plant is.
+/// Only requests latch resets. The engine itself reports the setpoints to the sensor node, where the plant is.
 struct ScenarioActuator {
     scenario: Arc<Scenario>,
     first_period: FirstPeriod,

@@ -1,7 +1,7 @@
 //! Records and checks a stream of entries, while a run goes on or from its directory afterwards.
 
 use crate::checker::{Checker, Coverage, Statistics};
-use crate::html::{self, Timeline};
+use crate::html::{self, TimeSeries};
 use crate::manifest::Setup;
 use crate::report::{self, Report};
 use anyhow::{Context, Result, anyhow};
@@ -91,7 +91,7 @@ pub struct Monitor {
 struct Output {
     directory: PathBuf,
     writer: RecordingWriter,
-    timeline: Timeline,
+    time_series: TimeSeries,
 }
 
 impl Monitor {
@@ -111,9 +111,9 @@ impl Monitor {
 
     pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.coverage.note_entry(&entry)?;
-        if let Some(Output { writer, timeline, .. }) = &mut self.output {
+        if let Some(Output { writer, time_series, .. }) = &mut self.output {
             writer.push_entry(&entry)?;
-            timeline.note_entry(&entry);
+            time_series.note_entry(&entry);
         }
         match (&mut self.checkers, entry) {
             (Checkers::Inline(checker), _) => checker.check_entry(entry),
@@ -151,10 +151,10 @@ impl Monitor {
         let parts = checkers.into_iter().map(|checker| checker.finish(&self.coverage));
         let statistics = parts.reduce(Statistics::merge).expect("there is at least one checker");
         let mut report = statistics.create_report(&self.setup, &self.coverage);
-        if let Some(Output { directory, writer, timeline }) = &mut self.output {
+        if let Some(Output { directory, writer, time_series }) = &mut self.output {
             report.is_recording_over_budget = writer.is_over_budget();
             report.write_to(directory)?;
-            html::write_page(&self.setup, &report, timeline, directory)?;
+            html::write_page(&self.setup, &report, time_series, directory)?;
         }
         Ok(report)
     }
@@ -168,7 +168,7 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
     }
     setup.manifest.write_to(directory)?;
     let writer = RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?;
-    Ok(Output { directory: directory.into(), writer, timeline: Timeline::new(setup) })
+    Ok(Output { directory: directory.into(), writer, time_series: TimeSeries::new(setup) })
 }
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.

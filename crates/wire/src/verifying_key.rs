@@ -2,8 +2,8 @@
 //!
 //! A signature `(R, s)` is valid if `s` is canonical and `R` is the encoding of `[s]B - [k]A`. A general verifier
 //! spends most of its time on the 253 doublings in that sum. An actuator verifies the same few keys forever, so it can
-//! precompute the multiples of `A` as well as of `B`, which leaves 64 additions. All inputs are public, so variable time
-//! is safe. Both paths check the same equation and reach the same verdict on every input.
+//! precompute the multiples of `A` as well as of `B`, which leaves 64 additions. All inputs are public, so variable
+//! time is safe. Both paths check the same equation and reach the same verdict on every input.
 
 use crate::{KeyError, NodeId, PublicKey};
 use aws_lc_rs::signature::{ED25519, ParsedPublicKey};
@@ -106,7 +106,8 @@ mod tests {
         }
     }
 
-    /// The signer is malicious: its key and its commitments have small-order components, where verifiers tend to differ.
+    /// The signer is malicious: its key and its commitments have small-order components, where verifiers tend to
+    /// differ.
     #[test]
     fn both_paths_reach_the_same_verdict() {
         let mut verdict_counts = [0, 0];

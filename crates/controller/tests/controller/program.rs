@@ -161,16 +161,25 @@ fn create_edited_program(edit: Edit) -> Result<Program, DescriptionError> {
 #[test]
 fn an_invalid_description_is_rejected_with_its_cause() {
     let cases: [(Edit, &str); 10] = [
-        (|it| it.sources.push(Source::new("e", [0])), "source count is 5, expected 1 to 4"),
-        (|it| it.setpoints.clear(), "setpoint count is 0, expected 1 to 32"),
-        (|it| it.sources[1].channel_indexes = (0..61).collect(), "channel count of source \"b\" is 61"),
-        (|it| it.sources[1].channel_indexes.push(2), "source \"b\" lists channel index 2, but channel count is 2"),
-        (|it| it.sources[1].channel_indexes.push(1), "source \"b\" lists channel index 1 twice"),
-        (|it| it.channels.push(Channel::new("extra", "")), "no source supplies channel \"extra\""),
-        (|it| it.channels[0].feedback_setpoint = Some(4), "reports setpoint 4, but setpoint count is 4"),
-        (|it| it.channels[0].name = "shared".into(), "channel name \"shared\" is used twice"),
-        (|it| it.setpoints[1].safe_value = f32::NAN, "safe value of setpoint \"x\" is NaN"),
-        (|it| it.command_fields[0].range = 1.0..=0.0, "range of command field \"target\""),
+        (|description| description.sources.push(Source::new("e", [0])), "source count is 5, expected 1 to 4"),
+        (|description| description.setpoints.clear(), "setpoint count is 0, expected 1 to 32"),
+        (
+            |description| description.sources[1].channel_indexes = (0..61).collect(),
+            "channel count of source \"b\" is 61",
+        ),
+        (
+            |description| description.sources[1].channel_indexes.push(2),
+            "source \"b\" lists channel index 2, but channel count is 2",
+        ),
+        (|description| description.sources[1].channel_indexes.push(1), "source \"b\" lists channel index 1 twice"),
+        (|description| description.channels.push(Channel::new("extra", "")), "no source supplies channel \"extra\""),
+        (
+            |description| description.channels[0].feedback_setpoint = Some(4),
+            "reports setpoint 4, but setpoint count is 4",
+        ),
+        (|description| description.channels[0].name = "shared".into(), "channel name \"shared\" is used twice"),
+        (|description| description.setpoints[1].safe_value = f32::NAN, "safe value of setpoint \"x\" is NaN"),
+        (|description| description.command_fields[0].range = 1.0..=0.0, "range of command field \"target\""),
     ];
     for (edit, expected) in cases {
         let message = create_edited_program(edit).unwrap_err().to_string();
@@ -182,12 +191,12 @@ fn an_invalid_description_is_rejected_with_its_cause() {
 fn the_fingerprint_covers_the_description() {
     let edits: [Edit; 7] = [
         |_| {},
-        |it| it.version = 2,
-        |it| it.channels[0].unit = "kV".into(),
-        |it| it.channels[0].feedback_setpoint = Some(0),
-        |it| it.sources[0].channel_indexes.reverse(),
-        |it| it.setpoints[3].safe_value = 0.0,
-        |it| it.command_fields[0].range = 0.0..=2.0,
+        |description| description.version = 2,
+        |description| description.channels[0].unit = "kV".into(),
+        |description| description.channels[0].feedback_setpoint = Some(0),
+        |description| description.sources[0].channel_indexes.reverse(),
+        |description| description.setpoints[3].safe_value = 0.0,
+        |description| description.command_fields[0].range = 0.0..=2.0,
     ];
     let fingerprints = edits.map(|edit| create_edited_program(edit).unwrap().get_fingerprint());
     assert_eq!(std::collections::HashSet::from(fingerprints).len(), edits.len());

@@ -21,7 +21,8 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
     let is_installed = |record: &Record| matches!(record, Record::Installed { .. });
     let is_restarted =
         |expected| move |record: &Record| matches!(record, Record::Restarted { cause, .. } if *cause == expected);
-    let has_recovered = |record: &Record| matches!(record, Record::Decision(x) if x.milestones.needed_recovery);
+    let has_recovered =
+        |record: &Record| matches!(record, Record::Decision(decision) if decision.milestones.needed_recovery);
 
     // The cold start, with its new epoch, and the steady state with its checkpoints.
     run_phase(cluster, 100, Faults::default(), is_installed);

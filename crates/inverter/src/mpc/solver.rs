@@ -1,8 +1,8 @@
 //! Solves the quadratic program exactly, with the dual active-set method of Goldfarb and Idnani.
 //!
-//! The solver starts at the optimum for a precomputed active set. It takes the most violated constraint and raises its multiplier
-//! until the constraint holds, releasing on the way any active constraint whose multiplier reaches 0. Every iterate is
-//! optimal for its active set, so the first feasible one is the solution.
+//! The solver starts at the optimum for a precomputed active set. It takes the most violated constraint and raises its
+//! multiplier until the constraint holds, releasing on the way any active constraint whose multiplier reaches 0. Every
+//! iterate is optimal for its active set, so the first feasible one is the solution.
 
 use std::array;
 

@@ -1,4 +1,4 @@
-//! The operator's side of dispatch. It believes nothing that fewer than 2 replicas say.
+//! The operator's side of dispatch. An outcome needs matching responses from at least 2 replicas.
 
 use super::{LastCommandRequest, SignedCommand, read_latest_activation, read_period};
 use crate::management::send_requests;

@@ -15,7 +15,7 @@ const WORKER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 struct Service {
     configuration: Arc<Configuration>,
-    /// It holds one request per loop, so requests take turns.
+    /// It holds one request per loop, so the lock serializes requests.
     mailbox: Mutex<Arc<CommandMailbox>>,
 }
 

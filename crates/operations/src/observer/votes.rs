@@ -22,7 +22,7 @@ pub struct VoterHistory {
     /// The last period for which it signed another value.
     pub contradicted_period: Period,
     /// Votes that came before the application, by the parity of their period.
-    early_votes: [Vote; 2],
+    pending_votes: [Vote; 2],
 }
 
 impl VoterHistory {
@@ -52,7 +52,7 @@ impl LoopVotes {
         if vote.period == self.applied.period {
             voter.compare_vote(vote, self.applied, current_period <= vote.period);
         } else if (current_period..=current_period + 1).contains(&vote.period) {
-            let earlier = std::mem::replace(&mut voter.early_votes[vote.period as usize % 2], vote);
+            let earlier = std::mem::replace(&mut voter.pending_votes[vote.period as usize % 2], vote);
             if earlier.period == vote.period && earlier.value != vote.value {
                 voter.contradicted_period = current_period;
             }
@@ -62,7 +62,7 @@ impl LoopVotes {
     pub fn note_application(&mut self, statement: &OutputStatement) {
         self.applied = Vote::new(statement);
         for voter in &mut self.voters {
-            let vote = voter.early_votes[statement.period as usize % 2];
+            let vote = voter.pending_votes[statement.period as usize % 2];
             if vote.period == statement.period {
                 voter.compare_vote(vote, self.applied, true);
             }

@@ -67,7 +67,7 @@ fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, 
     Finding { outcome, subject: subject.into(), measurement, advice }
 }
 
-pub fn judge_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
+pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
     let HostMeasurements { core_count, worker_count, polling, loop_count, .. } = host;
     let hop_time = HOP_COUNT * timing.delay_bound_ns;
     let work_time = (host.step_time + LOOP_OVERHEAD) * loop_count.div_ceil(worker_count.min(core_count)) as Time;
@@ -85,12 +85,12 @@ pub fn judge_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
 
     let [typical, rare, worst] = compute_percentiles(host.stalls, [99.0, 99.9, 100.0]);
     let stalls = format!("p99 {} us, p99.9 {} us, max {} us", typical / 1000, rare / 1000, worst / 1000);
-    let describe_remedy = |stall| {
+    let format_advice = |stall| {
         format!("give the node cores of its own, or set period_us to at least {}", round_up_us(hop_time + stall))
     };
     let stall_problem = [(Outcome::Fail, rare), (Outcome::Warn, worst)]
         .into_iter()
-        .find_map(|(outcome, stall)| (hop_time + stall > timing.period_ns).then(|| (outcome, describe_remedy(stall))));
+        .find_map(|(outcome, stall)| (hop_time + stall > timing.period_ns).then(|| (outcome, format_advice(stall))));
 
     let buffers =
         host.socket_buffer_size.map_or("the limit cannot be read".into(), |size| format!("at most {size} bytes"));
@@ -108,22 +108,22 @@ pub fn judge_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
 }
 
 /// A hop takes half the round trip, at its 99th percentile, plus the clock offset.
-pub fn judge_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -> Finding {
+pub fn evaluate_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -> Finding {
     let subject = &format!("link to {peer_name}");
-    // The quickest probe waited least in either direction, so it gives the best estimate of the offset.
-    let Some(quickest) = link.samples.iter().min_by_key(|sample| sample.round_trip) else {
+    // The fastest probe waited least in either direction, so it gives the best estimate of the offset.
+    let Some(fastest) = link.samples.iter().min_by_key(|sample| sample.round_trip) else {
         let advice = "run preflight or the node there at the same time; allow its UDP ports and an MTU of 1500";
         return create_finding(subject, "no answer".into(), Some((Outcome::Fail, advice.into())));
     };
     let [median, slow] =
         compute_percentiles(link.samples.iter().map(|sample| sample.round_trip).collect(), [50.0, 99.0]);
     let (offset, lost_count) =
-        (quickest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
+        (fastest.clock_offset.saturating_abs().min(Time::MAX / 16), link.probe_count - link.samples.len());
     let measurement = format!(
         "round trip p50 {} us, p99 {} us; clock offset {:+} us; {lost_count} of {} probes lost",
         median / 1000,
         slow / 1000,
-        quickest.clock_offset / 1000,
+        fastest.clock_offset / 1000,
         link.probe_count
     );
     let bound_us = round_up_us(slow / 2 + offset);

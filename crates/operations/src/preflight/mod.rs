@@ -3,7 +3,7 @@
 mod findings;
 pub(crate) mod probe;
 
-pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcome, judge_host, judge_link};
+pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcome, evaluate_host, evaluate_link};
 pub use probe::ProbeSample;
 
 use crate::daemon::plan_workers;
@@ -20,7 +20,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAKE_INTERVAL: Duration = Duration::from_micros(500);
 /// A peer that has sent no probe for this long has finished.
-const LINGER_TIME: Time = 1_000_000_000;
+const PEER_IDLE_TIMEOUT: Time = 1_000_000_000;
 const TIMED_STEP_COUNT: u32 = 500;
 
 pub struct PreflightOptions {
@@ -125,9 +125,12 @@ pub fn run_preflight(
             .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
             .collect()
     });
-    let mut findings = judge_host(timing, measure_host(configuration, node, options.duration)?);
-    findings.extend(peers.iter().zip(links).map(|(peer, link)| judge_link(timing, &peer.name, &link)));
-    while answered_at.as_ref().is_some_and(|time| read_system_clock().monotonic - time.load(Relaxed) < LINGER_TIME) {
+    let mut findings = evaluate_host(timing, measure_host(configuration, node, options.duration)?);
+    findings.extend(peers.iter().zip(links).map(|(peer, link)| evaluate_link(timing, &peer.name, &link)));
+    while answered_at
+        .as_ref()
+        .is_some_and(|time| read_system_clock().monotonic - time.load(Relaxed) < PEER_IDLE_TIMEOUT)
+    {
         std::thread::sleep(RETRY_INTERVAL);
     }
     Ok(Findings { timing, findings })

@@ -15,7 +15,7 @@ use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use verdict::Testimony;
+use verdict::NodeReports;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -67,17 +67,17 @@ impl FleetStatus {
     /// `responses` has one entry per node, by id.
     pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
         let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
-        let (testimony, settings) = (Testimony(&reports), SharedSettings::new(&configuration.cluster));
-        let judge_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
+        let (node_reports, settings) = (NodeReports(&reports), SharedSettings::new(&configuration.cluster));
+        let evaluate_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
             let mut status = NodeStatus::new(configuration, node, response, &settings);
             match node.kind {
-                NodeKind::Replica => status.judge_replica(configuration, node.id, testimony),
-                NodeKind::Sensor => status.judge_sensor(configuration, node.id, testimony),
+                NodeKind::Replica => status.evaluate_replica(configuration, node.id, node_reports),
+                NodeKind::Sensor => status.evaluate_sensor(configuration, node.id, node_reports),
                 NodeKind::Actuator => {}
             }
             status
         };
-        let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(judge_node).collect();
+        let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(evaluate_node).collect();
         let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)]);
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
         let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
@@ -87,13 +87,13 @@ impl FleetStatus {
 }
 
 fn find_stalled_loops(reports: &[Option<&NodeReport>]) -> Vec<LoopId> {
-    let mut witnesses = BTreeMap::<LoopId, (usize, usize)>::new();
+    let mut reporters = BTreeMap::<LoopId, (usize, usize)>::new();
     for (node_index, report) in reports.iter().enumerate() {
         for &loop_id in report.iter().flat_map(|report| &report.stalled_loops) {
-            witnesses.entry(loop_id).or_insert((node_index, node_index)).1 = node_index;
+            reporters.entry(loop_id).or_insert((node_index, node_index)).1 = node_index;
         }
     }
-    witnesses.into_iter().filter(|(_, (first, last))| first != last).map(|(loop_id, _)| loop_id).collect()
+    reporters.into_iter().filter(|(_, (first, last))| first != last).map(|(loop_id, _)| loop_id).collect()
 }
 
 impl NodeStatus {
@@ -123,22 +123,23 @@ impl NodeStatus {
         }
     }
 
-    fn judge_replica(&mut self, configuration: &Configuration, node_id: NodeId, testimony: Testimony) {
+    fn evaluate_replica(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {
         let (mut worst, mut voting_loop_count) = ((State::Voting, ""), 0);
         let shards = configuration.cluster.get_shards_of(node_id);
         for shard in shards.clone() {
             let replica = shard.replicas.iter().position(|&id| id == node_id).expect("the node is a replica");
-            worst = worst.max(testimony.judge_replica(shard, replica));
-            voting_loop_count += testimony.find_votes(shard, replica).map_or(0, |votes| votes.matching_loop_count);
+            worst = worst.max(node_reports.evaluate_replica(shard, replica));
+            voting_loop_count += node_reports.find_votes(shard, replica).map_or(0, |votes| votes.matching_loop_count);
         }
         (self.state, self.voting_loop_count) = (worst.0, Some(voting_loop_count));
         self.warnings.splice(..0, (worst.0 != State::Voting).then(|| worst.1.into()));
-        self.stop_hazard = shards.filter_map(|shard| find_stop_hazard(configuration, shard, node_id, testimony)).next();
+        self.stop_hazard =
+            shards.filter_map(|shard| find_stop_hazard(configuration, shard, node_id, node_reports)).next();
     }
 
-    fn judge_sensor(&mut self, configuration: &Configuration, node_id: NodeId, testimony: Testimony) {
+    fn evaluate_sensor(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {
         let is_silent = |shard: &Shard| {
-            let links = shard.replicas.iter().filter_map(|&replica| testimony.find_link(shard, replica, node_id));
+            let links = shard.replicas.iter().filter_map(|&replica| node_reports.find_link(shard, replica, node_id));
             links.filter(|link| !link.is_heard).count() >= 2
         };
         if configuration.cluster.get_shards_of(node_id).any(is_silent) {
@@ -153,22 +154,24 @@ fn find_stop_hazard(
     configuration: &Configuration,
     shard: &Shard,
     node: NodeId,
-    testimony: Testimony,
+    node_reports: NodeReports,
 ) -> Option<String> {
     let others = shard.replicas.iter().copied().enumerate().filter(|&(_, other)| other != node);
     let get_name = |node_id| &configuration.get_node(node_id).name;
     let absence = others.clone().find_map(|(replica, other)| {
-        let (state, reason) = testimony.judge_replica(shard, replica);
+        let (state, reason) = node_reports.evaluate_replica(shard, replica);
         if state != State::Voting {
             return Some(format!("{} is not voting: {reason}", get_name(other)));
         }
-        (!testimony.claims_to_vote(shard, other)).then(|| format!("{} does not confirm that it votes", get_name(other)))
+        (!node_reports.claims_to_vote(shard, other))
+            .then(|| format!("{} does not confirm that it votes", get_name(other)))
     });
-    let pairs = others.clone().flat_map(|(_, witness)| others.clone().map(move |(_, peer)| (witness, peer)));
+    let pairs = others.clone().flat_map(|(_, reporter)| others.clone().map(move |(_, peer)| (reporter, peer)));
     absence.or_else(|| {
-        let is_heard = |witness, peer| testimony.find_link(shard, witness, peer).is_some_and(|link| link.is_heard);
-        let (witness, peer) = pairs.into_iter().find(|&(witness, peer)| witness != peer && !is_heard(witness, peer))?;
-        Some(format!("{} does not confirm that it hears {}", get_name(witness), get_name(peer)))
+        let is_heard = |reporter, peer| node_reports.find_link(shard, reporter, peer).is_some_and(|link| link.is_heard);
+        let (reporter, peer) =
+            pairs.into_iter().find(|&(reporter, peer)| reporter != peer && !is_heard(reporter, peer))?;
+        Some(format!("{} does not confirm that it hears {}", get_name(reporter), get_name(peer)))
     })
 }
 

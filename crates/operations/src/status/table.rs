@@ -56,7 +56,7 @@ fn format_site(site: &SiteStatus) -> [String; 6] {
 impl Display for FleetStatus {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
         let (replicas, devices): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| node.kind == NodeKind::Replica);
-        // With several sites, the second table represents the sensor and actuator nodes that are well.
+        // With several sites, the second table represents the sensor and actuator nodes without warnings.
         let devices = devices.into_iter().filter(|node| self.sites.len() == 1 || !node.warnings.is_empty());
         let rows = replicas.iter().copied().chain(devices).map(format_node);
         write_table(formatter, ["NODE", "ADDRESS", "STATE", "LOOPS", "VERSION", "WARNINGS"], rows)?;

@@ -24,11 +24,11 @@ pub enum State {
 
 /// The reports by node id; `None` for a node that did not answer.
 #[derive(Clone, Copy)]
-pub struct Testimony<'a>(pub &'a [Option<&'a NodeReport>]);
+pub struct NodeReports<'a>(pub &'a [Option<&'a NodeReport>]);
 
-impl Testimony<'_> {
-    pub fn find_link(self, shard: &Shard, witness: NodeId, peer: NodeId) -> Option<LinkReport> {
-        self.0[usize::from(witness)]?.shards.get(&shard.id)?.links.get(&peer).copied()
+impl NodeReports<'_> {
+    pub fn find_link(self, shard: &Shard, reporter: NodeId, peer: NodeId) -> Option<LinkReport> {
+        self.0[usize::from(reporter)]?.shards.get(&shard.id)?.links.get(&peer).copied()
     }
 
     pub fn find_votes(self, shard: &Shard, replica: usize) -> Option<VoteCounts> {
@@ -42,20 +42,20 @@ impl Testimony<'_> {
     }
 
     /// Returns the state and, unless that is [`State::Voting`], the reason.
-    pub fn judge_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
+    pub fn evaluate_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
         let node = shard.replicas[replica];
         let peers = shard.replicas.iter().filter(|&&peer| peer != node);
         let links: Vec<_> = peers.filter_map(|&peer| self.find_link(shard, peer, node)).collect();
         let refusals: Vec<_> = links.iter().filter_map(|link| link.refusal).collect();
-        let deaf_count = links.iter().filter(|link| !link.is_heard).count();
+        let unheard_count = links.iter().filter(|link| !link.is_heard).count();
         let is_heard_by_actuator = self.find_link(shard, shard.actuator, node).is_some_and(|link| link.is_heard);
         match self.find_votes(shard, replica) {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
             Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
-            _ if deaf_count >= 2 => (State::Unreachable, "its peers do not hear it"),
+            _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
             None => (State::Unknown, "the actuator node does not answer"),
             Some(votes) if votes.matching_loop_count == shard.loops.len() => (State::Voting, ""),
-            _ if deaf_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
+            _ if unheard_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
             _ => (State::Recovering, "its votes are absent or late"),
         }
     }

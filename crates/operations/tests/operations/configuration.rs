@@ -14,14 +14,14 @@ fn assert_error_line<T>(result: anyhow::Result<T>, expected: &str) {
 
 #[test]
 fn init_writes_private_keys_and_overwrites_nothing() {
-    let blueprint = create_blueprint(4, 1, 1);
-    let (directory, configuration) = initialize_directory(&blueprint);
+    let parameters = create_blueprint(4, 1, 1);
+    let (directory, configuration) = initialize_directory(&parameters);
     let operator = ("operator", &configuration.operator_public_key);
     let owners: Vec<_> =
         configuration.nodes.iter().map(|node| (&*node.name, &node.public_key)).chain([operator]).collect();
-    assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), "quorumloop.toml exists");
+    assert_error_line(create_deployment(directory.path(), &parameters, &create_registry()), "quorumloop.toml exists");
     fs::remove_file(&configuration.path).unwrap();
-    assert_error_line(create_deployment(directory.path(), &blueprint, &create_registry()), ".key exists");
+    assert_error_line(create_deployment(directory.path(), &parameters, &create_registry()), ".key exists");
     for (name, public_key) in owners {
         let path = get_key_path(directory.path(), name);
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);

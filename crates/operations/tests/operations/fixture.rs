@@ -1,6 +1,6 @@
 use quorumloop_controller::Registry;
 use quorumloop_operations::Configuration;
-use quorumloop_operations::init::{Blueprint, create_deployment};
+use quorumloop_operations::init::{DeploymentParameters, create_deployment};
 use tempfile::TempDir;
 
 pub fn create_registry() -> Registry {
@@ -10,8 +10,8 @@ pub fn create_registry() -> Registry {
 }
 
 /// The host names are never resolved.
-pub fn create_blueprint(replica_count: usize, site_count: usize, loop_count: usize) -> Blueprint {
-    Blueprint {
+pub fn create_blueprint(replica_count: usize, site_count: usize, loop_count: usize) -> DeploymentParameters {
+    DeploymentParameters {
         controller: "droop".into(),
         period_us: 2000.0,
         delay_bound_us: 200.0,
@@ -21,8 +21,8 @@ pub fn create_blueprint(replica_count: usize, site_count: usize, loop_count: usi
     }
 }
 
-pub fn initialize_directory(blueprint: &Blueprint) -> (TempDir, Configuration) {
+pub fn initialize_directory(parameters: &DeploymentParameters) -> (TempDir, Configuration) {
     let directory = tempfile::tempdir().unwrap();
-    let configuration = create_deployment(directory.path(), blueprint, &create_registry()).unwrap();
+    let configuration = create_deployment(directory.path(), parameters, &create_registry()).unwrap();
     (directory, configuration)
 }

@@ -1,7 +1,7 @@
 use quorumloop_engine::Timing;
 use quorumloop_node::Polling;
 use quorumloop_operations::preflight::{
-    HostMeasurements, LinkMeasurements, Outcome, ProbeSample, judge_host, judge_link,
+    HostMeasurements, LinkMeasurements, Outcome, ProbeSample, evaluate_host, evaluate_link,
 };
 
 const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 };
@@ -19,7 +19,7 @@ fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {
             probe_count: 100,
             samples: vec![ProbeSample { round_trip, clock_offset }; answer_count],
         };
-        let finding = judge_link(TIMING, "replica1", &link);
+        let finding = evaluate_link(TIMING, "replica1", &link);
         assert!(finding.outcome == outcome && finding.advice.contains(advice), "{finding:?}");
     }
 }
@@ -31,7 +31,7 @@ fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
         let (core_count, worker_count, polling, step_time) = (4, 2, Polling::Busy, 2000);
         let host =
             HostMeasurements { core_count, worker_count, polling, loop_count, step_time, stalls, socket_buffer_size };
-        judge_host(TIMING, host).into_iter().map(|finding| finding.outcome).collect::<Vec<_>>()
+        evaluate_host(TIMING, host).into_iter().map(|finding| finding.outcome).collect::<Vec<_>>()
     };
     assert_eq!(judge(200, 0, Some(1 << 20)), [Outcome::Pass; 3]);
     assert_eq!(judge(200, 1, Some(212_992)), [Outcome::Pass, Outcome::Warn, Outcome::Warn]);

@@ -150,7 +150,7 @@ fn the_alert_rules_use_only_exported_metrics() {
 #[test]
 fn two_lost_replicas_show_as_stalled_loops() {
     let mut fleet = simulate_fleet(&(format_fault("crash") + &format_fault("crash").replace("replica1", "replica2")));
-    // A crashed node gives no testimony.
+    // A crashed node gives no node_reports.
     fleet.reports[REPLICAS[1]..=REPLICAS[2]].fill(NodeReport::default());
     let status = fleet.judge_fleet();
     assert_eq!((status.stalled_loops, status.sites[0].controlled_loop_count), (vec![0, 1, 2, 3], Some(0)));

@@ -151,9 +151,9 @@ impl Condition {
             }
         }
         let isolated = intersect_sets(endpoints, self.suspects);
-        let audible = ReplicaSet::from_predicate(|replica| unreachable[replica].len() < REPLICA_COUNT - 1);
+        let can_send = ReplicaSet::from_predicate(|replica| unreachable[replica].len() < REPLICA_COUNT - 1);
         self.absent = unite_sets(self.absent, if self.suspects.is_empty() { endpoints } else { isolated });
-        self.liars = unite_sets(self.liars, intersect_sets(isolated, audible));
+        self.liars = unite_sets(self.liars, intersect_sets(isolated, can_send));
     }
 
     /// Adds a fault that any one of `replicas` accounts for. The unreplicated baseline tolerates none.

@@ -18,8 +18,9 @@ pub struct FrameStore {
     periods: VecDeque<PeriodFrames>,
     capacity: usize,
     spare_buffer: Vec<u8>,
-    /// The newest period whose frames were dropped because they were old, and because the store was full.
+    /// The newest period whose frames were dropped after [`RETENTION_PERIODS`].
     discarded_period: Period,
+    /// The last period whose frames were dropped because the store was full.
     evicted_period: Period,
 }
 

@@ -44,7 +44,8 @@ pub struct Probe {
 }
 
 impl Probe {
-    /// True if another loop is probed. Then the steps of `loop_id` need no re-execution, but its times are still evidence.
+    /// True if another loop is probed. Then the steps of `loop_id` need no re-execution, but its times are still
+    /// evidence.
     #[inline]
     pub(super) fn excludes_loop(&self, loop_id: LoopId) -> bool {
         self.loop_id.is_some_and(|probed| probed != loop_id)

@@ -20,7 +20,7 @@ pub struct ReplicaState {
     /// The last period for which the replica may not sign.
     fence: Period,
     /// An output that only a `Rejoined` record later in its block can justify.
-    early_output: Option<Period>,
+    output_before_rejoin: Option<Period>,
     /// Matching slots that must follow before the state is trusted. 0 if it is.
     unconfirmed_slot_count: u8,
     /// A decision of a replica with an untrusted state, until a correct one records that slot.
@@ -44,7 +44,7 @@ impl ReplicaState {
             let detail = format_args!("a replica rejoined from a checkpoint whose certificate it did not install");
             context.report_absence(Check::Certificate, period, detail);
         }
-        (self.has_rejoined, self.early_output) = (true, None);
+        (self.has_rejoined, self.output_before_rejoin) = (true, None);
     }
 
     /// `previous` is the replica's last executed or installed slot. Returns true if [`Self::end_block`] must follow.
@@ -72,13 +72,13 @@ impl ReplicaState {
             context.report_violation(Check::VoteBeforeRejoin, period, detail);
         }
         if is_output && !self.has_rejoined {
-            self.early_output = Some(period);
+            self.output_before_rejoin = Some(period);
         }
-        self.early_output.is_some()
+        self.output_before_rejoin.is_some()
     }
 
     pub fn end_block(&mut self, replica: usize, context: &mut Context) {
-        if let Some(period) = self.early_output.take() {
+        if let Some(period) = self.output_before_rejoin.take() {
             let detail = format_args!("replica {replica} signed an output before it rejoined");
             context.report_absence(Check::VoteBeforeRejoin, period, detail);
             self.has_rejoined = true;

@@ -57,8 +57,9 @@ fn flip_state_bit(step: &mut Step, seed: u64) {
         state
     };
     let expected: Vec<_> = predict_states(step, step.state).collect();
-    let is_lasting = |state: &Vec<u8>| predict_states(step, state).zip(&expected).all(|(next, intact)| next != *intact);
-    let flipped = std::iter::repeat_with(&mut flip_bit).take(ATTEMPT_COUNT_MAX).find(is_lasting);
+    let is_persistent =
+        |state: &Vec<u8>| predict_states(step, state).zip(&expected).all(|(next, intact)| next != *intact);
+    let flipped = std::iter::repeat_with(&mut flip_bit).take(ATTEMPT_COUNT_MAX).find(is_persistent);
     let flipped = flipped.unwrap_or_else(flip_bit);
     step.state.copy_from_slice(&flipped);
 }

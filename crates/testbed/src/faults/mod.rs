@@ -12,8 +12,8 @@ mod transport;
 
 pub use links::{DelayQueue, Delayed};
 
+use crate::orchestration::{Origin, get_scenario_time};
 use crate::scenario::{Fault, FaultKind, Scenario};
-use crate::timeline::{Origin, get_scenario_time};
 use corruption::Corrupter;
 use quorumloop_controller::StepError;
 use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
@@ -92,7 +92,7 @@ impl Injector {
     }
 }
 
-/// The faults in force, with the kind of each.
+/// The node's faults whose interval contains the current time.
 #[derive(Default)]
 pub struct ActiveFaults(Vec<Fault>);
 

@@ -41,7 +41,7 @@ impl Outgoing<'_> {
     }
 
     /// A withholding replica serves one peer, a different one in each period, and never the actuator.
-    pub fn is_withheld(&self, loop_id: u32) -> bool {
+    pub fn is_withheld(&self, loop_id: LoopId) -> bool {
         let mut peers = self.shard.replicas.iter().filter(|&&id| id != self.node.get_id());
         self.active.has_kind(loop_id, &FaultKind::Withhold) && peers.nth(self.period as usize % 3) != Some(&self.peer)
     }
@@ -126,7 +126,7 @@ impl Transport {
         self.send_buffer(route, host);
     }
 
-    /// Empties the buffer and returns it, ready for what the parts of the transport add.
+    /// Empties the buffer, and borrows it separately from the [`Parts`] that write to it.
     fn start_buffer<'a>(&'a mut self, route: Route<'a>, host: &mut dyn Host) -> (Outgoing<'a>, Parts<'a>) {
         let Self { random, buffer, scratch, block, equivocator, forger, replayer, flooder, .. } = self;
         let node = &route.injector.node;
@@ -240,6 +240,7 @@ impl Transport {
     }
 }
 
+/// The state of each kind of fault.
 struct Parts<'a> {
     block: &'a mut BlockWriter,
     equivocator: &'a mut Equivocator,

@@ -3,9 +3,9 @@
 mod chart;
 mod latency;
 mod panels;
-mod timeline;
+mod time_series;
 
-pub use timeline::Timeline;
+pub use time_series::TimeSeries;
 
 use crate::manifest::{Driver, Setup};
 use crate::report::{Latency, Report, Stage, get_variant_name};
@@ -23,15 +23,15 @@ const LEGEND: [(&str, &str); 5] = [
     ("missed", "missed"),
 ];
 
-pub fn write_page(setup: &Setup, report: &Report, timeline: &mut Timeline, directory: &Path) -> Result<()> {
+pub fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, directory: &Path) -> Result<()> {
     // The last periods have no bucket yet if nothing was recorded in them.
-    timeline.cover_period(report.period_count - 1);
+    time_series.cover_period(report.period_count - 1);
     let path = directory.join(FILE_NAME);
-    std::fs::write(&path, render_page(setup, report, timeline).into_string())
+    std::fs::write(&path, render_page(setup, report, time_series).into_string())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn render_page(setup: &Setup, report: &Report, timeline: &Timeline) -> Markup {
+fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
     let period_us = setup.scenario.timing.period_ns as u64 / 1000;
     html! {
         (DOCTYPE)
@@ -52,7 +52,7 @@ fn render_page(setup: &Setup, report: &Report, timeline: &Timeline) -> Markup {
                 }
                 section {
                     h2 { "Timeline" small { @for (class, text) in LEGEND { i.(class) {} (text) } } }
-                    (panels::draw_panels(setup, report, timeline))
+                    (panels::draw_panels(setup, report, time_series))
                 }
                 div.columns { (render_stages(report)) (render_counts(report)) }
                 (render_misses(report))
@@ -135,8 +135,8 @@ fn render_stages(report: &Report) -> Markup {
             h2 { "Latency by stage" small { "µs from the end of the previous stage" } }
             table {
                 tr { th {} @for name in ["p50", "p99", "p99.9", "p99.99", "max"] { th.number { (name) } } }
-                @for (name, x) in stages.chain([("tick to actuation".into(), report.latency_us)]) {
-                    tr { td { (name) } @for us in [x.p50, x.p99, x.p999, x.p9999, x.max] { td.number { (format_count(us)) } } }
+                @for (name, latency) in stages.chain([("tick to actuation".into(), report.latency_us)]) {
+                    tr { td { (name) } @for us in [latency.p50, latency.p99, latency.p999, latency.p9999, latency.max] { td.number { (format_count(us)) } } }
                 }
             }
         }

@@ -3,7 +3,7 @@
 use super::chart::{
     PLOT, Scale, WIDTH, convert_to_seconds, draw_bar, draw_x_axis, draw_y_axis, format_count, round_pixel,
 };
-use super::timeline::{Bucket, Envelope, Timeline};
+use super::time_series::{Bucket, Envelope, TimeSeries};
 use crate::manifest::Setup;
 use crate::report::Report;
 use crate::scenario::{Fault, FaultKind, get_node_name};
@@ -31,19 +31,19 @@ struct Panels<'a> {
     x: Scale,
 }
 
-pub fn draw_panels(setup: &Setup, report: &Report, timeline: &Timeline) -> Markup {
+pub fn draw_panels(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
     let (scenario, description) = (&setup.scenario, setup.cluster.program.get_description());
     let end_time = scenario.timing.get_tick(report.period_count.max(1));
     let x = Scale { values: 0.0..convert_to_seconds(end_time), pixels: PLOT };
-    let panels = Panels { setup, report, buckets: timeline.get_buckets(report.period_count).collect(), end_time, x };
+    let panels = Panels { setup, report, buckets: time_series.get_buckets(report.period_count).collect(), end_time, x };
     let lanes = panels.select_lanes();
     let misses_top = lanes.len() as f64 * LANE_HEIGHT;
     let get_top =
         |index: u32| misses_top + LANE_HEIGHT + TITLE_HEIGHT + f64::from(index) * (PANEL_HEIGHT + TITLE_HEIGHT);
     let bottom = get_top(2) + PANEL_HEIGHT;
-    let (channel, setpoint) = (&description.channels[timeline.channel_index], &description.setpoints[0]);
+    let (channel, setpoint) = (&description.channels[time_series.channel_index], &description.setpoints[0]);
     let format_title = |kind: &str, name: &str, unit: &str| {
-        format!("Loop {}, {kind} {name}{}{unit}", timeline.loop_id, if unit.is_empty() { "" } else { " in " })
+        format!("Loop {}, {kind} {name}{}{unit}", time_series.loop_id, if unit.is_empty() { "" } else { " in " })
     };
     let (channel_title, setpoint_title) = (
         format_title("measured", &channel.name, &channel.unit),
@@ -54,7 +54,7 @@ pub fn draw_panels(setup: &Setup, report: &Report, timeline: &Timeline) -> Marku
             (draw_x_axis(&panels.x, 0.0..bottom, "s"))
             @for (index, &lane) in lanes.iter().enumerate() { (panels.draw_lane(lane, index as f64 * LANE_HEIGHT)) }
             (panels.draw_misses(misses_top))
-            (panels.draw_events(timeline, get_top(1)..bottom))
+            (panels.draw_events(time_series, get_top(1)..bottom))
             (panels.draw_signal("Latency of all loops in µs: mean and range", "latency", get_top(0), |bucket| bucket.latency_us))
             (panels.draw_signal(&channel_title, "reading", get_top(1), |bucket| bucket.reading))
             (panels.draw_signal(&setpoint_title, "setpoint", get_top(2), |bucket| bucket.setpoint))
@@ -177,10 +177,10 @@ impl Panels<'_> {
         }
     }
 
-    fn draw_events(&self, timeline: &Timeline, rows: Range<f64>) -> Markup {
+    fn draw_events(&self, time_series: &TimeSeries, rows: Range<f64>) -> Markup {
         let events = self.setup.scenario.events.iter();
         html! {
-            @for event in events.filter(|event| event.at < self.end_time && event.loops.contains(timeline.loop_id)) {
+            @for event in events.filter(|event| event.at < self.end_time && event.loops.contains(time_series.loop_id)) {
                 @let x = self.map_time(event.at);
                 line.marker x1=(x) x2=(x) y1=(rows.start) y2=(rows.end) {}
                 @let is_near_end = x + event.kind.len() as f64 * CHARACTER_WIDTH > PLOT.end;

@@ -11,9 +11,9 @@ pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count};
 
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
+use crate::orchestration::{self, ProcessAction, StartDetector};
 use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
-use crate::timeline::{self, ProcessAction, StartDetector};
 use anyhow::{Context, Result};
 use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
@@ -33,7 +33,7 @@ const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
 
-/// How a run is going.
+/// The progress of a run.
 #[derive(Clone, Copy)]
 pub struct Status {
     /// From time 0; `None` while the loops start.
@@ -162,7 +162,7 @@ impl Supervisor<'_> {
         for node in 0..self.processes.len() as NodeId {
             self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
         }
-        let timeout_at = read_monotonic_time() + timing.get_tick(timeline::START_TIMEOUT_PERIODS);
+        let timeout_at = read_monotonic_time() + timing.get_tick(orchestration::START_TIMEOUT_PERIODS);
         while !is_ready.load(Relaxed)
             && read_monotonic_time() < timeout_at
             && self.wait_until(read_monotonic_time() + 2_000_000)?
@@ -187,12 +187,12 @@ impl Supervisor<'_> {
         }
         let measured_at = read_monotonic_time();
 
-        for (at, node, action) in timeline::plan_process_actions(self.scenario) {
+        for (at, node, action) in orchestration::plan_process_actions(self.scenario) {
             if self.wait_until(origin + at)? {
                 self.apply_action(node, action)?;
             }
         }
-        if self.wait_until(origin + self.scenario.duration + timing.get_tick(timeline::TRAILING_PERIODS))? {
+        if self.wait_until(origin + self.scenario.duration + timing.get_tick(orchestration::TRAILING_PERIODS))? {
             self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
             self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
         }

@@ -1,8 +1,8 @@
 //! Starts, stops and measures one node's process.
 
 use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
+use crate::orchestration::{ProcessAction, select_disk_contents};
 use crate::scenario::get_node_name;
-use crate::timeline::{ProcessAction, select_disk_contents};
 use anyhow::{Context, Result, bail};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::CheckpointFile;
@@ -29,7 +29,7 @@ pub struct NodeProcess {
     rings_file: File,
     running: Option<Running>,
     /// Killed, and not yet reaped.
-    dying: Option<Child>,
+    unreaped: Option<Child>,
     old_disk: Option<Vec<u8>>,
     /// Of this node's processes so far.
     pub cpu_s: f64,
@@ -46,7 +46,7 @@ impl NodeProcess {
             launch,
             rings_file,
             running: None,
-            dying: None,
+            unreaped: None,
             old_disk: None,
             cpu_s,
             memory_mib_max,
@@ -68,7 +68,7 @@ impl NodeProcess {
             (ProcessAction::Start(disk), _) => {
                 self.kill_process();
                 // The old process holds the ports until it is gone.
-                self.dying.take().map(|mut child| child.wait()).transpose()?;
+                self.unreaped.take().map(|mut child| child.wait()).transpose()?;
                 let (path, current) = (CheckpointFile::get_path(&self.launch.data_directory), self.read_disk());
                 match select_disk_contents(disk, current.clone(), self.old_disk.clone()) {
                     contents if contents == current => {}
@@ -99,7 +99,8 @@ impl NodeProcess {
 
     fn spawn_process(&mut self) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
-        // In its own process group the node does not get the terminal's Ctrl-C, so the launcher can end the run in order.
+        // In its own process group the node does not get the terminal's Ctrl-C, so the launcher can end the run in
+        // order.
         command.args([CHILD_COMMAND, &get_node_name(self.launch.node_id)]).process_group(0);
         command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(self.rings_file.try_clone()?);
         let child = command.spawn().context("cannot start a node process")?;
@@ -112,7 +113,7 @@ impl NodeProcess {
         if let Some(mut running) = self.running.take() {
             // This fails only if the process has already exited.
             _ = running.child.kill();
-            self.dying = Some(running.child);
+            self.unreaped = Some(running.child);
         }
     }
 
@@ -142,6 +143,6 @@ impl NodeProcess {
 impl Drop for NodeProcess {
     fn drop(&mut self) {
         self.kill_process();
-        _ = self.dying.take().map(|mut child| child.wait());
+        _ = self.unreaped.take().map(|mut child| child.wait());
     }
 }

@@ -1,4 +1,5 @@
-//! Writes one row per period. No cell can start a spreadsheet formula: the controller's names appear only after a prefix.
+//! Writes one row per period. No cell can start a spreadsheet formula: the controller's names appear only after a
+//! prefix.
 
 use super::Subject;
 use super::rows::Row;

@@ -1,4 +1,5 @@
-//! Re-executes one loop of a recording, explains one of its periods, and writes it as CSV. `docs/replay.md` has examples.
+//! Re-executes one loop of a recording, explains one of its periods, and writes it as CSV. `docs/replay.md` has
+//! examples.
 //!
 //! The checker re-executes the steps and finds the causes of misses. This module joins its results by period.
 

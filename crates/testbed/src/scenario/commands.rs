@@ -6,7 +6,7 @@ use quorumloop_controller::{Command, CommandValues};
 use quorumloop_wire::{LoopId, NodeId, Period};
 use serde::Deserialize;
 
-/// A reset lasts this long, like a button that is pressed, so that a short stall of the actuator does not lose it.
+/// A reset stays requested for this many periods, so that a short stall of the actuator does not lose it.
 const RESET_PERIOD_COUNT: Period = 16;
 
 #[derive(Deserialize)]

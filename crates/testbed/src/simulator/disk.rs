@@ -1,7 +1,7 @@
 //! A machine's checkpoint file in virtual time, with the alarm that the storage thread of a real node raises.
 
+use crate::orchestration::select_disk_contents;
 use crate::scenario::{Disk, FaultKind};
-use crate::timeline::select_disk_contents;
 use quorumloop_node::SAVE_DURATION_MAX;
 use quorumloop_wire::Time;
 

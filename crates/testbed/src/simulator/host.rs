@@ -1,8 +1,8 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
 use super::{CLOCK_OFFSET, Transmission};
+use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
-use crate::timeline::get_scenario_time;
 use quorumloop_controller::{StepContext, StepError};
 use quorumloop_engine::{Clock, Host, LinkSet, Reception, Step, Work};
 use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};

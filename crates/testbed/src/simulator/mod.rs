@@ -11,9 +11,9 @@ use crate::assembly::assemble_workers;
 use crate::faults::{Delayed, Injector};
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::Monitor;
+use crate::orchestration::{self, Origin, ProcessAction, StartDetector};
 use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
-use crate::timeline::{self, Origin, ProcessAction, StartDetector};
 use anyhow::Result;
 use disk::VirtualDisk;
 use fastrand::Rng;
@@ -156,7 +156,7 @@ impl Simulator {
     }
 
     fn get_scenario_time(&self) -> Time {
-        timeline::get_scenario_time(self.origin.get().copied(), self.now)
+        orchestration::get_scenario_time(self.origin.get().copied(), self.now)
     }
 
     fn handle_events(&mut self, sink: Sink) -> Result<()> {
@@ -193,15 +193,17 @@ impl Simulator {
         let timing = scenario.timing;
         let first_period = timing.get_period(self.now + CLOCK_OFFSET) + 1;
         let origin = timing.get_tick(first_period) - CLOCK_OFFSET;
-        if !self.start_detector.is_ready() && self.now < FIRST_TIME + timing.get_tick(timeline::START_TIMEOUT_PERIODS) {
+        if !self.start_detector.is_ready()
+            && self.now < FIRST_TIME + timing.get_tick(orchestration::START_TIMEOUT_PERIODS)
+        {
             self.schedule_event(origin + timing.period_ns / 2, Event::CheckStart);
             return Ok(());
         }
         self.origin.get_or_init(|| origin);
-        for (at, node, action) in timeline::plan_process_actions(&scenario) {
+        for (at, node, action) in orchestration::plan_process_actions(&scenario) {
             self.schedule_event(origin + at, Event::Act(node, action));
         }
-        self.schedule_event(origin + scenario.duration + timing.get_tick(timeline::TRAILING_PERIODS), Event::End);
+        self.schedule_event(origin + scenario.duration + timing.get_tick(orchestration::TRAILING_PERIODS), Event::End);
         for node in 0..self.machines.len() as NodeId {
             self.save_checkpoints_of(node, sink)?;
             let disk = &mut self.machines[usize::from(node)].disk;
@@ -285,7 +287,7 @@ impl Simulator {
     }
 
     fn save_checkpoints_of(&mut self, node: NodeId, sink: Sink) -> Result<()> {
-        let fault = timeline::find_disk_fault(&self.setup.scenario, node, self.get_scenario_time());
+        let fault = orchestration::find_disk_fault(&self.setup.scenario, node, self.get_scenario_time());
         let Machine { process, is_paused, disk, .. } = &mut self.machines[usize::from(node)];
         let had_alarm = disk.has_alarm;
         if let Some(process) = process.as_ref().filter(|process| !*is_paused && !process.checkpoints.0.is_empty()) {
@@ -352,7 +354,7 @@ impl Simulator {
         let mut host = VirtualHost { now: self.now, origin, scenario, sockets, checkpoints, effects };
         let poll = worker.worker.poll(&mut host);
         worker.busy_until = host.now + POLL_COST;
-        if timeline::get_scenario_time(origin, self.now) >= 0 {
+        if orchestration::get_scenario_time(origin, self.now) >= 0 {
             self.busy_time += worker.busy_until - self.now;
         }
         let mut delayed = Vec::new();

@@ -126,7 +126,8 @@ fn promise_2_rejects_a_frame_that_no_sensor_sent() {
 #[test]
 fn promise_2_rejects_a_replica_that_skips_a_slot() {
     let trace = RESTART.remove_records(|origin, record| {
-        matches!(record, Record::Decision(x) if !x.is_output && x.position.slot % 2 == 0) && origin.period > PERIOD
+        matches!(record, Record::Decision(decision) if !decision.is_output && decision.position.slot % 2 == 0)
+            && origin.period > PERIOD
     });
     trace.expect_violations(&[SlotOrder]);
 }

@@ -72,7 +72,7 @@ pub struct ShardChecker {
     /// The last periods without any entry, if they were many: the whole machine was suspended.
     suspended_periods: Range<Period>,
     /// Loops with an output in the current block that needs a `Rejoined` record.
-    early_outputs: LoopMask,
+    outputs_before_rejoin: LoopMask,
 }
 
 impl ShardChecker {
@@ -98,7 +98,7 @@ impl ShardChecker {
             liveness: None,
             generation_started_at: 0,
             suspended_periods: 0..0,
-            early_outputs: 0,
+            outputs_before_rejoin: 0,
         })
     }
 

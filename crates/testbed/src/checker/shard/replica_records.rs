@@ -58,7 +58,7 @@ impl ShardChecker {
         let previous = std::mem::replace(&mut state.history.positions[replica], decision.position);
         let has_true_clock = self.nodes[replica].has_true_clock;
         if state.replicas[replica].check_sequence(replica, previous, decision, has_true_clock, context) {
-            self.early_outputs |= 1 << index;
+            self.outputs_before_rejoin |= 1 << index;
         }
         if !is_trusted {
             return Ok(());
@@ -190,7 +190,7 @@ impl ShardChecker {
     /// A replica records that it has rejoined after the first output that it may sign, in the same block.
     #[inline]
     pub(super) fn end_replica_block(&mut self, visit: &Visit, statistics: &mut Statistics) {
-        for index in get_loop_indexes(std::mem::take(&mut self.early_outputs)) {
+        for index in get_loop_indexes(std::mem::take(&mut self.outputs_before_rejoin)) {
             let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
             self.loops[index].replicas[visit.role].end_block(visit.role, context);
         }

@@ -63,7 +63,7 @@ impl Bucket {
     }
 }
 
-pub struct Timeline {
+pub struct TimeSeries {
     setup: Setup,
     /// Empty until the start.
     periods: Range<Period>,
@@ -80,7 +80,7 @@ pub struct Timeline {
     width_log2: u32,
 }
 
-impl Timeline {
+impl TimeSeries {
     pub fn new(setup: &Setup) -> Self {
         let description = setup.cluster.program.get_description();
         let channel_index = description.channels.iter().position(|channel| channel.name == "frequency").unwrap_or(0);
