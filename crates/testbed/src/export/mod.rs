@@ -1,21 +1,22 @@
 //! Prints a recording as JSON Lines. `docs/recordings.md` lists the fields.
 
+mod line;
+
 use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
 use crate::manifest::{NodeKeys, Setup};
 use crate::scenario::{FaultKind, find_replica_number};
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
+use line::{Floats, Hex, Line, SignedVote};
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
 use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{
     Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
-    SignedBatch, Time, VerifyingKey, decode_floats,
+    SignedBatch, Time, VerifyingKey,
 };
-use serde::{Serialize, Serializer};
-use serde_json::ser::Formatter;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::to_raw_value;
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
@@ -49,98 +50,6 @@ pub fn export_directory(
     }
 }
 
-struct Hex<T>(T);
-
-impl<T: AsRef<[u8]>> Serialize for Hex<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0.as_ref())
-    }
-}
-
-/// Compact JSON with bytes as a hexadecimal string, which needs no scan for characters to escape.
-struct HexFormatter;
-
-impl Formatter for HexFormatter {
-    fn write_byte_array<W: Write + ?Sized>(&mut self, writer: &mut W, bytes: &[u8]) -> io::Result<()> {
-        let digits = &mut [0; 2 * u8::MAX as usize][..2 * bytes.len()];
-        hex::encode_to_slice(bytes, digits).expect("there are two digits per byte");
-        [b"\"", &*digits, b"\""].into_iter().try_for_each(|part| writer.write_all(part))
-    }
-}
-
-/// Little-endian `f32`. A value that is not finite becomes `null`.
-struct Floats<'a>(&'a [u8]);
-
-impl Serialize for Floats<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(decode_floats(self.0))
-    }
-}
-
-#[derive(Serialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-enum Line<'a> {
-    Frame {
-        r#loop: LoopId,
-        period: Period,
-        source: usize,
-        replica: usize,
-        digest: Hex<[u8; 8]>,
-        readings: &'a RawValue,
-    },
-    Decision {
-        r#loop: LoopId,
-        replica: usize,
-        epoch: i64,
-        slot: i64,
-        period: Period,
-        frames: &'a [Option<Hex<[u8; 8]>>],
-        #[serde(skip_serializing_if = "Option::is_none")]
-        command: &'a Option<Hex<[u8; 8]>>,
-        setpoints: Floats<'a>,
-        state_digest: Hex<[u8; 8]>,
-        time_us: i64,
-    },
-    Applied {
-        r#loop: LoopId,
-        period: Period,
-        setpoints: Floats<'a>,
-        time_us: i64,
-        epoch: i64,
-        absolute_period: Period,
-        votes: Vec<SignedVote<'a>>,
-    },
-    Missed {
-        r#loop: LoopId,
-        period: Period,
-        setpoints: Floats<'a>,
-        time_us: i64,
-    },
-    Rejoined {
-        r#loop: LoopId,
-        replica: usize,
-        checkpoint_period: Period,
-        signers: Vec<usize>,
-        time_us: i64,
-    },
-}
-
-#[derive(Serialize)]
-struct SignedVote<'a> {
-    replica: usize,
-    node_id: NodeId,
-    public_key: Hex<&'a [u8]>,
-    cluster_id: Hex<&'a [u8]>,
-    /// Only in an early vote.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    slot: Option<i64>,
-    statement: Hex<&'a [u8]>,
-    leaf_index: usize,
-    leaf_count: u8,
-    path: Vec<Hex<[u8; Digest::SIZE]>>,
-    signature: Hex<&'a [u8]>,
-}
-
 /// A payload of votes with its Merkle nodes.
 struct Batch {
     payload: Box<[u8]>,
@@ -169,8 +78,7 @@ struct Printer<'a, W: Write> {
 
 impl<W: Write> Printer<'_, W> {
     fn print_line(&mut self, line: &Line) -> io::Result<()> {
-        line.serialize(&mut serde_json::Serializer::with_formatter(&mut self.output, HexFormatter))?;
-        self.output.write_all(b"\n")
+        line.write_to(&mut self.output)
     }
 
     fn find_period(&self, absolute_period: Period) -> Option<Period> {
