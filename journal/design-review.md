@@ -25,7 +25,7 @@ fields. The real copies were one or two lines long and were found only by readin
 suspected of copying checkpoints beside the periodic certificate record, but that copy had already been removed. A
 search by name found no public item without a user.
 
-## A race that the review found and did not fix
+## Two races that the review found and did not fix
 
 The process test with an 800 ms pause failed once, on its assertion that the resumed replica discards its backlog. It
 had no miss and no violation. On the code from before the review, 14 of 160 such pauses discarded nothing, also without
@@ -34,6 +34,11 @@ a violation (2 loops, 10 ms period, one sleeping worker, a heavily loaded machin
 The likely cause, from reading: `receive_datagrams` compares the time at the start of the poll with `visited_at`. If the
 pause begins after that reading and before `lock_state`, the comparison uses the old time and `lock_state` then stores
 the new one, so no later poll sees the gap. The replica reads the old datagrams under its receive budget instead.
+
+The rolling restart test failed once, on the metric `replica_absent_loops`. It waits for the alarm `redundancy lost
+without replica2` anywhere in the log, so an alarm from an earlier, slow restart ends the wait before the evidence of
+the killed replica has expired. The log of the failed run was not kept, but with restarts of 1.3 s the code from before
+the review fails on the same assertion. The test should search only what was logged after the kill.
 
 ## Left
 
