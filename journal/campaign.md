@@ -38,9 +38,10 @@ peer. No fault kind does that. Limiting it would slow a rejoin, which needs exac
   throughout. With all 13 at once on 2 cores and a load average of 60, 1 of 24 repetitions failed that way: agreement
   took up to 100 ms for the whole 2 s run, and every miss was signalled and explained. I left the test as it is.
 
-## A pause that came late
+## A backlog that was kept
 
-`a_replica_catches_up_after_a_pause_a_partition_and_a_clock_step` failed once, while other jobs wrote gigabytes: a
-replica decided during its absence. Twelve repetitions did not show it again. The launcher read every checkpoint file
-just before time 0, and a blocked read would delay a fault at time 0. It now reads them only for an `old` disk, and
-before it chooses time 0. That cause is inferred, not observed. The test is unchanged.
+`a_replica_catches_up_after_a_pause_a_partition_and_a_clock_step` failed once on a loaded machine. I misread which
+assertion had failed, blamed a disk read that could delay the launcher's first fault, and moved that read. The design
+review found the real cause, in 14 of 160 pauses under load: a process stopped in the middle of a poll marked its lane as
+visited after it resumed, so the next poll saw no gap and read the stale backlog instead of discarding it. The lane now
+keeps the time at which the poll began. The test is unchanged.

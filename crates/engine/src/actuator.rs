@@ -291,7 +291,7 @@ impl Service for ActuatorService {
 
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let Some((mut loops, clock)) = lane.lock_state(host) else { return true };
+        let Some((mut loops, clock)) = lane.lock_state(now, host) else { return true };
         block.start_block(clock);
         inbox.record_late_hops(node, lane, clock, block);
         let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);

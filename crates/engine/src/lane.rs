@@ -74,13 +74,14 @@ impl<State> Lane<State> {
     /// Returns the state and a clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then
     /// drops its input: retransmission and repetition recover it, and the worker stays available for other lanes.
     #[inline]
-    pub fn lock_state(&self, host: &mut dyn Host) -> Option<(SpinMutexGuard<'_, State>, Clock)> {
+    pub fn lock_state(&self, polled_at: Time, host: &mut dyn Host) -> Option<(SpinMutexGuard<'_, State>, Clock)> {
         let mut deadline = None;
         loop {
             let guard = if self.is_locked() { None } else { self.state.try_lock() };
             let clock = host.read_clock();
             if let Some(guard) = guard {
-                self.visited_at.store(clock.monotonic, Relaxed);
+                // If the process was stopped since `polled_at`, the next poll must still see that gap.
+                self.visited_at.store(polled_at, Relaxed);
                 return Some((guard, clock));
             }
             if clock.monotonic > *deadline.get_or_insert(clock.monotonic + LOCK_TIMEOUT) {

@@ -27,6 +27,8 @@ pub struct Inbox {
     datagrams: Vec<(usize, Kind, Range<usize>)>,
     /// Per link: the earliest cause of its datagrams.
     caused_at: [Time; LINK_COUNT_MAX],
+    /// The monotonic time at which the poll that read them began.
+    pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
     pub unfinished_links: LinkSet,
     /// When a link that is over its budget can be read again.
@@ -40,6 +42,7 @@ impl Inbox {
             used_size: 0,
             datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
             caused_at: [Time::MAX; _],
+            polled_at: 0,
             unfinished_links: 0,
             throttled_until: None,
         }
@@ -67,6 +70,7 @@ impl Inbox {
         host: &mut dyn Host,
     ) -> bool {
         self.clear();
+        self.polled_at = now;
         let is_backlog = now - lane.visited_at.load(Relaxed) > SLOT_WINDOW * node.cluster.settings.timing.period_ns;
         let mut has_read = false;
         for (link_index, link) in lane.links.iter().enumerate().filter(|(index, _)| links >> index & 1 == 1) {

@@ -141,7 +141,7 @@ impl Service for SensorService {
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {
             return false;
         }
-        let Some((mut state, clock)) = lane.lock_state(host) else { return true };
+        let Some((mut state, clock)) = lane.lock_state(now, host) else { return true };
         block.start_block(clock);
         for datagram in inbox.get_datagrams() {
             if let Err(reason) = state.store_feedback(lane, datagram) {

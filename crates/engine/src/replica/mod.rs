@@ -181,7 +181,7 @@ impl ReplicaService {
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         verifier.verify_signature_batches(node, lane, inbox, host);
 
-        let (mut state, clock) = lane.lock_state(host)?;
+        let (mut state, clock) = lane.lock_state(inbox.polled_at, host)?;
         block.start_block(clock);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
