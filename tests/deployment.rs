@@ -97,6 +97,16 @@ impl Site {
         response
     }
 
+    /// Waits until the last log line about `subject` shows that the alarm `is_raised`.
+    #[track_caller]
+    fn wait_for_alarm(&self, name: &str, subject: &str, is_raised: bool) {
+        wait_until(subject, || {
+            let log = fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap();
+            log.lines().rfind(|line| line.contains(subject)).is_some_and(|line| !line.contains("cleared: "))
+                == is_raised
+        });
+    }
+
     #[track_caller]
     fn wait_for_log(&self, name: &str, text: &str) {
         wait_until(text, || fs::read_to_string(self.get_path(&format!("{name}.log"))).unwrap().contains(text));
@@ -120,9 +130,11 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
     }
     site.run_command("status --wait-s 60", 0);
 
+    // The rolling restart may have raised the same alarm.
+    site.wait_for_alarm("actuator0", "redundancy lost without replica2", false);
     site.stop_node("replica2", Signal::KILL);
     assert!(site.run_command("status --safe-to-stop replica1", 1).contains("It is not safe to stop replica1"));
-    site.wait_for_log("actuator0", "redundancy lost without replica2");
+    site.wait_for_alarm("actuator0", "redundancy lost without replica2", true);
     assert!(site.scrape_metrics(6).contains("absent_loops{node=\"actuator0\",replica=\"replica2\"} 3\n"));
     site.run_command(&format!("replace replica2 --address {}.7", site.subnet), 0);
     site.reload_nodes();
