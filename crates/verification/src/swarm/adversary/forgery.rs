@@ -117,7 +117,7 @@ impl Forger<'_> {
         match self.random.draw_index(40) {
             0..5 => proposal.variants[source] = self.random.draw_number(0..=3) as u8,
             5..9 => proposal.variants[source] = FORGED,
-            9..12 => proposal.period += self.random.draw_number(-2..=3),
+            9..12 => proposal.period = (proposal.period + self.random.draw_number(-2..=3)).clamp(0, NUMBER_MAX),
             12 => proposal.period = self.random.draw_item(&[0, NUMBER_MAX]),
             _ => {}
         }
