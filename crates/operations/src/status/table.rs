@@ -73,6 +73,39 @@ impl Display for FleetStatus {
         }
         let voting_count = replicas.iter().filter(|node| node.state == State::Voting).count();
         let verdict = if self.is_healthy { "Healthy" } else { "Degraded" };
-        write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())
+        write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())?;
+        // An overloaded fleet misses deadlines although every replica votes.
+        match self.sites.iter().filter_map(|site| site.recent_missed_count).fold(0, u64::saturating_add) {
+            0 => Ok(()),
+            count => write!(formatter, " Missed loop periods in the last {RECENT_DURATION_S} s: {count}."),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_summary(recent_missed_counts: &[Option<u64>]) -> String {
+        let create_site = |&recent_missed_count| SiteStatus {
+            name: "site".into(),
+            loop_count: 1,
+            controlled_loop_count: Some(1),
+            applied_count: Some(100),
+            missed_count: Some(70),
+            recent_missed_count,
+            recent_margin_us: None,
+        };
+        let sites = recent_missed_counts.iter().map(create_site).collect();
+        let status = FleetStatus { is_healthy: true, nodes: Vec::new(), sites, stalled_loops: Vec::new() };
+        status.to_string().lines().last().unwrap().into()
+    }
+
+    #[test]
+    fn summary_totals_the_recent_misses_of_all_sites() {
+        assert!(format_summary(&[Some(0), None]).ends_with("replicas are voting."));
+        assert!(
+            format_summary(&[Some(3), None, Some(4)]).ends_with("voting. Missed loop periods in the last 10 s: 7.")
+        );
     }
 }
