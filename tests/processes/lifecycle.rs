@@ -41,20 +41,14 @@ fn find_children(parent: u32) -> Vec<u32> {
     pids.filter(|&pid| read_process_state(pid).is_some_and(|state| state.1 == parent)).collect()
 }
 
-/// Returns the launcher and its nodes' process ids once setpoints are applied.
-fn start_launcher(workspace: &Workspace) -> (Launcher, Vec<u32>) {
+/// Sends `signal` to a launcher that has paused one node, and returns its exit status once every node has ended.
+fn signal_launcher(workspace: &Workspace, signal: Signal) -> Option<i32> {
     let mut command = workspace.create_command(RUN_COMMAND);
     let mut launcher = Launcher(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
-    let mut progress = BufReader::new(launcher.0.stderr.as_mut().unwrap()).lines();
+    let mut progress = BufReader::new(launcher.0.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().contains("applied")), "the run ended without progress");
     let nodes = find_children(launcher.0.id());
     assert_eq!(nodes.len(), 6);
-    (launcher, nodes)
-}
-
-/// Sends `signal` to a launcher that has paused one node, and returns its exit status once every node has ended.
-fn signal_launcher(workspace: &Workspace, signal: Signal) -> Option<i32> {
-    let (mut launcher, nodes) = start_launcher(workspace);
     wait_until(|| nodes.iter().any(|&pid| read_process_state(pid).is_some_and(|state| state.0 == "T")));
 
     kill_process(Pid::from_child(&launcher.0), signal).unwrap();
@@ -76,20 +70,6 @@ fn killing_the_launcher_ends_every_process_and_leaves_no_report() {
     let workspace = Workspace::new(600_000, &["kind = 'pause', node = 'replica0'"]);
     assert_eq!(signal_launcher(&workspace, Signal::KILL), None);
     assert!(!workspace.get_path().join("output/report.json").exists());
-}
-
-#[test]
-#[cfg(target_env = "gnu")]
-fn each_node_asks_for_huge_pages_in_its_heap() {
-    let has_huge_pages = std::path::Path::new("/sys/kernel/mm/transparent_hugepage").exists();
-    let workspace = Workspace::new(600_000, &[]);
-    let (_launcher, nodes) = start_launcher(&workspace);
-    for pid in nodes {
-        let mappings = std::fs::read_to_string(format!("/proc/{pid}/smaps")).unwrap();
-        let mut heap_flags =
-            mappings.split("[heap]").skip(1).filter_map(|rest| rest.split("VmFlags:").nth(1)?.lines().next());
-        assert_eq!(heap_flags.any(|flags| flags.contains(" hg")), has_huge_pages, "process {pid}");
-    }
 }
 
 #[test]

@@ -43,8 +43,6 @@ pub struct OpenNode {
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
         let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory } = settings;
-        #[cfg(target_env = "gnu")]
-        crate::system::heap::reserve_huge_page_heap();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
         let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
         let host = SystemHost::new(&node, Network::open(&node, addresses)?, rings)?;

@@ -1,7 +1,5 @@
 //! The system calls that have no safe wrapper. All `unsafe` code of the node is here.
 
-#[cfg(target_env = "gnu")]
-pub mod heap;
 pub mod mapping;
 pub mod scheduler;
 pub mod udp;
