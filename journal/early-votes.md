@@ -56,3 +56,17 @@ application was early. So the gain needs a hop that is longer than the rest of t
 
 Tried and dropped: reading the least recently read link first instead of the next in turn, so that a replica's first
 vote precedes another's second. It raised the early share in that case from 24% to 30% and left the median where it was.
+
+## Measurement and choice
+
+200 loops with a liar on real processes, p50 in us:
+
+| Commit | Off | On |
+|---|---|---|
+| `c34b1e5`, busy host | 575, 561, 524 | 570, 566, 560 |
+| `c34b1e5`, busy host, one loop | 230, 215, 215 | 258, 237, 221 |
+| `74adc4b` | 529, 430, 473 | 465, 481, 442 |
+
+The expected gain of 60 us does not appear. On loopback the round that it removes costs no more than the second
+signature and the third verification that it adds. It stays off by default, and is worth turning on where a hop takes
+100 us or more: the simulator then gives 545 instead of 661 us.
