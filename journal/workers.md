@@ -33,4 +33,4 @@ This does not separate them: the probe saw no stall in those runs. The compariso
 and is still owed. Takeover stays, because eager execution of a slow step needs it anyway.
 
 I expected the runtime to decide the miss rate. So far [the liar's effect on the timers](liar.md) mattered a hundred
-times more. What takeover cannot cover is a stall while the shard's lock is held, which is about a tenth of a worker's time.
+times more. What takeover cannot cover is a stall while the shard's lock is held, which I estimate at a tenth of a worker's time.
