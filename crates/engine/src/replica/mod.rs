@@ -3,6 +3,7 @@
 
 mod loop_set;
 mod outbox;
+mod output_queue;
 mod shard;
 mod signatures;
 mod steps;

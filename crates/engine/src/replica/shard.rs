@@ -3,6 +3,7 @@
 use super::Backlog;
 use super::loop_set::LoopSet;
 use super::outbox::VisitEffects;
+use super::output_queue::OutputQueue;
 use super::signatures::Verifier;
 use super::steps::{StepBatch, StepEstimate};
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
@@ -27,8 +28,6 @@ struct Pending {
     decided_steps: LoopSet,
     likely_steps: LoopSet,
     alternative_steps: LoopSet,
-    outputs: LoopSet,
-    early_outputs: LoopSet,
     unsigned_checkpoints: LoopSet,
     /// By peer.
     certificates: [LoopSet; REPLICA_COUNT],
@@ -47,11 +46,9 @@ pub struct ReplicaShard {
     /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
     wake_times: Vec<Time>,
     wake_at: Time,
-    oldest_output_at: Time,
-    oldest_early_output_at: Time,
     checkpoints_due_at: Time,
-    root_budget: Budget,
-    early_root_budget: Budget,
+    outputs: OutputQueue,
+    early_outputs: OutputQueue,
     /// By peer, in datagrams.
     reply_budgets: [Budget; REPLICA_COUNT],
     /// By peer: the loop after the last one answered.
@@ -80,11 +77,9 @@ impl ReplicaShard {
             decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
-            oldest_output_at: 0,
-            oldest_early_output_at: 0,
             checkpoints_due_at: 0,
-            root_budget: Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST),
-            early_root_budget: Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST),
+            outputs: OutputQueue::new(Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST)),
+            early_outputs: OutputQueue::new(Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST)),
             reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
             reply_cursors: [0; _],
             deferral_count: 0,
@@ -201,8 +196,8 @@ impl ReplicaShard {
                 self.pending.input.set_member(index, true);
             }
         }
-        let had_outputs = !self.pending.outputs.is_empty();
-        let had_early_outputs = !self.pending.early_outputs.is_empty();
+        self.outputs.start_visit(clock.monotonic);
+        self.early_outputs.start_visit(clock.monotonic);
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
@@ -210,7 +205,7 @@ impl ReplicaShard {
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
-            self.pending.early_outputs.set_member(index, replica.has_early_output());
+            self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_chore_notice() {
                 replica.save_certificate(|bytes| {
                     effects.record_certificate(bytes);
@@ -221,13 +216,7 @@ impl ReplicaShard {
             self.update_pending_step(index);
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
-        self.pending.outputs.0 |= effects.outputs.0;
-        if !had_outputs {
-            self.oldest_output_at = clock.monotonic;
-        }
-        if !had_early_outputs {
-            self.oldest_early_output_at = clock.monotonic;
-        }
+        self.outputs.loops.0 |= effects.outputs.0;
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
@@ -294,11 +283,7 @@ impl ReplicaShard {
 
     /// Outputs wait for the quick steps that are already decided, to share their signature, but not for long.
     fn get_flush_time(&self) -> Time {
-        if self.pending.outputs.is_empty() {
-            return Time::MAX;
-        }
-        let delay = if self.has_waiting_step(false, Priority::Decided) { self.timing.delay_bound_ns / 2 } else { 0 };
-        (self.oldest_output_at + delay).max(self.root_budget.get_ready_time())
+        self.outputs.get_flush_time(|| self.get_flush_delay(Priority::Decided))
     }
 
     /// Returns when the oldest of the outputs became ready, on the shared clock.
@@ -306,34 +291,32 @@ impl ReplicaShard {
         if clock.monotonic < self.get_flush_time() {
             return None;
         }
-        for index in std::mem::take(&mut self.pending.outputs) {
+        for index in self.outputs.take_loops(clock.monotonic) {
             if let Some(output) = self.replicas[index].find_output() {
                 batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
             }
         }
-        self.root_budget.spend_tokens(1, clock.monotonic);
-        (!batch.is_empty()).then_some(self.oldest_output_at + clock.get_offset())
+        (!batch.is_empty()).then_some(self.outputs.oldest_at + clock.get_offset())
     }
 
     /// Early outputs wait for the quick steps of all likely values in the same way.
     fn get_early_flush_time(&self) -> Time {
-        if self.pending.early_outputs.is_empty() {
-            return Time::MAX;
-        }
-        let delay = if self.has_waiting_step(false, Priority::Observed) { self.timing.delay_bound_ns / 2 } else { 0 };
-        (self.oldest_early_output_at + delay).max(self.early_root_budget.get_ready_time())
+        self.early_outputs.get_flush_time(|| self.get_flush_delay(Priority::Observed))
+    }
+
+    fn get_flush_delay(&self, priority_min: Priority) -> Time {
+        if self.has_waiting_step(false, priority_min) { self.timing.delay_bound_ns / 2 } else { 0 }
     }
 
     pub fn take_early_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
         if clock.monotonic < self.get_early_flush_time() {
             return false;
         }
-        for index in std::mem::take(&mut self.pending.early_outputs) {
+        for index in self.early_outputs.take_loops(clock.monotonic) {
             if let Some(output) = self.replicas[index].take_early_output() {
                 batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
             }
         }
-        self.early_root_budget.spend_tokens(1, clock.monotonic);
         !batch.is_empty()
     }
 
