@@ -33,8 +33,9 @@ class Node:
         site = configuration["site"][0]
         tables = [*site["sensor"], site["actuator"], *configuration["replica"]]
         shard_count = len(configuration["site"]) * site.get("shard_count", 1)
-        if (len(tables), shard_count) != (REPLICA_IDS.stop, 1) or site["loop_count"] > SHARD_SIZE_MAX:
-            raise ValueError(f"expected 1 site, 1 sensor node, 4 replicas and 1 shard of up to {SHARD_SIZE_MAX} loops")
+        shard_size = min(site.get("shard_size", SHARD_SIZE_MAX), SHARD_SIZE_MAX)
+        if (len(tables), shard_count) != (REPLICA_IDS.stop, 1) or site["loop_count"] > shard_size:
+            raise ValueError(f"expected 1 site, 1 sensor node, 4 replicas and 1 shard of up to {shard_size} loops")
         self.cluster_id = bytes.fromhex(configuration["cluster_id"])
         self.period_ns = int(configuration["period_us"] * 1000)
         self.loop_ids = range(site["loop_count"])

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The outputs of one shard fit in one signed batch.
 pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
+/// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
+pub const DEFAULT_SHARD_SIZE: usize = 64;
 pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
 /// Consecutive loops on the same nodes. They share datagrams, signatures and, within a node, a lock.
@@ -227,17 +229,18 @@ impl Node {
     }
 }
 
-/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards, and spreads those evenly over
-/// `replica_nodes`. The result depends only on the arguments, so every node computes it alone.
+/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and spreads
+/// those evenly over `replica_nodes`. The result depends only on the arguments, so every node computes it alone.
 pub fn place_loops(
     loop_count: usize,
+    shard_size: usize,
     shard_count_min: usize,
     replica_nodes: &[NodeId],
     sources: &[NodeId],
     actuator: NodeId,
 ) -> Vec<Shard> {
     let replica_count = replica_nodes.len().min(REPLICA_COUNT);
-    let required_count = loop_count.div_ceil(SHARD_SIZE_MAX);
+    let required_count = loop_count.div_ceil(shard_size);
     let shard_count = required_count.next_multiple_of(shard_count_min).min(loop_count);
     let get_first_loop = |index: usize| (index * loop_count / shard_count) as LoopId;
     let create_shard = |index: usize| Shard {

@@ -1,6 +1,6 @@
 //! Hands verified operator commands from an ordinary thread to the workers, which offer them as input.
 //!
-//! A worker never waits for that thread, and while there is no command a visit reads only two words.
+//! A worker never waits for that thread, and while there is no command a visit reads only two fields.
 
 use crate::replica::VisitEffects;
 use crate::{Cluster, Node, Role, Shard};
@@ -10,7 +10,7 @@ use quorumloop_wire::{LoopId, NodeId, Period, Sample};
 use spin::mutex::SpinMutex;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// One replica's view of a loop's commands.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -29,8 +29,10 @@ struct Exchange {
 
 struct ShardMailbox {
     loops: Range<LoopId>,
-    /// Bit `i` is set if loop `i` has a request. It changes only under that loop's lock.
-    requests: AtomicU64,
+    /// By loop. A flag changes only under the lock of that loop's exchange.
+    has_request: Box<[AtomicBool]>,
+    /// The number of flags that are set.
+    request_count: AtomicUsize,
     exchanges: Box<[SpinMutex<Exchange>]>,
 }
 
@@ -42,7 +44,8 @@ impl CommandMailbox {
         let shards = cluster.shards.iter().filter(|shard| matches!(shard.find_role(node_id), Some(Role::Replica(_))));
         let create_mailbox = |shard: &Shard| ShardMailbox {
             loops: shard.loops.clone(),
-            requests: 0.into(),
+            has_request: shard.loops.clone().map(|_| false.into()).collect(),
+            request_count: 0.into(),
             exchanges: shard.loops.clone().map(|_| SpinMutex::default()).collect(),
         };
         Self(shards.map(create_mailbox).map(Arc::new).collect())
@@ -59,7 +62,7 @@ impl CommandMailbox {
         let Some((shard, index)) = self.find_shard(loop_id) else { return false };
         let mut exchange = shard.exchanges[index].lock();
         *exchange = Exchange { command: command.or(exchange.command.take()), status: None };
-        shard.requests.fetch_or(1 << index, Relaxed);
+        shard.request_count.fetch_add((!shard.has_request[index].swap(true, Relaxed)).into(), Relaxed);
         true
     }
 
@@ -89,21 +92,21 @@ impl CommandOffers {
 
     #[inline]
     pub fn is_active(&self) -> bool {
-        self.offered_period.is_some() || self.mailbox.requests.load(Relaxed) != 0
+        self.offered_period.is_some() || self.mailbox.request_count.load(Relaxed) != 0
     }
 
     /// Answers requests, and adds each due command to the local value of the current period. Call it before the rules.
     /// Returns the mask of the replicas that got input.
     #[cold]
-    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> u64 {
+    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> u128 {
         let period = self.cluster.settings.timing.get_period(clock.now);
-        let requests = self.mailbox.requests.load(Relaxed);
-        if requests == 0 && self.offered_period == Some(period) {
+        if self.mailbox.request_count.load(Relaxed) == 0 && self.offered_period == Some(period) {
             return 0;
         }
         let mut offered_loops = 0;
         for (index, (replica, pending)) in replicas.iter_mut().zip(&mut self.pending).enumerate() {
-            let mut exchange = (requests >> index & 1 == 1).then(|| self.mailbox.exchanges[index].try_lock()).flatten();
+            let has_request = &self.mailbox.has_request[index];
+            let mut exchange = has_request.load(Relaxed).then(|| self.mailbox.exchanges[index].try_lock()).flatten();
             if exchange.is_none() && pending.is_none() {
                 continue;
             }
@@ -115,7 +118,7 @@ impl CommandOffers {
                 .max_by_key(|command| command.sequence);
             if let Some(exchange) = &mut exchange {
                 exchange.status = Some(CommandStatus { accepted, pending: pending.clone() });
-                self.mailbox.requests.fetch_and(!(1 << index), Relaxed);
+                self.mailbox.request_count.fetch_sub(has_request.swap(false, Relaxed).into(), Relaxed);
             }
             if let Some(command) = pending.as_ref().filter(|command| period >= command.activation_period) {
                 let (loop_id, values) = (self.mailbox.loops.start + index as LoopId, &command.encode()[..]);

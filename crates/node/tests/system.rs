@@ -29,7 +29,7 @@ fn create_node(node_id: NodeId) -> Node {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
     let program = registry.get("droop").unwrap().program.clone();
-    let shards = place_loops(1, 1, &[0, 1, 2, 3], &vec![4; program.get_description().sources.len()], 5);
+    let shards = place_loops(1, 1, 1, &[0, 1, 2, 3], &vec![4; program.get_description().sources.len()], 5);
     let keys = [0, 1, 2, 3, 4, 5].map(|byte| SecretKey([byte; 32]));
     let (timing, public_keys) =
         (Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 }, keys.iter().map(SecretKey::derive_public_key));

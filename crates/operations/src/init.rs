@@ -92,7 +92,7 @@ pub fn create_deployment(
     registry: &Registry,
 ) -> Result<Configuration> {
     let shard_count_max =
-        parameters.loop_count.div_ceil(quorumloop_engine::SHARD_SIZE_MAX).saturating_mul(parameters.sites.len());
+        parameters.loop_count.div_ceil(quorumloop_engine::DEFAULT_SHARD_SIZE).saturating_mul(parameters.sites.len());
     let port_spacing =
         (shard_count_max.min(u16::MAX.into()) + parameters.replicas.len()).next_multiple_of(PORT_SPACING);
     let mut builder = DeploymentBuilder { port_spacing, ..DeploymentBuilder::default() };

@@ -3,7 +3,7 @@
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Registration, Registry};
-use quorumloop_engine::{Cluster, Shard, place_loops};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Shard, place_loops};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -43,10 +43,17 @@ pub struct Manifest {
     /// Public keys by node id.
     pub nodes: Vec<NodeKeys>,
     pub shard_count_min: usize,
+    /// The most loops per shard. Recordings of version 0.1.0 lack it, and have 64 for any number of loops.
+    #[serde(default = "get_default_shard_size")]
+    pub shard_size: usize,
     /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
     pub monotonic_offset: Option<Time>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deployment: Option<Deployment>,
+}
+
+fn get_default_shard_size() -> usize {
+    DEFAULT_SHARD_SIZE
 }
 
 /// What a scenario cannot say about a recording that was merged from deployed nodes.
@@ -99,6 +106,7 @@ impl Manifest {
             cluster_id,
             nodes,
             shard_count_min,
+            shard_size: scenario.shard_size,
             monotonic_offset,
             deployment: None,
         }
@@ -182,11 +190,19 @@ impl Setup {
             hex::encode(manifest.controller_fingerprint)
         );
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
+        ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");
         let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
         let sources = vec![SENSOR_NODE; registration.program.get_description().sources.len()];
         let shards = match &manifest.deployment {
             Some(deployment) => deployment.shards.clone(),
-            None => place_loops(scenario.loop_count, manifest.shard_count_min, &replica_nodes, &sources, ACTUATOR_NODE),
+            None => place_loops(
+                scenario.loop_count,
+                manifest.shard_size,
+                manifest.shard_count_min,
+                &replica_nodes,
+                &sources,
+                ACTUATOR_NODE,
+            ),
         };
         let loop_count =
             shards.iter().try_fold(0, |start, shard| (shard.loops.start == start).then_some(shard.loops.end));

@@ -7,7 +7,7 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 
-pub const BATCH_SIZE_MAX: usize = 64;
+pub const BATCH_SIZE_MAX: usize = 128;
 const SIGNATURE_SIZE: usize = 64;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;
@@ -217,7 +217,9 @@ impl BatchBuilder {
 
         let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
         let batch = SignedBatch { statement_size, statements: &self.statements, proof };
-        let capacity = (PAYLOAD_SIZE_MAX - 2 - PROOF_SIZE_MAX - DEPTH_MAX * Digest::SIZE) / statement_size;
+        // The path of a range has up to two nodes per level.
+        let path_size_max = 2 * leaf_count.next_power_of_two().ilog2() as usize * Digest::SIZE;
+        let capacity = (PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE - path_size_max) / statement_size;
         for start in (0..leaf_count).step_by(capacity) {
             self.payload.clear();
             batch.select_range(start..leaf_count.min(start + capacity), &self.tree, |part| {

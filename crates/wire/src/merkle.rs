@@ -105,7 +105,7 @@ mod tests {
         let statements: Vec<[u8; 2]> = (0..BATCH_SIZE_MAX as u8).map(|index| [1, index]).collect();
         let select = |range: Range<usize>| statements[range].iter().map(|statement| &statement[..]);
         let (mut full, mut partial) = (MerkleTree::default(), MerkleTree::default());
-        for leaf_count in [1, 2, 3, 5, 8, 13, 33, 63, 64] {
+        for leaf_count in [1, 2, 3, 5, 8, 13, 33, 63, 64, 65, 127, 128] {
             let root = full.compute_root(leaf_count, 0, select(0..leaf_count), &[]).unwrap();
             for (start, end) in (0..leaf_count).flat_map(|start| (start + 1..=leaf_count).map(move |end| (start, end)))
             {

@@ -1,15 +1,15 @@
-//! A set of the loops of one shard, in one word.
+//! A set of the loops of one shard, as a bit mask.
 
 /// Bit `i` represents loop `i` of a shard.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct LoopSet(pub u64);
+pub struct LoopSet(pub u128);
 
 impl LoopSet {
     pub const EMPTY: Self = Self(0);
 
     #[inline]
     pub fn set_member(&mut self, index: usize, is_member: bool) {
-        self.0 = self.0 & !(1 << index) | u64::from(is_member) << index;
+        self.0 = self.0 & !(1 << index) | u128::from(is_member) << index;
     }
 
     pub fn contains(self, index: usize) -> bool {

@@ -11,8 +11,8 @@ use quorumloop_wire::{
 };
 use std::ops::Range;
 
-/// Two batches from each replica.
-const SIGNATURE_COUNT_MAX: usize = 2 * REPLICA_COUNT * SHARD_SIZE_MAX;
+/// Per signer and visit: two full batches.
+const SIGNATURE_COUNT_MAX: usize = 2 * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
 /// Signed batches verified per link and visit. They precede the visit's votes, and a peer can sign any number.
 const VISIT_ROOT_COUNT_MAX: u8 = 2;
@@ -28,6 +28,8 @@ pub struct Verifier {
     roots: RootCache,
     tree: MerkleTree,
     signatures: Vec<Signature>,
+    /// By signer.
+    signature_counts: [usize; REPLICA_COUNT],
     proof_bytes: Vec<u8>,
     /// Loop index and position in `certificate_bytes`.
     certificates: Vec<(usize, Range<usize>)>,
@@ -39,8 +41,9 @@ impl Verifier {
         Self {
             roots: RootCache::new(),
             tree: MerkleTree::default(),
-            signatures: Vec::with_capacity(SIGNATURE_COUNT_MAX),
-            proof_bytes: allocate_vector(SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
+            signatures: Vec::with_capacity(REPLICA_COUNT * SIGNATURE_COUNT_MAX),
+            signature_counts: [0; _],
+            proof_bytes: allocate_vector(REPLICA_COUNT * SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
             certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
             certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
         }
@@ -48,6 +51,7 @@ impl Verifier {
 
     pub fn clear(&mut self) {
         self.signatures.clear();
+        self.signature_counts = [0; _];
         self.proof_bytes.clear();
         self.certificates.clear();
         self.certificate_bytes.clear();
@@ -119,11 +123,10 @@ impl Verifier {
         for (index, statement) in batch.get_statements().enumerate() {
             let checkpoint = Checkpoint::parse(statement)?;
             let loop_index = shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
-            if self.signatures.iter().rev().take_while(|signature| signature.signer == signer).count()
-                == SIGNATURE_COUNT_MAX / REPLICA_COUNT
-            {
+            if self.signature_counts[signer] == SIGNATURE_COUNT_MAX {
                 return Err(DropReason::OverBudget);
             }
+            self.signature_counts[signer] += 1;
             let start = self.proof_bytes.len();
             batch.select_range(index..index + 1, &self.tree, |single| single.proof.encode(&mut self.proof_bytes));
             self.signatures.push(Signature { loop_index, signer, checkpoint, proof: start..self.proof_bytes.len() });

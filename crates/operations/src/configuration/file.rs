@@ -39,6 +39,7 @@ pub struct SiteTable {
     pub name: String,
     pub loop_count: usize,
     pub shard_count: Option<usize>,
+    pub shard_size: Option<usize>,
     pub sensor: Vec<NodeTable>,
     pub actuator: NodeTable,
 }

@@ -5,7 +5,7 @@ use super::validation::check_range;
 use super::{NodeConfiguration, NodeKind, Site};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
-use quorumloop_engine::{Shard, place_loops};
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, Shard, place_loops};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{HashMap, HashSet};
 
@@ -29,11 +29,13 @@ pub fn place_sites(
         check_range(&format!("loop_count of site {name}"), table.loop_count, 1..=LOOP_COUNT_MAX - first_loop as usize)?;
         let shard_count = table.shard_count.unwrap_or(cycle_length.div_ceil(tables.len()));
         check_range(&format!("shard_count of site {name}"), shard_count, 1..=ShardId::MAX.into())?;
+        let shard_size = table.shard_size.unwrap_or(DEFAULT_SHARD_SIZE);
+        check_range(&format!("shard_size of site {name}"), shard_size, 1..=SHARD_SIZE_MAX)?;
         let sources = assign_sources(table, description).with_context(|| format!("site {name}"))?;
         let sources: Vec<_> = sources.into_iter().map(|name| node_ids[name]).collect();
         let actuator = node_ids[&*table.actuator.name];
 
-        let placed = place_loops(table.loop_count, shard_count, &replicas, &sources, actuator);
+        let placed = place_loops(table.loop_count, shard_size, shard_count, &replicas, &sources, actuator);
         check_range("the number of shards", shards.len() + placed.len(), 1..=ShardId::MAX.into())?;
         let (rotation, first_shard) = (placed.len() * REPLICA_COUNT % replicas.len(), shards.len() as ShardId);
         replicas.rotate_left(rotation);

@@ -38,7 +38,7 @@ use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
 
 /// Bit `i` represents loop `i` of a shard.
-type LoopMask = u64;
+type LoopMask = u128;
 
 /// Indexes a shard's nodes: the replicas by replica index, then these two.
 type RoleIndex = usize;

@@ -5,6 +5,7 @@ use super::events::EventTable;
 use super::faults::{FaultTable, end_faults_at_restarts};
 use super::*;
 use quorumloop_controller::{Registry, RideThroughSettings};
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_files::toml_file::{parse_toml, read_text};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -37,6 +38,7 @@ struct ScenarioTable {
     replica_node_count: usize,
     worker_count: Option<usize>,
     shard_count: Option<usize>,
+    shard_size: Option<usize>,
     polling: Option<Polling>,
     recording_budget_mib: u64,
     ride_through: Option<RideThroughSettings>,
@@ -63,6 +65,7 @@ impl Default for ScenarioTable {
             replica_node_count: 4,
             worker_count: None,
             shard_count: None,
+            shard_size: None,
             polling: None,
             recording_budget_mib: 4096,
             ride_through: None,
@@ -199,6 +202,7 @@ impl Scenario {
             replica_node_count: if mode == ExecutionMode::Unreplicated { 1 } else { replica_node_count },
             worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
             shard_count: check_optional("shard_count", table.shard_count, 1..=1024)?,
+            shard_size: check_range("shard_size", table.get_shard_size(), 1..=SHARD_SIZE_MAX)?,
             polling: table.polling,
             recording_budget_mib: check_range("recording_budget_mib", table.recording_budget_mib, 0..=1 << 30)?,
             ride_through: None,
@@ -256,6 +260,12 @@ impl Scenario {
 }
 
 impl ScenarioTable {
+    /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
+    fn get_shard_size(&self) -> usize {
+        let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
+        self.shard_size.unwrap_or(if is_large { SHARD_SIZE_MAX } else { DEFAULT_SHARD_SIZE })
+    }
+
     fn select_controller(&self, directory: &Path, registry: &Registry) -> Checked<Registration> {
         let Some(path) = &self.controller_library else {
             let name = self.controller.as_deref().unwrap_or(DEFAULT_CONTROLLER);

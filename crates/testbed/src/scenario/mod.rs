@@ -40,6 +40,8 @@ pub struct Scenario {
     /// Per replica node.
     pub worker_count: Option<usize>,
     pub shard_count: Option<usize>,
+    /// The most loops per shard.
+    pub shard_size: usize,
     pub polling: Option<Polling>,
     pub recording_budget_mib: u64,
     pub ride_through: Option<RideThrough>,

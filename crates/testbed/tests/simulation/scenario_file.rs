@@ -21,6 +21,7 @@ fn an_error_names_the_file_the_key_and_the_value() {
         "delay_bound_us = 251",
         "candidate_limit = 65",
         "worker_count = 0",
+        "shard_size = 129",
         "execution = 'lazy'",
         "controller = 'boiler'",
     ];

@@ -112,7 +112,7 @@ impl ShardChecker {
         let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
         self.timeline.update_periods(start..=end - 1, |facts| {
-            statistics.progress.missed_count += !(facts.signalled | facts.applied) >> index & 1;
+            statistics.progress.missed_count += u64::from((facts.signalled | facts.applied) >> index & 1 == 0);
             facts.signalled |= 1 << index;
             facts.latched |= LoopMask::from(is_latched) << index;
         });
