@@ -143,6 +143,8 @@ fn format_scenario(configuration: &Configuration, period_count: i64) -> Result<S
     table.retain(|key, _| SCENARIO_KEYS.contains(&key));
     let duration_ms = configuration.cluster.settings.timing.get_tick(period_count) as f64 / 1e6;
     table.insert("duration_ms".into(), duration_ms.into());
+    // A scenario's default depends on the loop count, and a deployment's does not.
+    table.insert("sensor_delay_us".into(), (configuration.cluster.settings.timing.sensor_delay_ns as f64 / 1e3).into());
     table.insert("loop_count".into(), configuration.cluster.get_loop_count().into());
     table.insert("replica_node_count".into(), replica_node_count.into());
     Ok(table.to_string())

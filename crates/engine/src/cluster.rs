@@ -71,6 +71,10 @@ pub enum ClusterError {
         "period_us={period_us} is too short for delay_bound_us={delay_bound_us}: a period must last 8 delay bounds"
     )]
     PeriodTooShort { period_us: i64, delay_bound_us: i64 },
+    #[error(
+        "sensor_delay_us={sensor_delay_us} is out of range: expected 0 to {max_us}, the period less 8 delay bounds"
+    )]
+    InvalidSensorDelay { sensor_delay_us: i64, max_us: i64 },
     #[error("shard {0} must have 1 to {SHARD_SIZE_MAX} loops, and each of its roles on a different known node")]
     InvalidShard(ShardId),
     #[error(transparent)]
@@ -104,6 +108,10 @@ impl Cluster {
         if timing.delay_bound_ns <= 0 || timing.period_ns < 8 * timing.delay_bound_ns {
             let (period_us, delay_bound_us) = (timing.period_ns / 1000, timing.delay_bound_ns / 1000);
             return Err(ClusterError::PeriodTooShort { period_us, delay_bound_us });
+        }
+        if !(0..=timing.get_sensor_delay_max()).contains(&timing.sensor_delay_ns) {
+            let (sensor_delay_us, max_us) = (timing.sensor_delay_ns / 1000, timing.get_sensor_delay_max() / 1000);
+            return Err(ClusterError::InvalidSensorDelay { sensor_delay_us, max_us });
         }
         let description = program.get_description();
         let replica_count = if mode == ExecutionMode::Unreplicated { 1 } else { REPLICA_COUNT };
@@ -175,9 +183,11 @@ fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard]) -> F
         let nodes = shard.replicas.iter().chain(&shard.sources).chain([&shard.actuator]).map(|&id| i64::from(id));
         nodes.chain([shard.loops.start.into(), shard.loops.end.into()])
     });
+    // Without a sensor delay the hash is that of version 0.1.0, so that the two versions accept each other.
+    let sensor_delay = (timing.sensor_delay_ns != 0).then_some(timing.sensor_delay_ns);
     Fingerprint {
         controller: program.get_fingerprint() as u32,
-        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns]) as u16,
+        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns].into_iter().chain(sensor_delay)) as u16,
         placement: hash_numbers(placement) as u16,
     }
 }

@@ -192,7 +192,7 @@ fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Pollin
         let mut duration = wake_at.saturating_sub(clock.monotonic).min(SLEEP_DURATION_MAX);
         if polling == Polling::Hybrid {
             let phase = clock.now.rem_euclid(timing.period_ns);
-            duration = if phase < 3 * timing.delay_bound_ns {
+            duration = if phase < timing.get_hop_time(0, 3) {
                 0
             } else {
                 duration.min(timing.period_ns - phase - WAKE_MARGIN)

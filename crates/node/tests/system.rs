@@ -31,8 +31,7 @@ fn create_node(node_id: NodeId) -> Node {
     let program = registry.get("droop").unwrap().program.clone();
     let shards = place_loops(1, 1, 1, &[0, 1, 2, 3], &vec![4; program.get_description().sources.len()], 5);
     let keys = [0, 1, 2, 3, 4, 5].map(|byte| SecretKey([byte; 32]));
-    let (timing, public_keys) =
-        (Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 }, keys.iter().map(SecretKey::derive_public_key));
+    let (timing, public_keys) = (Timing::new(2_000_000, 200_000), keys.iter().map(SecretKey::derive_public_key));
     let cluster = Cluster::new([1; 16], program, timing, ExecutionMode::Eager, 8, shards, public_keys.collect());
     Node::new(Arc::new(cluster.unwrap()), node_id, &keys[usize::from(node_id)], 1, 0).unwrap()
 }

@@ -42,6 +42,7 @@ pub struct SharedSettings {
     pub controller: String,
     pub period_ns: Time,
     pub delay_bound_ns: Time,
+    pub sensor_delay_ns: Time,
     pub placement: String,
     pub public_keys: String,
 }
@@ -128,6 +129,7 @@ impl SharedSettings {
             controller: format!("{name} version {version} (hash {:08x})", fingerprint.controller),
             period_ns: timing.period_ns,
             delay_bound_ns: timing.delay_bound_ns,
+            sensor_delay_ns: timing.sensor_delay_ns,
             placement: format!(
                 "{loop_count} loops in {} shards (hash {:04x})",
                 cluster.shards.len(),
@@ -138,11 +140,12 @@ impl SharedSettings {
     }
 
     /// Each setting's name, its value, and the refusal that a difference causes.
-    fn list_settings(&self) -> [(&'static str, String, Refusal); 5] {
+    fn list_settings(&self) -> [(&'static str, String, Refusal); 6] {
         [
             ("controller", self.controller.clone(), Refusal::Controller),
             ("period_us", (self.period_ns as f64 / 1e3).to_string(), Refusal::Timing),
             ("delay_bound_us", (self.delay_bound_ns as f64 / 1e3).to_string(), Refusal::Timing),
+            ("sensor_delay_us", (self.sensor_delay_ns as f64 / 1e3).to_string(), Refusal::Timing),
             ("placement", self.placement.clone(), Refusal::Placement),
             ("set of public keys", self.public_keys.clone(), Refusal::Key),
         ]
@@ -169,7 +172,7 @@ impl Refusal {
         match self {
             Self::Key => "its key or cluster_id differs",
             Self::Controller => "its controller differs",
-            Self::Timing => "its period_us or delay_bound_us differs",
+            Self::Timing => "its period_us or delay_bound_us differs, or its sensor_delay_us",
             Self::Placement => "its placement of loops differs",
         }
     }

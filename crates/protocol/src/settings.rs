@@ -41,9 +41,21 @@ pub struct Timing {
     pub period_ns: Time,
     /// Δ: the bound on one hop, including clock offset and processing. At most an eighth of the period.
     pub delay_bound_ns: Time,
+    /// The time after the tick by which sensors have sent their frames. It postpones every timer, but not the deadline.
+    pub sensor_delay_ns: Time,
 }
 
 impl Timing {
+    /// Returns the timing without a sensor delay.
+    pub const fn new(period_ns: Time, delay_bound_ns: Time) -> Self {
+        Self { period_ns, delay_bound_ns, sensor_delay_ns: 0 }
+    }
+
+    /// Returns what the period leaves beside the 8 hops of a recovered decision. It is negative if they do not fit.
+    pub fn get_sensor_delay_max(&self) -> Time {
+        self.period_ns - 8 * self.delay_bound_ns
+    }
+
     #[inline]
     pub fn get_period(&self, time: Time) -> Period {
         time.div_euclid(self.period_ns)
@@ -55,17 +67,20 @@ impl Timing {
         period.saturating_mul(self.period_ns).min(1 << 62)
     }
 
-    /// Returns `T(period) + hop_count * Δ`.
+    /// Returns `T(period) + hop_count * Δ`, plus the sensor delay if `hop_count` is positive: the first hop is that of
+    /// the frames. A negative `hop_count` counts back from the previous period's deadline.
     #[inline]
     pub fn get_hop_time(&self, period: Period, hop_count: i64) -> Time {
-        self.get_tick(period) + hop_count * self.delay_bound_ns
+        let sensor_delay = if hop_count > 0 { self.sensor_delay_ns } else { 0 };
+        self.get_tick(period) + sensor_delay + hop_count * self.delay_bound_ns
     }
 
-    /// Returns the first tick or multiple of Δ past a tick that follows `now`. Every timer expires at one.
+    /// Returns the first boundary after `now`: a tick, or a time that is a multiple of Δ before or after the end of its
+    /// period's sensor delay. Every timer expires at one.
     pub fn get_next_boundary(&self, now: Time) -> Time {
         let period = self.get_period(now);
-        let hop_count = (now - self.get_tick(period)) / self.delay_bound_ns + 1;
-        self.get_hop_time(period, hop_count).min(self.get_tick(period + 1))
+        let elapsed = (now - self.get_tick(period) - self.sensor_delay_ns).rem_euclid(self.delay_bound_ns);
+        (now - elapsed + self.delay_bound_ns).min(self.get_tick(period + 1))
     }
 }
 

@@ -46,6 +46,9 @@ pub struct Manifest {
     /// The most loops per shard. Recordings of version 0.1.0 lack it, and have 64 for any number of loops.
     #[serde(default = "get_default_shard_size")]
     pub shard_size: usize,
+    /// What the nodes used, whatever the scenario's default is for the reader. Version 0.1.0 had no sensor delay.
+    #[serde(default)]
+    pub sensor_delay_ns: Time,
     /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
     pub monotonic_offset: Option<Time>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -107,6 +110,7 @@ impl Manifest {
             nodes,
             shard_count_min,
             shard_size: scenario.shard_size,
+            sensor_delay_ns: scenario.timing.sensor_delay_ns,
             monotonic_offset,
             deployment: None,
         }
@@ -180,7 +184,8 @@ impl Setup {
         keys.filter(move |(owner, _)| *owner == node).map(|(_, keys)| keys)
     }
 
-    fn from_scenario(manifest: Manifest, scenario: Scenario) -> Result<Self> {
+    fn from_scenario(manifest: Manifest, mut scenario: Scenario) -> Result<Self> {
+        scenario.timing.sensor_delay_ns = manifest.sensor_delay_ns;
         let registration = scenario.registration.clone();
         ensure!(
             registration.program.get_fingerprint().to_be_bytes() == manifest.controller_fingerprint,

@@ -16,6 +16,8 @@ const SUMMARY_VIOLATION_COUNT: usize = 3;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub loop_count: usize,
+    #[serde(default)]
+    pub sensor_delay_us: f64,
     /// The periods that were checked: those of the scenario, unless the run or its recording ended early.
     pub period_count: i64,
     pub loop_period_count: u64,
@@ -262,6 +264,7 @@ impl fmt::Display for Report {
         let Self { rejoin_periods_max, epoch_change_count, self_repair_count, cpu_core_count, memory_mib_max, .. } =
             self;
         let Latency { p50, p99, p999, max, .. } = self.latency_us;
+        let sensor_delay = (self.sensor_delay_us > 0.0).then(|| format!("sensor delay {} us", self.sensor_delay_us));
         let lines = [
             (
                 "missed",
@@ -273,6 +276,7 @@ impl fmt::Display for Report {
             ("causes", format_counts(&self.miss_causes)),
             ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
             ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
+            ("sensors", sensor_delay.unwrap_or_default()),
             (
                 "agreement",
                 format!(

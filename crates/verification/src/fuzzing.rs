@@ -12,7 +12,7 @@ use quorumloop_wire::{
 };
 
 const NUMBER_MAX: i64 = (1 << 62) - 1;
-const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 250_000 };
+const TIMING: Timing = Timing::new(2_000_000, 250_000);
 const STATE: [u8; 8] = [0; _];
 const PROOF: [u8; 66] = [0; _];
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub const SENSORS: NodeId = 4;
 pub const ACTUATOR: NodeId = 5;
 const LOOP_COUNT: usize = 128;
-const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 };
+const TIMING: Timing = Timing::new(2_000_000, 200_000);
 const POLL_INTERVAL: Time = 50_000;
 const HOUR: Time = 3_600_000_000_000;
 

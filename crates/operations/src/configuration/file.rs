@@ -19,6 +19,8 @@ pub struct RootTable {
     pub controller_library: Option<PathBuf>,
     pub period_us: f64,
     pub delay_bound_us: f64,
+    #[serde(default)]
+    pub sensor_delay_us: f64,
     pub candidate_limit: Option<usize>,
     #[serde(default)]
     pub early_votes: bool,

@@ -123,7 +123,8 @@ impl Configuration {
             ("cluster_id", left.id != right.id),
             ("controller", left.program.get_fingerprint() != right.program.get_fingerprint()),
             ("period_us", left.settings.timing.period_ns != right.settings.timing.period_ns),
-            ("delay_bound_us", left.settings.timing != right.settings.timing),
+            ("delay_bound_us", left.settings.timing.delay_bound_ns != right.settings.timing.delay_bound_ns),
+            ("sensor_delay_us", left.settings.timing.sensor_delay_ns != right.settings.timing.sensor_delay_ns),
             (
                 "the list of nodes",
                 !self.nodes.iter().map(|node| &node.name).eq(other.nodes.iter().map(|node| &node.name)),
@@ -200,7 +201,7 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
 }
 
 fn convert_timing(table: &RootTable) -> Result<Timing> {
-    let RootTable { period_us, delay_bound_us, .. } = *table;
+    let RootTable { period_us, delay_bound_us, sensor_delay_us, .. } = *table;
     check_range("period_us", period_us, 100.0..=1e6)?;
     check_range("delay_bound_us", delay_bound_us, 10.0..=1e6)?;
     ensure!(
@@ -210,7 +211,17 @@ fn convert_timing(table: &RootTable) -> Result<Timing> {
         period_us / 8.0,
         8.0 * delay_bound_us
     );
-    Ok(Timing { period_ns: (period_us * 1e3) as Time, delay_bound_ns: (delay_bound_us * 1e3) as Time })
+    check_range("sensor_delay_us", sensor_delay_us, 0.0..=1e6)?;
+    ensure!(
+        sensor_delay_us + 8.0 * delay_bound_us <= period_us,
+        "sensor_delay_us = {sensor_delay_us} does not fit period_us = {period_us}: a period must last the sensor delay \
+         and 8 delay bounds, so set sensor_delay_us to at most {} or period_us to at least {}",
+        period_us - 8.0 * delay_bound_us,
+        sensor_delay_us + 8.0 * delay_bound_us
+    );
+    let [period_ns, delay_bound_ns, sensor_delay_ns] =
+        [period_us, delay_bound_us, sensor_delay_us].map(|time_us| (time_us * 1e3) as Time);
+    Ok(Timing { period_ns, delay_bound_ns, sensor_delay_ns })
 }
 
 /// Numbers the nodes. The first site comes before the replicas, so that one site has the ids of a scenario.

@@ -69,7 +69,7 @@ fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, 
 
 pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
     let HostMeasurements { core_count, worker_count, polling, loop_count, .. } = host;
-    let hop_time = HOP_COUNT * timing.delay_bound_ns;
+    let hop_time = timing.sensor_delay_ns + HOP_COUNT * timing.delay_bound_ns;
     let work_time = (host.step_time + LOOP_OVERHEAD) * loop_count.div_ceil(worker_count.min(core_count)) as Time;
 
     let work = format!("{loop_count} loops take about {} us per period", work_time / 1000);
@@ -133,7 +133,7 @@ pub fn evaluate_link(timing: Timing, peer_name: &str, link: &LinkMeasurements) -
     } else if offset > slow / 2 {
         Some((Outcome::Fail, format!("synchronize the clocks of this host and {peer_name} with PTP or chrony")))
     } else {
-        let period_us = (8 * bound_us).max(timing.period_ns as u64 / 1000);
+        let period_us = (timing.sensor_delay_ns as u64 / 1000 + 8 * bound_us).max(timing.period_ns as u64 / 1000);
         Some((
             Outcome::Fail,
             format!("set delay_bound_us to at least {bound_us} and period_us to at least {period_us}"),

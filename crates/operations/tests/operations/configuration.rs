@@ -39,6 +39,8 @@ fn each_mistake_in_the_file_gets_one_line() {
         ("period_us = 2000", "period_us = nan", "period_us is NaN"),
         ("period_us = 2000", "", "missing field `period_us`"),
         ("delay_bound_us = 200", "delay_bound_us = 300", "at most 250 or period_us to at least 2400"),
+        ("# sensor_delay_us = 0", "sensor_delay_us = 401", "at most 400 or period_us to at least 2001"),
+        ("# sensor_delay_us = 0", "sensor_delay_us = -1", "sensor_delay_us is -1"),
         ("\"droop\"", "\"drop\"", "unknown controller \"drop\""),
         ("r1.invalid:7400", "R0.invalid:7400", "replica0 and replica1 have the same address r0.invalid:7400"),
         ("r1.invalid:7400", "r0.invalid:7404", "needs the ports up to 7404, which overlap replica1"),

@@ -4,7 +4,7 @@ use quorumloop_operations::preflight::{
     HostMeasurements, LinkMeasurements, Outcome, ProbeSample, evaluate_host, evaluate_link,
 };
 
-const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000 };
+const TIMING: Timing = Timing::new(2_000_000, 200_000);
 
 #[test]
 fn a_link_is_judged_by_its_round_trip_clock_offset_and_loss() {

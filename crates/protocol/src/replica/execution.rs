@@ -85,7 +85,7 @@ impl Replica {
     /// The actuator's clock may be up to Δ behind.
     #[inline]
     fn is_timely(&self, period: Period) -> bool {
-        self.clock.now < self.settings.timing.get_hop_time(period + 1, 1)
+        self.clock.now < self.settings.timing.get_tick(period + 1) + self.settings.timing.delay_bound_ns
     }
 
     #[inline]

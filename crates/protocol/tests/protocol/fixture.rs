@@ -8,7 +8,7 @@ use quorumloop_wire::{
     Time,
 };
 
-pub const TIMING: Timing = Timing { period_ns: 2_000_000, delay_bound_ns: 250_000 };
+pub const TIMING: Timing = Timing::new(2_000_000, 250_000);
 /// The fixture's epoch. Slot `n` of an undisturbed log decides period `EPOCH + n`.
 pub const EPOCH: Period = 1024;
 pub const PROOF: [u8; 66] = [1; _];

@@ -171,6 +171,7 @@ impl Statistics {
         let healthy_loop_period_count = self.healthy_loop_count * period_count as u64;
         Report {
             loop_count,
+            sensor_delay_us: setup.scenario.timing.sensor_delay_ns as f64 / 1e3,
             period_count,
             loop_period_count,
             applied_count: self.applied_count,

@@ -13,6 +13,8 @@ use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
+/// The loop counts between which the default sensor delay rises from 0 to its maximum.
+const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [250, 2000];
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +32,7 @@ struct ScenarioTable {
     loop_count: usize,
     period_us: f64,
     delay_bound_us: f64,
+    sensor_delay_us: Option<f64>,
     controller: Option<String>,
     controller_library: Option<PathBuf>,
     execution: Execution,
@@ -57,6 +60,7 @@ impl Default for ScenarioTable {
             loop_count: 200,
             period_us: 2000.0,
             delay_bound_us: 200.0,
+            sensor_delay_us: None,
             controller: None,
             controller_library: None,
             execution: Execution::Eager,
@@ -171,11 +175,7 @@ impl Scenario {
     }
 
     fn convert_table(table: ScenarioTable, text: &str, directory: &Path, access: Access) -> Checked<Self> {
-        let period_ns = convert_time("period_us", table.period_us, 100.0..=1e6)?;
-        let delay_bound_ns = convert_time("delay_bound_us", table.delay_bound_us, 10.0..=table.period_us / 8.0)
-            .map_err(|reason| {
-                format!("{reason}, because period_us = {} must be 8 delay bounds or more", table.period_us)
-            })?;
+        let timing = table.convert_timing()?;
         let mode = match table.execution {
             Execution::Eager => ExecutionMode::Eager,
             Execution::Sequential => ExecutionMode::Sequential,
@@ -193,7 +193,7 @@ impl Scenario {
             seed: table.seed,
             duration: convert_time("duration_ms", table.duration_ms, table.period_us / 1e3..=DURATION_MS_MAX)?,
             loop_count: check_range("loop_count", table.loop_count, 1..=LOOP_COUNT_MAX)?,
-            timing: Timing { period_ns, delay_bound_ns },
+            timing,
             controller: registration.program.get_description().name.clone(),
             registration,
             mode,
@@ -259,11 +259,37 @@ impl Scenario {
     }
 }
 
+/// One sensor node samples all of a scenario's loops, which takes longer the more there are. The limit of a fifth of the
+/// period leaves the rest of a long period to the step.
+fn compute_default_sensor_delay(timing: Timing, loop_count: usize) -> Time {
+    let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
+    let delay_max_us = timing.get_sensor_delay_max().clamp(0, timing.period_ns / 5) / 1000;
+    delay_max_us * (loop_count.clamp(low, high) - low) as Time / (high - low) as Time * 1000
+}
+
 impl ScenarioTable {
     /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
     fn get_shard_size(&self) -> usize {
         let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
         self.shard_size.unwrap_or(if is_large { SHARD_SIZE_MAX } else { DEFAULT_SHARD_SIZE })
+    }
+
+    fn convert_timing(&self) -> Checked<Timing> {
+        let period_ns = convert_time("period_us", self.period_us, 100.0..=1e6)?;
+        let delay_bound_ns =
+            convert_time("delay_bound_us", self.delay_bound_us, 10.0..=self.period_us / 8.0).map_err(|reason| {
+                format!("{reason}, because period_us = {} must be 8 delay bounds or more", self.period_us)
+            })?;
+        let timing = Timing::new(period_ns, delay_bound_ns);
+        let sensor_delay_ns = match self.sensor_delay_us {
+            None => compute_default_sensor_delay(timing, self.loop_count),
+            Some(delay_us) => {
+                convert_time("sensor_delay_us", delay_us, 0.0..=timing.get_sensor_delay_max() as f64 / 1e3).map_err(
+                    |reason| format!("{reason}, because period_us = {} must also hold 8 delay bounds", self.period_us),
+                )?
+            }
+        };
+        Ok(Timing { sensor_delay_ns, ..timing })
     }
 
     fn select_controller(&self, directory: &Path, registry: &Registry) -> Checked<Registration> {

@@ -9,6 +9,21 @@ fn parse_scenario(text: &str) -> Result<Scenario, String> {
 }
 
 #[test]
+fn the_default_sensor_delay_follows_the_loop_count() {
+    for (text, expected_us) in [
+        ("loop_count = 250", 0),
+        ("loop_count = 1125", 200),
+        ("loop_count = 2000", 400),
+        ("loop_count = 9000", 400),
+        ("loop_count = 2000\ndelay_bound_us = 240", 80),
+        ("loop_count = 2000\nperiod_us = 10000", 2000),
+        ("loop_count = 2000\nsensor_delay_us = 0", 0),
+    ] {
+        assert_eq!(parse_scenario(text).unwrap().timing.sensor_delay_ns, expected_us * 1000, "{text}");
+    }
+}
+
+#[test]
 fn an_error_names_the_file_the_key_and_the_value() {
     let top_level = [
         "loop_count = 0",
@@ -19,6 +34,8 @@ fn an_error_names_the_file_the_key_and_the_value() {
         "duration_ms = inf",
         "period_us = 50",
         "delay_bound_us = 251",
+        "sensor_delay_us = 401",
+        "sensor_delay_us = -1",
         "candidate_limit = 65",
         "worker_count = 0",
         "shard_size = 129",

@@ -57,6 +57,25 @@ fn hops_near_the_bound_cost_no_deadline_with_partial_sources() {
 }
 
 #[test]
+fn a_sensor_delay_postpones_the_timers_but_not_a_complete_value() {
+    let simulate = |sensor_delay_us: u32, link_delay_us: u32| {
+        let keys = format!("duration_ms = 100; sensor_delay_us = {sensor_delay_us}");
+        Run::simulate_with_probe(&keys, &[format!("kind = 'link', from = ['sensors'], delay_us = {link_delay_us}")])
+    };
+    let count_late_hops = |run: &Run| {
+        run.get_records(get_replica_node(0)).filter(|(_, record)| matches!(record, Record::LateHop { .. })).count()
+    };
+    let (undelayed, timely, late) = (simulate(0, 450), simulate(400, 450).expect_no_miss(), simulate(400, 650));
+    assert_eq!((timely.report.stale_input_count, timely.report.recovery_ballot_count), (0, 0), "{timely}");
+    assert_eq!((timely.report.sensor_delay_us, count_late_hops(&timely)), (400.0, 0), "{timely}");
+    assert!(timely.report.latency_us.p50 > 450, "expected the latency to count from the tick\n{timely}");
+    for run in [undelayed, late] {
+        assert!(run.report.stale_input_count == run.report.loop_period_count && count_late_hops(&run) > 0, "{run}");
+    }
+    assert!(simulate(400, 1).report.latency_us.max < 400, "expected a complete value to be proposed at once");
+}
+
+#[test]
 fn a_frame_that_reaches_two_replicas_is_still_used() {
     let fault = "kind = 'link', from = ['sensors'], to = ['replica0', 'replica2'], loss = 1";
     let run = Run::simulate_with_probe("duration_ms = 100", &[fault]).expect_no_miss();

@@ -5,7 +5,7 @@ use quorumloop_protocol::{Context, FrameLayout, LocalFrames, RecoveryPool, Slot,
 use quorumloop_wire::{Ballot, Body, Message, Period, Reader, ReplicaSet, Time};
 use std::sync::Arc;
 
-pub const TIMING: Timing = Timing { period_ns: 8, delay_bound_ns: 1 };
+pub const TIMING: Timing = Timing::new(8, 1);
 /// The period of the slot before the one under test.
 pub const PREVIOUS_PERIOD: Period = 99;
 

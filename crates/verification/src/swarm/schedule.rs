@@ -68,7 +68,7 @@ pub struct Schedule<'a> {
 
 fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, random: &mut Random) -> Settings {
     Settings {
-        timing: Timing { period_ns: random.draw_item(&[8 * HOP + 2, 10 * HOP]), delay_bound_ns: HOP },
+        timing: Timing::new(random.draw_item(&[8 * HOP + 2, 10 * HOP]), HOP),
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
         early_votes,
