@@ -91,3 +91,16 @@ fn sensor_and_actuator_nodes_restart_while_a_replica_is_down() {
     assert!(outcome.get_times_ms("decision", Some(3)).iter().all(|&time_ms| time_ms < 1000));
     outcome.expect_service_after(2000, 0..3);
 }
+
+#[test]
+fn the_loops_signal_misses_under_an_overload_and_recover_after_it() {
+    let workspace = Workspace::new(3000, &[]);
+    // A replica's worker needs 16 ms for the steps of a 10 ms period.
+    let scenario = std::fs::read_to_string(workspace.get_path().join("scenario.toml")).unwrap();
+    workspace.write_file("scenario.toml", scenario + "[[load]]\nat_ms = 500\nduration_ms = 500\nextra_step_us = 8000");
+    let outcome = workspace.run_scenario();
+    assert!(outcome.get_count("/timed_load/missed_count") >= 25, "{:#}", outcome.report);
+    outcome.expect_service_after(1500, 0..4);
+    let memory = std::fs::read_to_string(workspace.get_path().join("output/memory.csv")).unwrap();
+    assert!(memory.starts_with("time_s,sensors_mib,actuators_mib,replica0_mib") && memory.lines().count() > 2);
+}

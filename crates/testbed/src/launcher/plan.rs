@@ -1,13 +1,18 @@
 //! Fits a scenario to this machine's cores.
 
-use crate::scenario::{Scenario, find_replica_number};
+use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
 use quorumloop_node::Polling;
-use quorumloop_wire::NodeId;
+use quorumloop_wire::{NodeId, REPLICA_COUNT};
 use serde::{Deserialize, Serialize};
 
 /// Cores left for the checker, the recording and the kernel. Polling on every core multiplies the stalls.
 const RESERVED_CORE_COUNT: usize = 4;
-const WORKER_COUNT_MAX: usize = 4;
+/// A node gets more workers than this only if each of them would exceed its role's loop count.
+const USUAL_WORKER_COUNT: usize = 4;
+const LOOP_COUNT_PER_REPLICA_WORKER: usize = 100;
+const LOOP_COUNT_PER_DEVICE_WORKER: usize = 500;
+/// If the cores do not suffice, the sensor node and the actuator node each keep one in this many.
+const DEVICE_CORE_DIVISOR: usize = 7;
 /// The loops of the built-in scenario on a machine with enough cores.
 pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
@@ -15,39 +20,69 @@ pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 pub struct Plan {
     pub core_count: usize,
     pub replica_worker_count: usize,
-    /// For the sensor node, and for the actuator node.
-    pub device_worker_count: usize,
+    pub sensor_worker_count: usize,
+    pub actuator_worker_count: usize,
+    /// Of all nodes together.
+    pub total_worker_count: usize,
     pub polling: Polling,
-}
-
-/// The workers per node that can each have a core. The baseline with one replica gets no more than one of four.
-fn count_polling_workers(core_count: usize, replica_node_count: usize) -> usize {
-    core_count.saturating_sub(RESERVED_CORE_COUNT) / (replica_node_count.max(4) + 2)
 }
 
 /// The loops of the built-in scenario that `core_count` cores can run in time.
 pub fn get_default_loop_count(core_count: usize) -> usize {
-    match count_polling_workers(core_count, 4) {
+    match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
         0 => 4 * core_count,
         worker_count => (100 * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
 
+/// The workers that a node with `loop_count` loops can use. Even one loop has two, so that one can take over.
+fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usize {
+    loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(loop_count_per_worker))
+}
+
 impl Plan {
     pub fn new(scenario: &Scenario, core_count: usize) -> Self {
-        let polling_count = count_polling_workers(core_count, scenario.replica_node_count);
-        let device_worker_count = polling_count.clamp(1, WORKER_COUNT_MAX);
-        // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
-        let has_slow_steps = scenario.loads.iter().any(|load| load.extra_step_time > 0);
-        let replica_worker_count =
-            scenario.worker_count.unwrap_or(device_worker_count.max(1 + usize::from(has_slow_steps)));
-        let thread_count = scenario.replica_node_count * replica_worker_count + 2 * device_worker_count;
-        let can_poll = polling_count > 0 && thread_count + 2 <= core_count && super::cores::are_cores_free();
+        let available_count = core_count.saturating_sub(RESERVED_CORE_COUNT);
+        // The baseline with one replica gets the workers of one of four.
+        let node_count = scenario.replica_node_count.max(REPLICA_COUNT);
+        let count_device_workers = |core_count: usize| {
+            let default =
+                count_useful_workers(scenario.loop_count, LOOP_COUNT_PER_DEVICE_WORKER).min(core_count.max(1));
+            [scenario.sensor_worker_count, scenario.actuator_worker_count].map(|count| count.unwrap_or(default))
+        };
+        let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR).iter().sum();
+        let replica_worker_count = scenario.worker_count.unwrap_or_else(|| {
+            let loop_count = (scenario.loop_count * REPLICA_COUNT).div_ceil(node_count);
+            // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
+            let has_slow_steps = scenario.loads.iter().any(|load| load.extra_step_time > 0);
+            count_useful_workers(loop_count, LOOP_COUNT_PER_REPLICA_WORKER)
+                .min(available_count.saturating_sub(device_core_count) / node_count)
+                .max(1 + usize::from(has_slow_steps))
+        });
+        let [sensor_worker_count, actuator_worker_count] = count_device_workers(
+            (available_count.saturating_sub(node_count * replica_worker_count) / 2)
+                .max(available_count / DEVICE_CORE_DIVISOR),
+        );
+        let total_worker_count =
+            scenario.replica_node_count * replica_worker_count + sensor_worker_count + actuator_worker_count;
+        let can_poll =
+            available_count >= node_count + 2 && total_worker_count + 2 <= core_count && super::cores::are_cores_free();
         let polling = scenario.polling.unwrap_or(if can_poll { Polling::Busy } else { Polling::Sleep });
-        Self { core_count, replica_worker_count, device_worker_count, polling }
+        Self {
+            core_count,
+            replica_worker_count,
+            sensor_worker_count,
+            actuator_worker_count,
+            total_worker_count,
+            polling,
+        }
     }
 
     pub fn get_worker_count(&self, node_id: NodeId) -> usize {
-        if find_replica_number(node_id).is_some() { self.replica_worker_count } else { self.device_worker_count }
+        match node_id {
+            SENSOR_NODE => self.sensor_worker_count,
+            ACTUATOR_NODE => self.actuator_worker_count,
+            _ => self.replica_worker_count,
+        }
     }
 }

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub replica_node_count: usize,
     /// Per replica node.
     pub worker_count: Option<usize>,
+    pub sensor_worker_count: Option<usize>,
+    pub actuator_worker_count: Option<usize>,
     pub shard_count: Option<usize>,
     /// The most loops per shard.
     pub shard_size: usize,

@@ -5,6 +5,7 @@ mod execution;
 mod fixture;
 mod lies;
 mod outages;
+mod plan;
 mod rejoin;
 mod scenario_file;
 mod storage;
