@@ -171,7 +171,7 @@ impl Checkpoints {
     }
 
     fn certify_snapshot(&mut self) {
-        let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|x| x.checkpoint));
+        let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
         let of_snapshot = signed.map(|checkpoint| checkpoint.filter(|checkpoint| checkpoint.id == self.snapshot.id));
         if let Some(&checkpoint) = crate::quorum::find_matching(&of_snapshot, 2)
             && self.compare_snapshot(checkpoint)
@@ -185,7 +185,10 @@ impl Checkpoints {
     fn certify_checkpoint(&mut self, checkpoint: Checkpoint) {
         let signatures = if checkpoint.is_reset() { &self.resets } else { &self.signatures };
         let proofs = signatures.each_ref().map(|signature| {
-            signature.as_ref().filter(|signature| signature.checkpoint == checkpoint).map_or(&[][..], |x| &x.proof)
+            signature
+                .as_ref()
+                .filter(|signature| signature.checkpoint == checkpoint)
+                .map_or(&[][..], |signed| &signed.proof)
         });
         let signers = ReplicaSet::from_predicate(|replica| !proofs[replica].is_empty());
         if checkpoint.id <= self.certified.id || signers.len() < checkpoint.get_quorum() {

@@ -180,7 +180,8 @@ impl Executor {
         match self.candidates[index].progress {
             Progress::Failed => Outcome::Failed,
             Progress::Done => {
-                let execution_count = self.get_candidates().iter().filter(|x| x.progress != Progress::Queued).count();
+                let execution_count =
+                    self.get_candidates().iter().filter(|candidate| candidate.progress != Progress::Queued).count();
                 std::mem::swap(&mut self.current, &mut self.candidates[index].result);
                 (self.position.slot, self.period) = (self.position.slot + 1, value.period);
                 (self.candidate_count, self.decided) = (0, None);

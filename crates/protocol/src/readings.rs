@@ -21,9 +21,9 @@ impl ReadingsPolicy {
 
     /// Call once per period, with the last decided slot.
     pub fn review_slot(&mut self, slot: Option<&Slot>, index: usize) {
-        let dissenters = slot.map_or(ReplicaSet::EMPTY, |slot| slot.find_dissenters(index));
+        let differing_peers = slot.map_or(ReplicaSet::EMPTY, |slot| slot.find_differing_observers(index));
         for (peer, age) in self.ages.iter_mut().enumerate() {
-            *age = if dissenters.contains(peer) { 0 } else { (*age + 1).min(u32::MAX - 1) };
+            *age = if differing_peers.contains(peer) { 0 } else { (*age + 1).min(u32::MAX - 1) };
         }
     }
 

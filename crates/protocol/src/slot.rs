@@ -57,7 +57,7 @@ pub struct Slot {
     pub(crate) has_new_prepare: bool,
     is_empty: bool,
     /// The peers that got this replica's observation without its readings.
-    uninformed: ReplicaSet,
+    digest_recipients: ReplicaSet,
     pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
 }
@@ -72,7 +72,7 @@ impl Slot {
             has_sent_contested: false,
             has_new_prepare: false,
             is_empty: true,
-            uninformed: ReplicaSet::EMPTY,
+            digest_recipients: ReplicaSet::EMPTY,
             votes: Votes::default(),
             frames: FrameTable::new(layout),
         }
@@ -81,7 +81,7 @@ impl Slot {
     #[inline]
     pub(crate) fn clear(&mut self, pool: &mut RecoveryPool) {
         (self.is_contested, self.has_sent_contested, self.has_new_prepare, self.is_empty) = (false, false, false, true);
-        (self.votes.tallies, self.uninformed) = Default::default();
+        (self.votes.tallies, self.digest_recipients) = Default::default();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
     }
@@ -275,12 +275,12 @@ impl Slot {
         let Some((id, input)) = id.and_then(|id| Some((id, self.frames.find_input(self.votes.get_value(id))?))) else {
             return false;
         };
-        self.uninformed = context.get_peers().remove_replicas(context.readings_recipients);
-        if self.uninformed != context.get_peers() {
-            send(context.get_peers().remove_replicas(self.uninformed), Body::Observation(input));
+        self.digest_recipients = context.get_peers().remove_replicas(context.readings_recipients);
+        if self.digest_recipients != context.get_peers() {
+            send(context.get_peers().remove_replicas(self.digest_recipients), Body::Observation(input));
         }
-        if !self.uninformed.is_empty() {
-            send(self.uninformed, Body::Prepare(0, *self.votes.get_value(id)));
+        if !self.digest_recipients.is_empty() {
+            send(self.digest_recipients, Body::Prepare(0, *self.votes.get_value(id)));
         }
         self.store_observation(context.index, id);
         true
@@ -288,7 +288,7 @@ impl Slot {
 
     /// The replicas whose observation differs from that of replica `index`.
     #[inline]
-    pub(crate) fn find_dissenters(&self, index: usize) -> ReplicaSet {
+    pub(crate) fn find_differing_observers(&self, index: usize) -> ReplicaSet {
         let observations = self.votes.tallies.observations;
         ReplicaSet::from_predicate(|i| observations[i].is_some() && observations[i] != observations[index])
     }
@@ -306,8 +306,9 @@ impl Slot {
         let is_running = decision.is_none() && self.get_ballot() == 0;
         let lacks_readings =
             |peer: usize| observations[peer].map_or(!is_running, |id| Some(id) != observations[context.index]);
-        let still_uninformed = self.uninformed.remove_replicas(ReplicaSet::from_predicate(lacks_readings));
-        let recipients = std::mem::replace(&mut self.uninformed, still_uninformed).remove_replicas(still_uninformed);
+        let remaining_recipients = self.digest_recipients.remove_replicas(ReplicaSet::from_predicate(lacks_readings));
+        let recipients =
+            std::mem::replace(&mut self.digest_recipients, remaining_recipients).remove_replicas(remaining_recipients);
         let observation = self.find_observation(context.index).filter(|_| !recipients.is_empty());
         let input = observation.and_then(|value| self.frames.find_input(value));
         input.map(|input| send(recipients, Body::Observation(input))).is_some()

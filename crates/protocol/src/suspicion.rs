@@ -21,7 +21,7 @@ impl Suspicion {
     /// Call once per period, with the last decided slot.
     pub fn review_slot(&mut self, slot: Option<&Slot>, period: Period) {
         if let Some((slot, decision)) = slot.and_then(|slot| Some((slot, slot.find_decision()?))) {
-            for liar in slot.votes.find_liars().iter() {
+            for liar in slot.votes.find_faulty_replicas().iter() {
                 self.suspect_until[liar] = decision.period + SUSPICION_PERIODS;
             }
         }

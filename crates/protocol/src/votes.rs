@@ -74,7 +74,7 @@ impl Votes {
 
     /// The replicas whose vote no correct replica could have cast: a `DECIDED` against the decision, or a `COMMIT` of
     /// ballot 0 against a quorum of observations.
-    pub fn find_liars(&self) -> ReplicaSet {
+    pub fn find_faulty_replicas(&self) -> ReplicaSet {
         let Tallies { commits, commit_ballots, decisions, observed_by_quorum, decision, .. } = self.tallies;
         let contradicts =
             |vote: Option<ValueId>, fact: Option<ValueId>| vote.is_some() && fact.is_some() && vote != fact;

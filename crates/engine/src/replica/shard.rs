@@ -206,7 +206,7 @@ impl ReplicaShard {
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
             self.early_outputs.loops.set_member(index, replica.has_early_output());
-            if replica.take_chore_notice() {
+            if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
                     effects.record_certificate(bytes);
                     host.save_certificate(self.first_loop_id + index as LoopId, bytes)

@@ -115,7 +115,7 @@ impl Replica {
             let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
             if get_interval(period) > get_interval(previous_period) && !self.is_unreplicated() {
                 self.checkpoints.store_snapshot(position, period, state, self.has_output);
-                (self.needs_upkeep, self.has_new_chores) = (true, true);
+                (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }
         }
         let slot = &mut self.window.slots[0];

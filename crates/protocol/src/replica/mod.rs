@@ -74,8 +74,8 @@ pub struct Replica {
     checkpoints: Box<Checkpoints>,
     transfers: Box<[Transfer; REPLICA_COUNT]>,
     /// The rules of checkpoints and epochs may be enabled. They rarely are, and their state is not in the cache.
-    needs_upkeep: bool,
-    has_new_chores: bool,
+    needs_rejoin_rules: bool,
+    has_new_background_work: bool,
     /// A rule of agreement may be enabled. A finished step alone enables none.
     needs_agreement: bool,
     speculates_widely: bool,
@@ -123,8 +123,8 @@ impl Replica {
             retransmission: Retransmission::new(settings.timing),
             checkpoints: Box::new(Checkpoints::new(loop_id, initial_state)),
             transfers: Box::new(std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max }))),
-            needs_upkeep: true,
-            has_new_chores: false,
+            needs_rejoin_rules: true,
+            has_new_background_work: false,
             needs_agreement: true,
             speculates_widely: true,
             origin: Default::default(),
@@ -154,7 +154,7 @@ impl Replica {
         self.needs_agreement = true;
         let period = timing.get_period(clock.now);
         if std::mem::replace(&mut self.period, period) != period {
-            self.needs_upkeep = true;
+            self.needs_rejoin_rules = true;
             self.suspicion.review_slot(self.window.previous.as_deref(), period);
             self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
         }
@@ -165,8 +165,8 @@ impl Replica {
 
     /// Returns true, once, if there may be a new request, certificate or checkpoint for the caller to take.
     #[inline]
-    pub fn take_chore_notice(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_chores)
+    pub fn take_background_notice(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_background_work)
     }
 
     /// The last decided slot and its period.
@@ -216,11 +216,11 @@ impl Replica {
             Body::Fetch(certified) => {
                 let request = Request { open_slot: position, certified: *certified };
                 self.retransmission.store_request(sender, request, self.clock);
-                self.has_new_chores = true;
+                self.has_new_background_work = true;
                 return Ok(());
             }
             Body::Checkpoint(part) if position > self.checkpoints.certified.id => {
-                self.has_new_chores = true;
+                self.has_new_background_work = true;
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
@@ -241,7 +241,7 @@ impl Replica {
 
     /// Applies every enabled rule.
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
-        if std::mem::take(&mut self.needs_upkeep) || !self.has_rejoined {
+        if std::mem::take(&mut self.needs_rejoin_rules) || !self.has_rejoined {
             self.apply_rejoin_rules(effects);
             self.needs_agreement = true;
         }

@@ -17,13 +17,13 @@ impl Replica {
         if checkpoint.is_reset() && (checkpoint.period > self.period + 1 || checkpoint.period != checkpoint.id.epoch) {
             return Err(Rejection::OutOfRange);
         }
-        self.needs_upkeep = true;
+        self.needs_rejoin_rules = true;
         self.checkpoints.store_signature(signer, checkpoint, proof)
     }
 
     /// Stores an encoded certificate whose signatures the caller has verified.
     pub fn store_certificate(&mut self, certificate: &[u8]) -> Result<(), Rejection> {
-        self.needs_upkeep = true;
+        self.needs_rejoin_rules = true;
         self.checkpoints.store_certificate(certificate)
     }
 
@@ -102,7 +102,7 @@ impl Replica {
             }
         }
         self.apply_reset_rules();
-        self.has_new_chores |= self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
+        self.has_new_background_work |= self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
     }
 
     fn install_checkpoint(&mut self, effects: &mut impl Effects) {

@@ -228,7 +228,7 @@ impl<'a> Process<'a> {
         }
         if has_input || now >= self.wake_at {
             self.replica.apply_rules(&mut self.outbox);
-            has_chores |= self.replica.take_chore_notice();
+            has_chores |= self.replica.take_background_notice();
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
                 self.replica.repeat_steps();
