@@ -11,6 +11,7 @@ and comment on the 2 ms path.
 | `operations`, which runs in production, depended on `testbed`, which injects faults | The recording format and the TOML reader moved to the new crate `files`. Merging needs both a configuration and a manifest, so it moved to the root package |
 | The engine's scheduler was named in metaphors | `Board` is `WorkerPool`, `Station` is `WorkerContext`, `Duty` is `LaneAssignment`, `Attendance` is `Lease`, `leave_lanes` is `release_lease` |
 | So were parts of `operations` | `Blueprint` is `DeploymentParameters`, `Draft` is `DeploymentBuilder`, `Testimony` is `NodeReports`, `judge_*` is `evaluate_*` |
+| So was the swarm's adversary | `shunned` is `omitted_recipients`, `Routine` is `PeriodicForgery`, `World` is `SystemView`, `Endorsement` is `SignedCheckpoint`. The swarm and the campaign share `run_seeds` |
 | One word had several meanings | Of three modules named `timeline`, two are now `orchestration` and `time_series`. `early_votes` in the observer and `early_output` in the checker had nothing to do with early votes |
 | About 150 closures called their parameter `x` | Named. Chart coordinates keep `x` |
 | Three files had several jobs | The engine's records are split into types, writer and reader; `LoopSet` and the export's JSON format have their own files |
@@ -51,4 +52,3 @@ the review fails on the same assertion. The test should search only what was log
 | The checker repeats protocol constants and the Ed25519 equation | An independent checker should not import what it checks |
 | The testbed has three unrelated modules named `probe` | Each is private to its parent |
 | `protocol`: `needs_upkeep`, `has_new_chores`, `take_chore_notice`, `find_dissenters`, `uninformed`, `find_liars`; quorums as the literals 2 and 3; `allocate_bytes` in `settings.rs` | Under verification at the time, and `mutations.toml` patches the source text |
-| `verification`: `shunned`, `ambushes_degraded_mode`, `greeting`, `has_chores`; two copies of the loop that hands seeds to threads, and of `NUMBER_MAX` | The same |

@@ -7,11 +7,10 @@ use quorumloop_protocol::{
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, History, LoopId, MerkleTree, Message,
-    OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader, ReplicaSet, Sample, SignedBatch, Status,
-    parse_datagram,
+    NUMBER_MAX, OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader, ReplicaSet, Sample, SignedBatch,
+    Status, parse_datagram,
 };
 
-const NUMBER_MAX: i64 = (1 << 62) - 1;
 const TIMING: Timing = Timing::new(2_000_000, 250_000);
 const STATE: [u8; 8] = [0; _];
 const PROOF: [u8; 66] = [0; _];

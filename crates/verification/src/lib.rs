@@ -5,6 +5,7 @@ pub mod exhaustive;
 pub mod fuzzing;
 mod proposal;
 mod random;
+mod seeds;
 pub mod swarm;
 mod violation;
 

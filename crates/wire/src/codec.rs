@@ -1,5 +1,8 @@
 //! Little-endian primitives shared by all formats.
 
+/// The largest period, epoch, slot, ballot or time that decodes. Sums of two cannot overflow.
+pub const NUMBER_MAX: i64 = (1 << 62) - 1;
+
 /// Why a peer's bytes were dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -23,9 +26,6 @@ impl DecodeError {
 pub struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
-    /// Periods, epochs, slots, ballots and times stay below this, so that sums of two cannot overflow.
-    const NUMBER_LIMIT: u64 = 1 << 62;
-
     pub fn new(bytes: &'a [u8]) -> Self {
         Self(bytes)
     }
@@ -78,7 +78,7 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn read_number(&mut self, name: &'static str) -> Result<i64, DecodeError> {
         let value = u64::from_le_bytes(self.read_array()?);
-        DecodeError::check_field(value < Self::NUMBER_LIMIT, name, value).map(|()| value as i64)
+        DecodeError::check_field(value <= NUMBER_MAX as u64, name, value).map(|()| value as i64)
     }
 
     /// Reads bytes that follow their 16-bit size.

@@ -19,7 +19,7 @@ mod verifying_key;
 
 pub use batch::{BATCH_SIZE_MAX, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
 pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
-pub use codec::{DecodeError, Reader, decode_floats, encode_floats};
+pub use codec::{DecodeError, NUMBER_MAX, Reader, decode_floats, encode_floats};
 pub use datagram::{
     DATAGRAM_SIZE_MAX, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, PAYLOAD_SIZE_MAX, open_datagram,
     parse_datagram,

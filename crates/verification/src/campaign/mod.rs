@@ -8,14 +8,14 @@ mod generator;
 
 pub use generator::{Case, Family};
 
+use crate::seeds::run_seeds;
 use quorumloop_controller::Registry;
 use quorumloop_testbed::report::Report;
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
 
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -31,17 +31,16 @@ pub struct Summary {
 pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summary {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
-    let take_seed = || seeds.lock().expect("no holder panics").next();
-    let run_remaining_cases = || {
-        while let Some(seed) = take_seed() {
-            let case = Case::generate(family, seed);
-            let result = run_case(&case, &registry);
-            summary.lock().expect("no holder panics").add_result(seed, &case, result);
-        }
+    let mut summary = Summary::default();
+    let run_seed = |seed| {
+        let case = Case::generate(family, seed);
+        (run_case(&case, &registry), case)
     };
-    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_remaining_cases)));
-    summary.into_inner().expect("no holder panics")
+    run_seeds(seeds, thread_count, run_seed, |seed, (result, case)| {
+        summary.add_result(seed, &case, result);
+        ControlFlow::Continue(())
+    });
+    summary
 }
 
 fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {

@@ -177,10 +177,10 @@ impl<'a> LivenessChecker<'a> {
         &mut self,
         elapsed: Period,
         is_served: bool,
-        is_whole: bool,
+        is_redundant: bool,
     ) -> Result<Option<Ending>, Violation> {
         self.miss_count += i64::from(!is_served);
-        self.healthy_count = if is_served && is_whole { self.healthy_count + 1 } else { 0 };
+        self.healthy_count = if is_served && is_redundant { self.healthy_count + 1 } else { 0 };
         let (miss_count, recovery_periods) =
             (self.miss_count, elapsed - self.healthy_count - self.removed_in.unwrap_or(0));
         if let Expectation::Recovers(miss_count_max) = self.schedule.scenario.expectation {

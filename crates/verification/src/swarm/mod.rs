@@ -17,8 +17,9 @@ mod simulation;
 pub use scenario::{Expectation, Scenario, get_scenarios};
 
 use crate::Violation;
+use crate::seeds::run_seeds;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// The largest value of each named quantity.
@@ -81,21 +82,11 @@ impl Summary {
 
 /// Runs `seeds` in parallel. Starts no further seed once `violation_limit` have failed.
 pub fn run_schedules(scenario: &Scenario, seeds: Range<u64>, thread_count: usize, violation_limit: usize) -> Summary {
-    let shared = std::sync::Mutex::new((seeds, Summary::default()));
-    let lock_shared = || shared.lock().expect("no thread panics with the lock");
-    let take_seed = || {
-        let (seeds, summary) = &mut *lock_shared();
-        seeds.next().filter(|_| summary.violations.len() < violation_limit)
+    let mut summary = Summary::default();
+    let add_result = |seed, result| {
+        summary.add_result(seed, result);
+        if summary.violations.len() < violation_limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     };
-    std::thread::scope(|scope| {
-        for _ in 0..thread_count {
-            scope.spawn(|| {
-                while let Some(seed) = take_seed() {
-                    let result = run_schedule(scenario, seed, false);
-                    lock_shared().1.add_result(seed, result);
-                }
-            });
-        }
-    });
-    std::mem::take(&mut lock_shared().1)
+    run_seeds(seeds, thread_count, |seed| run_schedule(scenario, seed, false), add_result);
+    summary
 }

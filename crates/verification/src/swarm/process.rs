@@ -145,9 +145,10 @@ impl<'a> Process<'a> {
         for tick_age in tick_ages.filter(|&tick_age| tick_age < age) {
             process.replica.set_clock(get_past_clock(tick_age), &mut process.outbox);
         }
-        let greeting = Message { loop_id: LOOP_ID, voters: ReplicaSet::ALL, epoch: 0, slot: 0, body: Body::Contested };
+        let voter_report =
+            Message { loop_id: LOOP_ID, voters: ReplicaSet::ALL, epoch: 0, slot: 0, body: Body::Contested };
         for peer in ReplicaSet::ALL.remove_replica(index).iter() {
-            process.replica.store_message(peer, &greeting).expect("the replica is at slot 0 of epoch 0");
+            process.replica.store_message(peer, &voter_report).expect("the replica is at slot 0 of epoch 0");
         }
         process
     }
@@ -221,14 +222,14 @@ impl<'a> Process<'a> {
         while let Some(packet) = self.packets.pop_front() {
             self.store_packet(&packet);
         }
-        let mut has_chores = false;
+        let mut has_background_jobs = false;
         for job in std::mem::take(&mut self.finished_jobs) {
-            *(if matches!(job, Job::Answer(_)) { &mut has_chores } else { &mut has_input }) = true;
+            *(if matches!(job, Job::Answer(_)) { &mut has_background_jobs } else { &mut has_input }) = true;
             self.finish_job(job);
         }
         if has_input || now >= self.wake_at {
             self.replica.apply_rules(&mut self.outbox);
-            has_chores |= self.replica.take_background_notice();
+            has_background_jobs |= self.replica.take_background_notice();
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
                 self.replica.repeat_steps();
@@ -236,7 +237,7 @@ impl<'a> Process<'a> {
         }
         self.send_vote();
         self.start_steps(now);
-        if has_chores {
+        if has_background_jobs {
             self.start_background_jobs();
         }
     }

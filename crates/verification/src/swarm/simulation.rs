@@ -1,6 +1,6 @@
 //! The event loop of one schedule.
 
-use super::adversary::{Adversary, World};
+use super::adversary::{Adversary, SystemView};
 use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
@@ -265,7 +265,7 @@ impl<'a> Simulation<'a> {
             check_property!(voters.contains(replica), "no early vote before rejoin", "{vote:?}");
             self.send_early_vote(vote);
         }
-        self.run_adversary(|adversary, world| adversary.poll_timers(world));
+        self.run_adversary(|adversary, view| adversary.poll_timers(view));
         Ok(())
     }
 
@@ -302,11 +302,11 @@ impl<'a> Simulation<'a> {
                     self.send_packet(recipient, &packet, if *send_count == 0 { paused_until - self.now } else { 0 });
                     *send_count = send_count.saturating_sub(1);
                 }
-                self.run_adversary(|adversary, world| adversary.observe_packet(world, recipients, &packet));
+                self.run_adversary(|adversary, view| adversary.observe_packet(view, recipients, &packet));
             }
             Effect::Vote(vote) => {
                 self.send_packet(ACTUATOR, &vote, 0);
-                self.run_adversary(|adversary, world| adversary.observe_vote(world, &vote));
+                self.run_adversary(|adversary, view| adversary.observe_vote(view, &vote));
             }
             Effect::Start(delay, job) => self.push_event(self.now + delay, Event::Completion(replica, job)),
             Effect::Claimed(proposal) => self.safety.check_frames(proposal)?,
@@ -354,10 +354,10 @@ impl<'a> Simulation<'a> {
     }
 
     /// The adversary's packets bypass the network: each arrives when the adversary chooses.
-    fn run_adversary(&mut self, act: impl FnOnce(&mut Adversary, &World)) {
+    fn run_adversary(&mut self, act: impl FnOnce(&mut Adversary, &SystemView)) {
         let Some(adversary) = &mut self.adversary else { return };
         let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
-        act(adversary, &World { now: self.now, replicas, history: &self.safety });
+        act(adversary, &SystemView { now: self.now, replicas, history: &self.safety });
         for (time, recipient, packet) in std::mem::take(&mut adversary.outbox) {
             self.push_event(time, Event::Arrival(recipient, packet));
         }

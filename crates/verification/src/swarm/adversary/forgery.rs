@@ -1,6 +1,6 @@
 //! Builds false messages from the pieces of true ones, because only a plausible lie can complete a quorum.
 
-use super::World;
+use super::SystemView;
 use super::knowledge::Knowledge;
 use crate::proposal::{FORGED, Proposal};
 use crate::random::Random;
@@ -9,17 +9,14 @@ use crate::swarm::process::get_first_checkpoint;
 use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
-    Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, Period,
-    ReplicaSet, SOURCE_COUNT_MAX, Status,
+    Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, NUMBER_MAX,
+    Period, ReplicaSet, SOURCE_COUNT_MAX, Status,
 };
-
-/// The largest period, slot or ballot that decodes.
-const NUMBER_MAX: i64 = (1 << 62) - 1;
 
 /// Forges packets about one slot for one recipient.
 pub struct Forger<'a> {
     pub schedule: &'a Schedule<'a>,
-    pub world: &'a World<'a>,
+    pub view: &'a SystemView<'a>,
     pub knowledge: &'a Knowledge,
     pub random: &'a mut Random,
     pub index: usize,
@@ -84,7 +81,7 @@ impl Forger<'_> {
     }
 
     fn get_period(&self) -> Period {
-        self.schedule.settings.timing.get_period(self.world.now + self.schedule.clock_offsets[self.recipient] + 1)
+        self.schedule.settings.timing.get_period(self.view.now + self.schedule.clock_offsets[self.recipient] + 1)
     }
 
     fn draw_peer(&mut self) -> usize {
@@ -93,7 +90,7 @@ impl Forger<'_> {
 
     /// The running ballot, or the long ballot that the recipient is still in.
     fn get_ballot(&self) -> Ballot {
-        let local_time = self.world.now + self.schedule.clock_offsets[self.recipient] + 1;
+        let local_time = self.view.now + self.schedule.clock_offsets[self.recipient] + 1;
         let period = self.schedule.settings.timing.get_period(local_time - 3 * HOP);
         let status = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.status.as_ref());
         status.map(|status| status.0).filter(|ballot| ballot % 32 == 0 && period < ballot + 16).unwrap_or(period)
@@ -106,7 +103,7 @@ impl Forger<'_> {
     /// Usually some correct replica's input or vote; otherwise one with a false frame or period.
     fn draw_proposal(&mut self) -> Proposal {
         let (owner, period) = (self.draw_peer(), self.get_period() - self.random.draw_item(&[0, 0, 0, 1, 1, 2]));
-        let frames = self.world.history.frames.get(&period).copied().unwrap_or_default();
+        let frames = self.view.history.frames.get(&period).copied().unwrap_or_default();
         let received = Proposal { period, variants: frames.map(|frames| frames[owner].variant) };
         let votes = self.knowledge.find_votes(self.slot, owner);
         let observed = votes.and_then(|votes| votes.observation).unwrap_or(received);
@@ -166,7 +163,7 @@ impl Forger<'_> {
 
     /// A `RESET` that a correct replica could join, or a false state for a slot.
     fn draw_checkpoint(&mut self) -> Checkpoint {
-        let signed = self.knowledge.endorsements.last().map(|endorsement| endorsement.checkpoint);
+        let signed = self.knowledge.signed_checkpoints.last().map(|signed| signed.checkpoint);
         let signed = signed.unwrap_or_else(|| get_first_checkpoint(self.schedule));
         let period = (self.get_period() + self.random.draw_item(&[0, 0, 1])) / RESET_PERIODS * RESET_PERIODS;
         let base = self.knowledge.last_reset.unwrap_or(signed);
@@ -177,17 +174,17 @@ impl Forger<'_> {
 
     /// Returns the parts of a certificate that is fresh, stale or altered in one field.
     fn forge_certificate(&mut self) -> Vec<Packet> {
-        let endorsements = &self.knowledge.endorsements;
-        let Some(last_index) = endorsements.len().checked_sub(1) else { return Vec::new() };
-        let endorsement = &endorsements[self.random.draw_index(2 * endorsements.len()).min(last_index)];
-        let mut checkpoint = endorsement.checkpoint;
+        let signed_checkpoints = &self.knowledge.signed_checkpoints;
+        let Some(last_index) = signed_checkpoints.len().checked_sub(1) else { return Vec::new() };
+        let signed = &signed_checkpoints[self.random.draw_index(2 * signed_checkpoints.len()).min(last_index)];
+        let mut checkpoint = signed.checkpoint;
         match self.random.draw_index(8) {
             0 => checkpoint.period += self.random.draw_item(&[-1, 1, 1000]),
             1 => checkpoint.id.epoch += 1,
             2 => checkpoint.id.slot = NUMBER_MAX,
             _ => {}
         }
-        let bytes = endorsement.encode_certificate(&checkpoint);
+        let bytes = signed.encode_certificate(&checkpoint);
         // The label in the message is not signed.
         self.slot = self.random.draw_item(&[checkpoint.id, CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }]);
         let total_size = bytes.len() as u16;

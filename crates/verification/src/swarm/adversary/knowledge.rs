@@ -1,6 +1,6 @@
 //! What the adversary has learned from the packets of the correct replicas, whoever they were addressed to.
 
-use super::World;
+use super::SystemView;
 use crate::proposal::Proposal;
 use crate::swarm::packet::encode_certificate;
 use crate::swarm::process::create_state;
@@ -17,13 +17,13 @@ pub struct Votes {
 }
 
 /// A checkpoint that a correct replica signed, which the adversary's own signature turns into a certificate.
-pub struct Endorsement {
+pub struct SignedCheckpoint {
     pub checkpoint: Checkpoint,
     pub signers: ReplicaSet,
     pub state: Vec<u8>,
 }
 
-impl Endorsement {
+impl SignedCheckpoint {
     pub fn encode_certificate(&self, checkpoint: &Checkpoint) -> Vec<u8> {
         encode_certificate(checkpoint, self.signers, &self.state)
     }
@@ -32,7 +32,7 @@ impl Endorsement {
 #[derive(Default)]
 pub struct Knowledge {
     slots: BTreeMap<CheckpointId, [Votes; REPLICA_COUNT]>,
-    pub endorsements: Vec<Endorsement>,
+    pub signed_checkpoints: Vec<SignedCheckpoint>,
     pub last_reset: Option<Checkpoint>,
 }
 
@@ -54,11 +54,17 @@ impl Knowledge {
         }
     }
 
-    pub fn record_signature(&mut self, world: &World, signers: ReplicaSet, checkpoint: Checkpoint, state_size: usize) {
+    pub fn record_signature(
+        &mut self,
+        view: &SystemView,
+        signers: ReplicaSet,
+        checkpoint: Checkpoint,
+        state_size: usize,
+    ) {
         if checkpoint.is_reset() {
             self.last_reset = Some(checkpoint);
-        } else if let Some(result) = world.history.results.get(&checkpoint.period) {
-            self.endorsements.push(Endorsement {
+        } else if let Some(result) = view.history.results.get(&checkpoint.period) {
+            self.signed_checkpoints.push(SignedCheckpoint {
                 checkpoint,
                 signers,
                 state: create_state(result.state_hash, state_size),

@@ -15,14 +15,14 @@ use quorumloop_wire::{Body, CheckpointId, Kind, OutputStatement, REPLICA_COUNT, 
 use strategy::Strategy;
 
 /// What the adversary can read.
-pub struct World<'a> {
+pub struct SystemView<'a> {
     pub now: Time,
     /// The correct replicas.
     pub replicas: [Option<&'a Replica>; REPLICA_COUNT],
     pub history: &'a SafetyChecker<'a>,
 }
 
-impl World<'_> {
+impl SystemView<'_> {
     fn get_open_slot(&self, replica: usize) -> CheckpointId {
         let head = self.replicas[replica].map_or_else(CheckpointId::default, |replica| replica.get_head().0);
         CheckpointId { slot: head.slot + 1, ..head }
@@ -47,37 +47,37 @@ impl<'a> Adversary<'a> {
         Self { schedule, index, peers, random, strategy, knowledge: Knowledge::default(), outbox: Vec::new() }
     }
 
-    /// Sends the routines that are due within the next hop, and some noise.
-    pub fn poll_timers(&mut self, world: &World) {
-        for routine_index in 0..self.strategy.routines.len() {
-            let routine = self.strategy.routines[routine_index];
-            let time = self.get_next_phase_time(world.now, routine.recipient, routine.phase);
-            if time > routine.due_at && time <= world.now + 2 * HOP {
-                self.strategy.routines[routine_index].due_at = time;
-                let (recipient, slot) = (routine.recipient, world.get_open_slot(routine.recipient));
-                let main_random = std::mem::replace(&mut self.random, Random::new(routine.seed));
-                self.send_forgery(world, time, recipient, slot, |forger| forger.forge_packets(routine.class));
+    /// Sends the periodic forgeries that are due within the next hop, and some noise.
+    pub fn poll_timers(&mut self, view: &SystemView) {
+        for forgery_index in 0..self.strategy.periodic_forgeries.len() {
+            let forgery = self.strategy.periodic_forgeries[forgery_index];
+            let time = self.get_next_phase_time(view.now, forgery.recipient, forgery.phase);
+            if time > forgery.due_at && time <= view.now + 2 * HOP {
+                self.strategy.periodic_forgeries[forgery_index].due_at = time;
+                let (recipient, slot) = (forgery.recipient, view.get_open_slot(forgery.recipient));
+                let main_random = std::mem::replace(&mut self.random, Random::new(forgery.seed));
+                self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(forgery.class));
                 self.random = main_random;
             }
         }
         if self.random.draw_chance(self.strategy.noise_percent) {
             let (recipient, class) = (self.random.draw_item(&self.peers), self.random.draw_item(&Class::ALL));
-            let mut slot = world.get_open_slot(recipient);
+            let mut slot = view.get_open_slot(recipient);
             slot.slot += self.random.draw_item(&[-1, -1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 31, 32]);
-            let time = world.now + self.random.draw_number(1..=HOP);
-            self.send_forgery(world, time, recipient, slot, |forger| forger.forge_packets(class));
+            let time = view.now + self.random.draw_number(1..=HOP);
+            self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(class));
         }
     }
 
     /// Learns from a correct replica's packet, and answers it in kind.
-    pub fn observe_packet(&mut self, world: &World, recipients: ReplicaSet, packet: &Packet) {
+    pub fn observe_packet(&mut self, view: &SystemView, recipients: ReplicaSet, packet: &Packet) {
         let Some(class) = packet.class else { return };
-        let mut slot = world.get_open_slot(packet.sender);
+        let mut slot = view.get_open_slot(packet.sender);
         let mut is_broadcast = recipients.len() > 1;
         if class == Class::Signature {
             let signers = ReplicaSet::from_replica(packet.sender).add_replica(self.index);
             self.knowledge.record_signature(
-                world,
+                view,
                 signers,
                 packet.decode_checkpoint(),
                 self.schedule.settings.state_size,
@@ -89,8 +89,8 @@ impl<'a> Adversary<'a> {
             let votes = self.knowledge.find_votes(slot, packet.sender);
             is_broadcast |= class == Class::Observation && votes.is_none_or(|votes| votes.observation.is_none());
             self.knowledge.record_message(packet.sender, &message);
-            if self.strategy.ambushes_degraded_mode && matches!(message.body, Body::Status(_, Status::UNKNOWN)) {
-                self.strategy.shunned = ReplicaSet::EMPTY;
+            if self.strategy.resumes_in_degraded_mode && matches!(message.body, Body::Status(_, Status::UNKNOWN)) {
+                self.strategy.omitted_recipients = ReplicaSet::EMPTY;
             }
         }
         if !is_broadcast {
@@ -101,15 +101,15 @@ impl<'a> Adversary<'a> {
             let reaction = self.strategy.reactions[class as usize][recipient];
             if self.random.draw_chance(reaction.percent / if recipient == packet.sender { 1 } else { 3 }) {
                 let time = match reaction.phase {
-                    Some(phase) => self.get_next_phase_time(world.now, recipient, phase),
-                    None => world.now + self.random.draw_number(1..=self.strategy.delay_max),
+                    Some(phase) => self.get_next_phase_time(view.now, recipient, phase),
+                    None => view.now + self.random.draw_number(1..=self.strategy.delay_max),
                 };
-                self.answer_packet(world, time, recipient, slot, packet);
+                self.answer_packet(view, time, recipient, slot, packet);
             }
         }
     }
 
-    fn answer_packet(&mut self, world: &World, time: Time, recipient: usize, slot: CheckpointId, packet: &Packet) {
+    fn answer_packet(&mut self, view: &SystemView, time: Time, recipient: usize, slot: CheckpointId, packet: &Packet) {
         let (Some(class), is_echo) = (packet.class, self.random.draw_chance(self.strategy.echo_percent)) else {
             return;
         };
@@ -117,16 +117,16 @@ impl<'a> Adversary<'a> {
             Class::Fetch => {
                 let classes = [Class::Decided, Class::Decided, Class::Certificate, Class::Readings, Class::Fetch];
                 let class = self.random.draw_item(&classes);
-                self.send_forgery(world, time, recipient, slot, |forger| forger.forge_packets(class));
+                self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(class));
             }
-            _ if !is_echo => self.send_forgery(world, time, recipient, slot, |forger| forger.forge_packets(class)),
-            Class::Signature => self.send_forgery(world, time, recipient, slot, |forger| {
+            _ if !is_echo => self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(class)),
+            Class::Signature => self.send_forgery(view, time, recipient, slot, |forger| {
                 let mut packets = vec![Packet { sender: forger.index, ..packet.clone() }];
                 packets.extend(forger.forge_packets(Class::Certificate));
                 packets
             }),
-            Class::Status => self.broadcast_status(world, slot, packet),
-            _ => self.send_forgery(world, time, recipient, slot, |forger| match packet.decode_message().body {
+            Class::Status => self.broadcast_status(view, slot, packet),
+            _ => self.send_forgery(view, time, recipient, slot, |forger| match packet.decode_message().body {
                 Body::Relay { ballot, .. } => forger.forge_relays(ballot, 0),
                 body => vec![forger.create_packet(body)],
             }),
@@ -134,14 +134,14 @@ impl<'a> Adversary<'a> {
     }
 
     /// A false status enters a vector only if 2 correct replicas relay the same one.
-    fn broadcast_status(&mut self, world: &World, slot: CheckpointId, packet: &Packet) {
+    fn broadcast_status(&mut self, view: &SystemView, slot: CheckpointId, packet: &Packet) {
         let ballot = packet.decode_message().body.get_ballot().expect("a status has a ballot");
         let mut status = None;
         for recipient in self.peers {
             let reaction = self.strategy.reactions[Class::Status as usize][recipient];
             let time =
-                reaction.phase.map_or(world.now + 1, |phase| self.get_next_phase_time(world.now, recipient, phase));
-            self.send_forgery(world, time, recipient, slot, |forger| {
+                reaction.phase.map_or(view.now + 1, |phase| self.get_next_phase_time(view.now, recipient, phase));
+            self.send_forgery(view, time, recipient, slot, |forger| {
                 let bytes = status.get_or_insert_with(|| forger.draw_status());
                 vec![forger.create_packet(Body::Status(ballot, Status::from_trusted_bytes(bytes)))]
             });
@@ -149,16 +149,16 @@ impl<'a> Adversary<'a> {
     }
 
     /// Seconds a correct replica's vote, or sends the actuator a false one for this period or the next.
-    pub fn observe_vote(&mut self, world: &World, vote: &Packet) {
+    pub fn observe_vote(&mut self, view: &SystemView, vote: &Packet) {
         if self.random.draw_chance(self.strategy.true_vote_percent) {
-            return self.outbox.push((world.now + 1, ACTUATOR, Packet { sender: self.index, ..vote.clone() }));
+            return self.outbox.push((view.now + 1, ACTUATOR, Packet { sender: self.index, ..vote.clone() }));
         }
         let OutputStatement { epoch, period, .. } = vote.decode_vote();
         let period = period + self.random.draw_number(0..=1);
         let packet = Packet::new(Kind::Outputs, None, self.index, |bytes| {
             OutputStatement::encode(LOOP_ID, epoch, period, None, &[0.5, 0.5], bytes);
         });
-        self.outbox.push((world.now + 1, ACTUATOR, packet));
+        self.outbox.push((view.now + 1, ACTUATOR, packet));
     }
 
     fn get_next_phase_time(&self, now: Time, recipient: usize, phase: Time) -> Time {
@@ -167,8 +167,8 @@ impl<'a> Adversary<'a> {
     }
 
     /// Usually confirms the recipient's own list of voters, which degraded mode requires.
-    fn draw_voters(&mut self, world: &World, recipient: usize) -> ReplicaSet {
-        let voters = world.replicas[recipient].map(Replica::get_voters).filter(|_| self.random.draw_chance(90));
+    fn draw_voters(&mut self, view: &SystemView, recipient: usize) -> ReplicaSet {
+        let voters = view.replicas[recipient].map(Replica::get_voters).filter(|_| self.random.draw_chance(90));
         let voters = voters.unwrap_or_else(|| ReplicaSet::from_bits(self.random.draw_seed() as u8));
         let is_voting = self.random.draw_chance(self.strategy.voting_percents[recipient]);
         if is_voting { voters.add_replica(self.index) } else { voters.remove_replica(self.index) }
@@ -176,18 +176,18 @@ impl<'a> Adversary<'a> {
 
     fn send_forgery(
         &mut self,
-        world: &World,
+        view: &SystemView,
         time: Time,
         recipient: usize,
         slot: CheckpointId,
         forge: impl FnOnce(&mut Forger) -> Vec<Packet>,
     ) {
-        if self.strategy.shunned.contains(recipient) && self.strategy.silence.contains(&world.now) {
+        if self.strategy.omitted_recipients.contains(recipient) && self.strategy.omission_interval.contains(&view.now) {
             return;
         }
-        let voters = self.draw_voters(world, recipient);
+        let voters = self.draw_voters(view, recipient);
         let Self { schedule, index, knowledge, random, .. } = self;
-        let packets = forge(&mut Forger { schedule, world, knowledge, random, index: *index, recipient, voters, slot });
+        let packets = forge(&mut Forger { schedule, view, knowledge, random, index: *index, recipient, voters, slot });
         self.outbox.extend(packets.into_iter().map(|packet| (time, recipient, packet)));
     }
 }

@@ -1,4 +1,4 @@
-//! The adversary's habits, fixed for a run: a consistent bias finds attacks that uniform noise does not.
+//! The adversary's parameters, fixed for a run: a consistent bias finds attacks that uniform noise does not.
 
 use crate::random::Random;
 use crate::swarm::packet::Class;
@@ -17,7 +17,7 @@ pub struct Reaction {
 
 /// A forgery that is sent in every period. `seed` repeats its choices, so an attack that works once is sustained.
 #[derive(Clone, Copy, Debug)]
-pub struct Routine {
+pub struct PeriodicForgery {
     pub class: Class,
     pub recipient: usize,
     pub phase: Time,
@@ -31,16 +31,16 @@ pub struct Strategy {
     /// How often a reaction repeats the correct replica's vote instead of forging one.
     pub echo_percent: u32,
     pub delay_max: Time,
-    pub routines: Vec<Routine>,
+    pub periodic_forgeries: Vec<PeriodicForgery>,
     /// How often a poll of a correct replica triggers an unrelated forgery.
     pub noise_percent: u32,
     /// By recipient: how often a message lists the adversary as a voter.
     pub voting_percents: [u32; REPLICA_COUNT],
-    /// These replicas receive nothing during `silence`.
-    pub shunned: ReplicaSet,
-    pub silence: Range<Time>,
-    /// The silence ends as soon as a restarted replica enters degraded mode.
-    pub ambushes_degraded_mode: bool,
+    /// These replicas receive nothing during `omission_interval`.
+    pub omitted_recipients: ReplicaSet,
+    pub omission_interval: Range<Time>,
+    /// The omission ends as soon as a restarted replica enters degraded mode.
+    pub resumes_in_degraded_mode: bool,
     /// How often the actuator gets a true vote.
     pub true_vote_percent: u32,
 }
@@ -64,12 +64,12 @@ impl Strategy {
                 .map(|_| [(); _].map(|()| Reaction { percent: random.draw_item(&percents), phase: None })),
             echo_percent: random.draw_item(&[30, 70, 100, 100]),
             delay_max: random.draw_item(&[1, 1, HOP, 3 * HOP, period_ns]),
-            routines: Vec::new(),
+            periodic_forgeries: Vec::new(),
             noise_percent: random.draw_item(&[0, 0, 0, 5, 25, 80]),
             voting_percents: [100; _],
-            shunned: ReplicaSet::EMPTY,
-            silence: 0..0,
-            ambushes_degraded_mode: false,
+            omitted_recipients: ReplicaSet::EMPTY,
+            omission_interval: 0..0,
+            resumes_in_degraded_mode: false,
             true_vote_percent: random.draw_item(&[0, 0, 50, 100]),
         };
         for _ in 0..random.draw_item(&[0, 1, 2, 3, 4, 6, 12]) {
@@ -77,10 +77,16 @@ impl Strategy {
             let class = random.draw_item(&[class, class, Class::Observation, Class::Commit]);
             let (phase, seed) = (draw_phase(period_ns, random), random.draw_seed());
             let recipients = peers.into_iter().filter(|_| random.draw_chance(55));
-            strategy.routines.extend(recipients.map(|recipient| Routine { class, recipient, phase, seed, due_at: 0 }));
+            strategy.periodic_forgeries.extend(recipients.map(|recipient| PeriodicForgery {
+                class,
+                recipient,
+                phase,
+                seed,
+                due_at: 0,
+            }));
         }
         if random.draw_chance(35) {
-            strategy.focus_on_timing(period_ns, random);
+            strategy.select_timing_attack(period_ns, random);
         }
         if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
         {
@@ -90,17 +96,17 @@ impl Strategy {
     }
 
     /// Completes quorums with true votes, but for chosen replicas and at chosen instants, and sends little else.
-    fn focus_on_timing(&mut self, period_ns: Time, random: &mut Random) {
-        self.routines.truncate(random.draw_item(&[0, 0, 1, 3]));
+    fn select_timing_attack(&mut self, period_ns: Time, random: &mut Random) {
+        self.periodic_forgeries.truncate(random.draw_item(&[0, 0, 1, 3]));
         (self.reactions, self.noise_percent, self.echo_percent, self.delay_max) = (Default::default(), 0, 100, 1);
-        let victim = random.draw_index(REPLICA_COUNT);
+        let excluded_replica = random.draw_index(REPLICA_COUNT);
         for class in [Class::Observation, Class::Prepare, Class::Commit, Class::Status, Class::Relay, Class::Signature]
         {
             let is_used = matches!(class, Class::Observation | Class::Commit) || random.draw_chance(50);
             let phases = [None, Some(draw_phase(period_ns, random)), Some(draw_phase(period_ns, random))];
             let usual_phase = random.draw_item(&phases);
             for (recipient, reaction) in self.reactions[class as usize].iter_mut().enumerate() {
-                let is_served = is_used && random.draw_chance(if recipient == victim { 10 } else { 95 });
+                let is_served = is_used && random.draw_chance(if recipient == excluded_replica { 10 } else { 95 });
                 let phase = if random.draw_chance(70) { usual_phase } else { random.draw_item(&phases) };
                 *reaction = Reaction { percent: if is_served { 100 } else { 0 }, phase };
             }
@@ -112,10 +118,10 @@ impl Strategy {
         let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [100; 3], [0, 1, 50]]);
         self.voting_percents = self.voting_percents.map(|_| random.draw_item(&percents));
         let subset = ReplicaSet::from_bits(random.draw_seed() as u8);
-        self.shunned = random.draw_item(&[ReplicaSet::EMPTY, ReplicaSet::EMPTY, ReplicaSet::ALL, subset]);
+        self.omitted_recipients = random.draw_item(&[ReplicaSet::EMPTY, ReplicaSet::EMPTY, ReplicaSet::ALL, subset]);
         let period_ns = schedule.get_period_ns();
         let start = schedule.started_at + random.draw_number(0..=16 * period_ns);
-        self.silence = start..start + STALL_PERIODS * period_ns + random.draw_number(0..=60 * period_ns);
-        self.ambushes_degraded_mode = random.draw_chance(60);
+        self.omission_interval = start..start + STALL_PERIODS * period_ns + random.draw_number(0..=60 * period_ns);
+        self.resumes_in_degraded_mode = random.draw_chance(60);
     }
 }
