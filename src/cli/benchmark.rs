@@ -1,17 +1,21 @@
-//! The command `benchmark`.
+//! The commands `benchmark` and `plot`.
 
 use super::testbed::{OutputArguments, catch_interrupts};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_controller::Registry;
-use quorumloop_testbed::benchmark::{TABLE_HEADER, create_cases, measure_scenario};
+use quorumloop_testbed::benchmark::{
+    Case, RowWriter, TABLE_HEADER, create_cases, draw_sweeps, measure_case, read_rows,
+};
 use quorumloop_testbed::scenario::Scenario;
+use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[derive(Args)]
 pub struct BenchmarkArguments {
-    /// Run only the cases whose names start with one of these, such as fleet/ or site/crash
+    /// Run only these cases. Each is a name, such as site/crash, or else the start of names, such as fleet/
     cases: Vec<String>,
     /// The length of each run
     #[arg(long, default_value_t = 60.0)]
@@ -22,42 +26,72 @@ pub struct BenchmarkArguments {
     /// A top-level scenario key for every case, such as "polling='sleep'"
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Also write each run's figures to this file, which `plot` reads
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-pub fn run_benchmark(arguments: BenchmarkArguments, registry: &Registry) -> Result<ExitCode> {
-    let mut cases = create_cases();
-    for prefix in &arguments.cases {
-        let names = || cases.iter().map(|case| &case.name[..]);
-        ensure!(
-            names().any(|name| name.starts_with(prefix)),
-            "no case starts with {prefix:?}: expected one of {}",
-            names().collect::<Vec<_>>().join(", ")
-        );
+#[derive(Args)]
+pub struct PlotArguments {
+    /// A file that `benchmark --csv` wrote
+    csv: PathBuf,
+}
+
+fn select_cases(mut cases: Vec<Case>, patterns: &[String]) -> Result<Vec<Case>> {
+    let names: Vec<_> = cases.iter().map(|case| case.name.clone()).collect();
+    // The name loops/20 must not select loops/200.
+    let is_match = |name: &String, pattern| name == pattern || !names.contains(pattern) && name.starts_with(pattern);
+    for pattern in patterns {
+        let has_match = names.iter().any(|name| is_match(name, pattern));
+        ensure!(has_match, "no case starts with {pattern:?}: expected one of {}", names.join(", "));
     }
-    cases.retain(|case| {
-        arguments.cases.is_empty() || arguments.cases.iter().any(|prefix| case.name.starts_with(prefix))
-    });
+    cases.retain(|case| patterns.is_empty() || patterns.iter().any(|pattern| is_match(&case.name, pattern)));
+    Ok(cases)
+}
+
+impl BenchmarkArguments {
+    /// Returns one scenario per site. `run_number` counts from 1.
+    fn create_scenarios(&self, case: &Case, run_number: u64, registry: &Registry) -> Result<Vec<Scenario>> {
+        let create_scenario = |site_index| {
+            let keys = [
+                format!("seed = {}", run_number * case.site_count + site_index),
+                format!("duration_ms = {}", self.duration_s * 1e3),
+                "recording_budget_mib = 0".into(),
+            ];
+            Ok(Scenario::parse(&case.format_scenario(&[&keys, &self.overrides[..]].concat()), &case.name, registry)?)
+        };
+        (0..case.site_count).map(create_scenario).collect()
+    }
+}
+
+pub fn run_benchmark(arguments: BenchmarkArguments, registry: &Registry) -> Result<ExitCode> {
+    let cases = select_cases(create_cases(arguments.duration_s * 1e3), &arguments.cases)?;
+    let mut writer = arguments.csv.as_deref().map(RowWriter::create).transpose()?;
     let (directory, is_interrupted) = (arguments.output.create_directory()?, catch_interrupts()?);
-    let mut has_violation = false;
+    let (mut has_violation, mut notes) = (false, Vec::new());
     println!("{TABLE_HEADER}");
-    for (seed, case) in (1..=arguments.run_count).flat_map(|seed| cases.iter().map(move |case| (seed, case))) {
-        let keys = [
-            format!("seed = {seed}"),
-            format!("duration_ms = {}", arguments.duration_s * 1e3),
-            "recording_budget_mib = 0".into(),
-        ];
-        let scenario =
-            Scenario::parse(&case.format_scenario(&[&keys, &arguments.overrides[..]].concat()), &case.name, registry)?;
-        let run_directory = directory.join(format!("{}-{seed}", case.name.replace('/', "-")));
-        std::fs::create_dir_all(&run_directory)?;
-        let measurement = measure_scenario(&scenario, registry, &run_directory, &is_interrupted)?;
+    for (number, case) in (1..=arguments.run_count).flat_map(|number| cases.iter().map(move |case| (number, case))) {
+        let scenarios = arguments.create_scenarios(case, number, registry)?;
+        let run_directory = directory.join(format!("{}-{number}", case.name.replace('/', "-")));
+        let measurement = measure_case(&case.name, &scenarios, registry, &run_directory, &is_interrupted)?;
         if is_interrupted.load(Relaxed) {
             break;
         }
-        has_violation |= measurement.report.violation_count > 0;
-        println!("{}", measurement.format_row(&case.name));
+        has_violation |= measurement.row.violations > 0;
+        println!("{}", measurement.format_row());
+        writer.as_mut().map(|writer| writer.write_row(&measurement.row)).transpose()?;
+        notes.extend(measurement.notes);
+    }
+    if !notes.is_empty() {
+        println!("\n{}", notes.join("\n"));
     }
     Ok(ExitCode::from(u8::from(has_violation)))
+}
+
+pub fn plot_rows(PlotArguments { csv }: PlotArguments) -> Result<ExitCode> {
+    let svg = draw_sweeps(&read_rows(&csv)?).with_context(|| format!("cannot plot {}", csv.display()))?;
+    std::io::stdout().write_all(svg.as_bytes())?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -41,6 +41,8 @@ enum Command {
     Replay(replay::ReplayArguments),
     /// Measure missed deadlines and latency under each fault, and print a table
     Benchmark(benchmark::BenchmarkArguments),
+    /// Print an SVG plot of the cases loops/N and nodes/N in a benchmark's CSV file
+    Plot(benchmark::PlotArguments),
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
     CheckController(check_controller::CheckControllerArguments),
     /// Write a configuration file and a secret key for each node
@@ -85,6 +87,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
         Command::Replay(arguments) => replay::run_replay(arguments, registry),
         Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
+        Command::Plot(arguments) => benchmark::plot_rows(arguments),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Init(arguments) => deployment::create_deployment(arguments, registry),
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),

@@ -86,10 +86,10 @@ pub struct ExportArguments {
 }
 
 impl OutputArguments {
-    pub fn create_directory(self) -> Result<PathBuf> {
+    pub fn create_directory(&self) -> Result<PathBuf> {
         let time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let default = || Path::new("quorumloop-output").join(format!("{time_s}-{}", std::process::id()));
-        let directory = self.output_directory.unwrap_or_else(default);
+        let directory = self.output_directory.clone().unwrap_or_else(default);
         std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(directory)
     }
@@ -145,10 +145,10 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
     );
     let is_interrupted = catch_interrupts()?;
     let mut display = ProgressDisplay::new(&scenario);
-    let report = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
+    let result = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
         display.show_status(status)
     })?;
-    Ok(print_report(&report, &directory))
+    Ok(print_report(&result.report, &directory))
 }
 
 pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Result<ExitCode> {

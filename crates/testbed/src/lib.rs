@@ -15,3 +15,4 @@ pub mod replay;
 pub mod report;
 pub mod scenario;
 pub mod simulator;
+pub mod timed_load;

@@ -1,5 +1,6 @@
 //! The result of a run, as `report.json` and as a summary. `docs/recordings.md` defines each key.
 
+use crate::timed_load::TimedLoad;
 use anyhow::{Context, Result};
 use quorumloop_wire::{LoopId, Period};
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use std::path::Path;
 pub const FILE_NAME: &str = "report.json";
 /// Entries in each list of examples.
 pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
+/// The width of an interval of [`Report::miss_histogram_ms`].
+pub(crate) const MISS_INTERVAL_MS: i64 = 100;
 const SUMMARY_VIOLATION_COUNT: usize = 3;
 
 /// Periods count from 0 at time 0.
@@ -28,6 +31,7 @@ pub struct Report {
     pub missed_ppm: f64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
+    pub timed_load: Option<TimedLoad>,
     pub stale_input_count: u64,
     pub stale_ppm: f64,
     /// On the loops whose sensors and sensor links have no fault in the scenario.
@@ -274,6 +278,7 @@ impl fmt::Display for Report {
                 ),
             ),
             ("causes", format_counts(&self.miss_causes)),
+            ("timed load", self.timed_load.map_or(String::new(), |load| load.to_string())),
             ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
             ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
             ("sensors", sensor_delay.unwrap_or_default()),

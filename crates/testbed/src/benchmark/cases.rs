@@ -36,8 +36,13 @@ const FAULTS: [(&str, &str); 7] = [
     ("restart", "[[fault]]\nkind = 'restart'\nnode = 'replica3'\nat_ms = 0.7\nrepeat_ms = 1000.3\n"),
 ];
 
+const SITE_KEYS: &str =
+    "loop_count = 1\npolling = 'sleep'\nworker_count = 1\nsensor_worker_count = 1\nactuator_worker_count = 1";
+
 pub struct Case {
     pub name: String,
+    /// Copies of the scenario that run at once, each on processes of its own.
+    pub site_count: u64,
     /// Top-level keys, one per line.
     keys: String,
     tables: String,
@@ -59,7 +64,14 @@ fn create_slow_step_case(execution: &str, step_us: u32) -> (String, String, Stri
     (format!("step-{step_us}/{execution}"), format!("loop_count = 1\nexecution = '{execution}'"), tables)
 }
 
-pub fn create_cases() -> Vec<Case> {
+/// `step_us` of extra step time on all loops, for a quarter of the run or 1 s if that is less.
+fn create_overload_case(step_us: u32, duration_ms: f64) -> (String, String, String) {
+    let window_ms = (duration_ms / 4.0).min(1000.0);
+    let tables = format!("[[load]]\nextra_step_us = {step_us}\nat_ms = {window_ms}\nduration_ms = {window_ms}\n");
+    (format!("overload/{step_us}us"), "controller = 'droop'".into(), tables)
+}
+
+pub fn create_cases(duration_ms: f64) -> Vec<Case> {
     let create = |name: &str, keys: &str, tables: &str| (name.to_owned(), keys.to_owned(), tables.to_owned());
     let fleet = FAULTS.map(|(name, fault)| create(&format!("fleet/{name}"), "", &format!("{UNEVEN_LOAD}{fault}")));
     let site = FAULTS.map(|(name, fault)| create(&format!("site/{name}"), "loop_count = 1", fault));
@@ -77,6 +89,15 @@ pub fn create_cases() -> Vec<Case> {
     let slow_steps = [600, 1100, 1200, 1300, 1400, 1500, 1600]
         .into_iter()
         .flat_map(|step_us| ["eager", "sequential", "unreplicated"].map(|mode| create_slow_step_case(mode, step_us)));
+    let create_sweep_case = |name: String, key: String| create(&name, &format!("controller = 'droop'\n{key}"), LIAR);
+    let loops = [1, 20, 200, 600, 1000, 2000, 3000, 4000]
+        .map(|count| create_sweep_case(format!("loops/{count}"), format!("loop_count = {count}")));
+    let nodes =
+        [4, 8, 16].map(|count| create_sweep_case(format!("nodes/{count}"), format!("replica_node_count = {count}")));
+    let overloads = [50, 200, 1000].map(|step_us| create_overload_case(step_us, duration_ms));
+    let soak = create("soak/random", "", "[random_faults]\n");
     let cases = fleet.into_iter().chain(site).chain(others).chain(slow_steps);
-    cases.map(|(name, keys, tables)| Case { name, keys, tables }).collect()
+    let cases = cases.chain(loops).chain(nodes).chain(overloads).chain([soak]);
+    let sites = Case { name: "sites/20".into(), site_count: 20, keys: SITE_KEYS.into(), tables: LIAR.into() };
+    cases.map(|(name, keys, tables)| Case { name, site_count: 1, keys, tables }).chain([sites]).collect()
 }

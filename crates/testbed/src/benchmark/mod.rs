@@ -2,26 +2,38 @@
 
 mod cases;
 mod probe;
+mod row;
 
+pub use crate::html::draw_sweeps;
 pub use cases::{Case, create_cases};
+pub use row::{Row, RowWriter, read_rows};
 
-use crate::launcher::{Plan, run_scenario};
+use crate::launcher::{MemorySeries, Plan, RunResult, run_scenario};
 use crate::report::{Report, Stage};
 use crate::scenario::Scenario;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
 use quorumloop_node::{Polling, count_cores, read_system_clock};
 use quorumloop_wire::Time;
 use std::ops::Range;
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub const TABLE_HEADER: &str = "\
-| Case | Missed ppm | In a row | Stale ppm | p50 | p99 | p99.9 | Stages p50 | Cores | Probe ppm | Misses in probe stalls | Largest attribution |
-|---|---|---|---|---|---|---|---|---|---|---|---|";
+| Case | Missed ppm | In a row | Stale ppm | p50 | p99 | p99.9 | Stages p50 | Rejoin | Cores | Work | Node MiB | Stolen % | Probe ppm | Misses in probe stalls | Largest attribution |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+/// The memory of a run is summarized by its peak in each of this many equal intervals.
+const MEMORY_INTERVAL_COUNT: usize = 6;
+/// The probe takes one of the cores without a worker, and the checker needs one for each of this many loops.
+const LOOP_COUNT_PER_CHECKER_CORE: usize = 400;
 
 pub struct Measurement {
-    pub report: Report,
+    pub row: Row,
+    /// Lines to print below the table.
+    pub notes: Vec<String>,
+    /// Of the site with the most misses.
+    report: Report,
     /// `None` if no core is free for the probe.
     probe: Option<ProbeResult>,
 }
@@ -33,29 +45,85 @@ struct ProbeResult {
     coinciding_miss_count: u64,
 }
 
-pub fn measure_scenario(
-    scenario: &Scenario,
+/// Runs one scenario per site, all at once.
+pub fn measure_case(
+    case_name: &str,
+    scenarios: &[Scenario],
     registry: &Registry,
     directory: &Path,
     is_interrupted: &AtomicBool,
 ) -> Result<Measurement> {
-    let (plan, timing) = (Plan::new(scenario, count_cores()), scenario.timing);
+    let measure_site = |index: usize, scenario| {
+        let directory = if scenarios.len() == 1 { directory.into() } else { directory.join(format!("site{index}")) };
+        measure_scenario(scenario, registry, &directory, is_interrupted)
+    };
+    let (sites, probes): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
+        let sites = scenarios.iter().enumerate();
+        let threads: Vec<_> =
+            sites.map(|(index, scenario)| scope.spawn(move || measure_site(index, scenario))).collect();
+        let results = threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        results.collect::<Result<_>>()
+    })?;
+    let row = Row::new(case_name, &sites);
+    let worst = sites.into_iter().zip(probes).max_by_key(|(site, _)| site.report.missed_count);
+    let (site, probe) = worst.context("a case needs at least one scenario")?;
+    Ok(Measurement { row, notes: format_notes(case_name, &scenarios[0], &site), report: site.report, probe })
+}
+
+fn measure_scenario(
+    scenario: &Scenario,
+    registry: &Registry,
+    directory: &Path,
+    is_interrupted: &AtomicBool,
+) -> Result<(RunResult, Option<ProbeResult>)> {
+    let plan = Plan { reports_scheduling: false, ..Plan::new(scenario, count_cores()) };
+    let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_CORE));
+    let has_probe = plan.polling == Polling::Busy && plan.total_worker_count + checker_core_count < plan.core_count;
     let (is_finished, mut origin) = (AtomicBool::new(false), None);
-    let (report, stalls) = std::thread::scope(|scope| {
-        let probing = (plan.polling == Polling::Busy)
-            .then(|| scope.spawn(|| probe::record_stalls(timing.period_ns / 2, &is_finished)));
-        let report = run_scenario(scenario, registry, plan, directory, is_interrupted, |status| {
+    let (result, stalls) = std::thread::scope(|scope| {
+        let probing = has_probe.then(|| scope.spawn(|| probe::record_stalls(timing.period_ns / 2, &is_finished)));
+        let result = run_scenario(scenario, registry, plan, directory, is_interrupted, |status| {
             origin = origin.or(status.elapsed.map(|elapsed| read_system_clock().now - elapsed));
         });
         is_finished.store(true, Relaxed);
-        (report, probing.and_then(|thread| thread.join().ok()))
+        (result, probing.and_then(|thread| thread.join().ok()))
     });
-    let report = report?;
+    let result = result?;
     let probe = stalls.zip(origin).map(|(stalls, origin)| {
         let first_tick = timing.get_tick(timing.get_period(origin));
-        compare_stalls(stalls.iter().map(|stall| stall.start - first_tick..stall.end - first_tick), scenario, &report)
+        compare_stalls(
+            stalls.iter().map(|stall| stall.start - first_tick..stall.end - first_tick),
+            scenario,
+            &result.report,
+        )
     });
-    Ok(Measurement { report, probe })
+    Ok((result, probe))
+}
+
+fn format_notes(case_name: &str, scenario: &Scenario, RunResult { report, resources }: &RunResult) -> Vec<String> {
+    let mut notes = Vec::from_iter(report.timed_load.map(|load| format!("timed load: {load}")));
+    if scenario.has_random_faults {
+        let Report { violation_count, unverified_count, missed_count, loop_period_count, .. } = report;
+        notes.push(format!(
+            "{violation_count} violations, {unverified_count} unverified checks, {missed_count} of \
+             {loop_period_count} missed, peak MiB in each of {MEMORY_INTERVAL_COUNT} intervals:{}",
+            format_memory(&resources.memory)
+        ));
+    }
+    notes.extend(report.violations.first().map(|violation| format!("first violation: {violation}")));
+    // A benchmark records nothing on purpose.
+    let warnings = Report { is_recording_over_budget: false, ..report.clone() }.get_warnings();
+    notes.extend(warnings.iter().map(|warning| format!("warning: {warning}")));
+    notes.iter().map(|note| format!("{case_name}: {note}")).collect()
+}
+
+fn format_memory(MemorySeries { process_names, samples, .. }: &MemorySeries) -> String {
+    let format_process = |(index, name): (usize, &String)| {
+        let intervals = samples.chunks(samples.len().div_ceil(MEMORY_INTERVAL_COUNT).max(1));
+        let peaks = intervals.map(|interval| interval.iter().map(|(_, sizes)| sizes[index]).fold(0.0, f64::max));
+        format!("\n  {name:<10}{}", String::from_iter(peaks.map(|mib| format!(" {mib:6.1}"))))
+    };
+    process_names.iter().enumerate().map(format_process).collect()
 }
 
 /// `stalls` are times from time 0.
@@ -81,21 +149,25 @@ fn compare_stalls(stalls: impl Iterator<Item = Range<Time>>, scenario: &Scenario
 
 impl Measurement {
     /// Times are microseconds. The stages are observation, commit, decision, step and application.
-    pub fn format_row(&self, case_name: &str) -> String {
-        let (report, latency) = (&self.report, self.report.latency_us);
+    pub fn format_row(&self) -> String {
+        let Self { row, report, .. } = self;
         let stages =
             Stage::ALL.map(|stage| report.stage_latency_us.get(&stage).map_or(0, |latency| latency.p50).to_string());
         let largest = report.miss_attribution.iter().max_by_key(|attribution| attribution.missed_count);
         let cells = [
-            case_name.into(),
-            format!("{:.1}", report.missed_ppm),
-            report.consecutive_miss_max.to_string(),
-            format!("{:.0}", report.healthy_stale_ppm),
-            latency.p50.to_string(),
-            latency.p99.to_string(),
-            latency.p999.to_string(),
+            row.case.clone(),
+            format!("{:.1}", row.missed_ppm),
+            row.misses_in_a_row.to_string(),
+            format!("{:.0}", row.stale_ppm),
+            row.p50_us.to_string(),
+            row.p99_us.to_string(),
+            row.p999_us.to_string(),
             stages.join("+"),
-            format!("{:.1}", report.cpu_core_count),
+            row.rejoin_periods.to_string(),
+            row.cpu_cores.to_string(),
+            row.work_cores.to_string(),
+            row.node_mib.to_string(),
+            row.stolen_percent.to_string(),
             self.probe.as_ref().map_or("-".into(), |probe| format!("{:.0}", probe.stalled_ppm)),
             self.probe
                 .as_ref()
@@ -104,8 +176,7 @@ impl Measurement {
                 format!("{:?} {} {}", largest.stage, largest.node, largest.missed_count).to_lowercase()
             }),
         ];
-        let violations =
-            if report.violation_count > 0 { format!(" {} VIOLATIONS", report.violation_count) } else { String::new() };
+        let violations = if row.violations > 0 { format!(" {} VIOLATIONS", row.violations) } else { String::new() };
         format!("| {} |{violations}", cells.join(" | "))
     }
 }

@@ -4,15 +4,16 @@ use super::{Coverage, Probe};
 use crate::manifest::Setup;
 use crate::monitor::Progress;
 use crate::report::{
-    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
+    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MISS_INTERVAL_MS, MissCause, MissedPeriod, Report,
+    Stage, Violation,
 };
+use crate::timed_load::TimedLoad;
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MISSED_PERIOD_COUNT_MAX: usize = 2000;
-const MISS_INTERVAL_MS: i64 = 100;
 
 /// In microseconds.
 pub struct Durations {
@@ -169,7 +170,7 @@ impl Statistics {
         let attribution = self.miss_attribution.into_iter();
         let missed_periods = self.missed_periods.into_iter().take(MISSED_PERIOD_COUNT_MAX);
         let healthy_loop_period_count = self.healthy_loop_count * period_count as u64;
-        Report {
+        let report = Report {
             loop_count,
             sensor_delay_us: setup.scenario.timing.sensor_delay_ns as f64 / 1e3,
             period_count,
@@ -180,6 +181,7 @@ impl Statistics {
             missed_ppm: divide_counts(missed_count * 1_000_000, loop_period_count),
             consecutive_miss_max: self.consecutive_miss_max,
             miss_causes: self.miss_causes,
+            timed_load: None,
             stale_input_count: self.stale_input_count,
             stale_ppm: divide_counts(self.stale_input_count * 1_000_000, loop_period_count),
             healthy_stale_input_count: self.healthy_stale_input_count,
@@ -220,6 +222,7 @@ impl Statistics {
             missed_periods: missed_periods.map(|(period, loop_count)| MissedPeriod { period, loop_count }).collect(),
             miss_histogram_ms: self.miss_histogram_ms,
             latency_histogram_us: self.latency.get_buckets(setup.scenario.timing.period_ns as u64 / 100_000),
-        }
+        };
+        Report { timed_load: TimedLoad::measure_misses(&setup.scenario, &report), ..report }
     }
 }

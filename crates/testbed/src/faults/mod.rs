@@ -27,6 +27,8 @@ pub struct Injector {
     scenario: Arc<Scenario>,
     origin: Origin,
     faults: Vec<Fault>,
+    /// It keeps its certificates in the whole run, to alter them during the fault.
+    forges_checkpoints: bool,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
     corrupter: Corrupter,
@@ -43,9 +45,19 @@ impl Injector {
             FaultKind::DivergentSensor => true,
             _ => fault.node == Some(node.get_id()),
         };
-        let faults = scenario.faults.iter().filter(is_injected).cloned().collect();
+        let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
+        let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
         let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
-        Arc::new(Self { node, scenario, origin, faults, is_simulated, corrupter, delay_queue: DelayQueue::default() })
+        Arc::new(Self {
+            node,
+            scenario,
+            origin,
+            faults,
+            forges_checkpoints,
+            is_simulated,
+            corrupter,
+            delay_queue: DelayQueue::default(),
+        })
     }
 
     /// Leaves the workers of a node without faults or synthetic load as they are.
@@ -202,7 +214,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
-        if self.state.injector.faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint) {
+        if self.state.injector.forges_checkpoints {
             self.state.transport.forger.remember_certificate(loop_id, certificate);
         }
         self.host.save_certificate(loop_id, certificate)

@@ -62,11 +62,16 @@ pub fn draw_x_axis(scale: &Scale, rows: Range<f64>, unit: &str) -> Markup {
 
 /// Horizontal grid lines, with labels to their left.
 pub fn draw_y_axis(scale: &Scale, ticks: Vec<(f64, String)>) -> Markup {
+    draw_grid_rows(scale, ticks, PLOT)
+}
+
+/// As [`draw_y_axis`], for a plot that spans only `columns`.
+pub fn draw_grid_rows(scale: &Scale, ticks: Vec<(f64, String)>, columns: Range<f64>) -> Markup {
     html! {
         @for (value, label) in ticks {
             @let y = scale.map_value(value);
-            line.grid x1=(PLOT.start) x2=(PLOT.end) y1=(y) y2=(y) {}
-            text.tick.end x=(PLOT.start - 8.0) y=(y + 4.0) { (label) }
+            line.grid x1=(columns.start) x2=(columns.end) y1=(y) y2=(y) {}
+            text.tick.end x=(columns.start - 8.0) y=(y + 4.0) { (label) }
         }
     }
 }

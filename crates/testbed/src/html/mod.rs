@@ -3,8 +3,10 @@
 mod chart;
 mod latency;
 mod panels;
+mod sweep;
 mod time_series;
 
+pub use sweep::draw_sweeps;
 pub use time_series::TimeSeries;
 
 use crate::manifest::{Driver, Setup};

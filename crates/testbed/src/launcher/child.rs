@@ -1,6 +1,7 @@
 //! The main function of a node process that the launcher started.
 
 use super::plan::Plan;
+use super::work_meter::WorkMeter;
 use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
@@ -70,9 +71,10 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =
         assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
+    let workers = workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect();
     let scheduling = Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: false };
     // All nodes have the same scheduling, so the first process of one reports it.
-    let reports_scheduling = node_id == ACTUATOR_NODE && origin().is_none();
+    let reports_scheduling = launch.plan.reports_scheduling && node_id == ACTUATOR_NODE && origin().is_none();
     let inject_disk_fault = move || {
         let time = get_scenario_time(origin(), read_system_clock().monotonic);
         match find_disk_fault(&setup.scenario, node_id, time) {

@@ -5,9 +5,12 @@ mod collector;
 mod cores;
 mod plan;
 mod process;
+mod resources;
+mod work_meter;
 
 pub use child::{CHILD_COMMAND, run_child};
 pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count};
+pub use resources::{MemorySeries, Resources};
 
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
@@ -22,11 +25,13 @@ use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
 use quorumloop_node::{RecordRings, SAVE_INTERVAL, draw_random_bytes, read_system_clock};
 use quorumloop_wire::{NodeId, SecretKey, Time};
+use resources::MachineTime;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
+use work_meter::WORK_TIME_WORD;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
 const SAMPLE_INTERVAL: Time = 200_000_000;
@@ -41,6 +46,11 @@ pub struct Status {
     pub progress: Progress,
 }
 
+pub struct RunResult {
+    pub report: Report,
+    pub resources: Resources,
+}
+
 /// Runs `scenario` until its end, or until `is_interrupted` is set, and leaves no process behind.
 pub fn run_scenario(
     scenario: &Scenario,
@@ -49,7 +59,7 @@ pub fn run_scenario(
     output_directory: &Path,
     is_interrupted: &AtomicBool,
     show_status: impl FnMut(Status) + Send,
-) -> Result<Report> {
+) -> Result<RunResult> {
     let reservation = cores::CoreReservation::reserve_cores(&plan, scenario.get_node_count());
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
@@ -87,10 +97,14 @@ pub fn run_scenario(
             result
         });
         // The nodes die with the thread that started them, so that must be this one.
-        let supervisor = Supervisor { scenario, clock_offset, processes, entries, is_interrupted, sample_at: 0 };
+        let (origin, memory) = (None, MemorySeries::new(scenario));
+        let supervisor =
+            Supervisor { scenario, clock_offset, processes, entries, is_interrupted, sample_at: 0, origin, memory };
         let result = supervisor.run_timeline(&rings, &is_ready);
         let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        result.and(report)
+        let (resources, report) = (result?, report?);
+        resources.memory.write_to(output_directory)?;
+        Ok(RunResult { report, resources })
     })
 }
 
@@ -150,14 +164,21 @@ struct Supervisor<'a> {
     entries: Sender<Entry<'static>>,
     is_interrupted: &'a AtomicBool,
     sample_at: Time,
+    /// The monotonic time of time 0, once it is set.
+    origin: Option<Time>,
+    memory: MemorySeries,
 }
 
 fn read_monotonic_time() -> Time {
     read_system_clock().monotonic
 }
 
+fn sum_work_time(rings: &[RecordRings]) -> u64 {
+    rings.iter().map(|rings| rings.get_mailbox()[WORK_TIME_WORD].load(Relaxed)).sum()
+}
+
 impl Supervisor<'_> {
-    fn run_timeline(mut self, rings: &[RecordRings], is_ready: &AtomicBool) -> Result<()> {
+    fn run_timeline(mut self, rings: &[RecordRings], is_ready: &AtomicBool) -> Result<Resources> {
         let timing = self.scenario.timing;
         for node in 0..self.processes.len() as NodeId {
             self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
@@ -178,6 +199,7 @@ impl Supervisor<'_> {
 
         let first_period = timing.get_period(read_monotonic_time() + self.clock_offset + START_NOTICE) + 1;
         let origin = timing.get_tick(first_period) - self.clock_offset;
+        self.origin = Some(origin);
         rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
         self.send_entry(Entry::Start { first_period });
         self.wait_until(origin - START_NOTICE / 4)?;
@@ -185,7 +207,8 @@ impl Supervisor<'_> {
             process.sample_usage()?;
             process.cpu_s = 0.0;
         }
-        let measured_at = read_monotonic_time();
+        let (measured_at, machine_time, work_time) =
+            (read_monotonic_time(), MachineTime::read_from_kernel(), sum_work_time(rings));
 
         for (at, node, action) in orchestration::plan_process_actions(self.scenario) {
             if self.wait_until(origin + at)? {
@@ -196,9 +219,11 @@ impl Supervisor<'_> {
             self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
             self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
         }
+        let work_core_count = (sum_work_time(rings) - work_time) as f64 / (read_monotonic_time() - measured_at) as f64;
+        let stolen_ratio = MachineTime::read_from_kernel().get_stolen_ratio(machine_time);
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
-        Ok(())
+        Ok(Resources { work_core_count, stolen_ratio, memory: self.memory })
     }
 
     fn send_entry(&self, entry: Entry<'static>) {
@@ -222,6 +247,9 @@ impl Supervisor<'_> {
             if now >= self.sample_at {
                 self.sample_at = now + SAMPLE_INTERVAL;
                 self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
+                if let Some(origin) = self.origin {
+                    self.memory.add_sample(now - origin, self.processes.iter().map(NodeProcess::get_memory_mib))?;
+                }
             } else {
                 std::thread::sleep(Duration::from_nanos((time.min(self.sample_at) - now) as u64));
             }

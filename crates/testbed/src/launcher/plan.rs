@@ -25,6 +25,8 @@ pub struct Plan {
     /// Of all nodes together.
     pub total_worker_count: usize,
     pub polling: Polling,
+    /// Print the scheduling policy in effect to standard error.
+    pub reports_scheduling: bool,
 }
 
 /// The loops of the built-in scenario that `core_count` cores can run in time.
@@ -75,6 +77,7 @@ impl Plan {
             actuator_worker_count,
             total_worker_count,
             polling,
+            reports_scheduling: true,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Starts, stops and measures one node's process.
 
 use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
+use super::resources::ProcessUsage;
 use crate::orchestration::{ProcessAction, select_disk_contents};
 use crate::scenario::get_node_name;
 use anyhow::{Context, Result, bail};
@@ -20,6 +21,7 @@ struct Running {
     created_at: Instant,
     is_paused: bool,
     cpu_s: f64,
+    memory_mib: f64,
     warm_memory_mib: Option<f64>,
 }
 
@@ -104,8 +106,14 @@ impl NodeProcess {
         command.args([CHILD_COMMAND, &get_node_name(self.launch.node_id)]).process_group(0);
         command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(self.rings_file.try_clone()?);
         let child = command.spawn().context("cannot start a node process")?;
-        self.running =
-            Some(Running { child, created_at: Instant::now(), is_paused: false, cpu_s: 0.0, warm_memory_mib: None });
+        self.running = Some(Running {
+            child,
+            created_at: Instant::now(),
+            is_paused: false,
+            cpu_s: 0.0,
+            memory_mib: 0.0,
+            warm_memory_mib: None,
+        });
         Ok(())
     }
 
@@ -117,19 +125,19 @@ impl NodeProcess {
         }
     }
 
+    /// As of the last [`Self::sample_usage`]; 0 if the node is down.
+    pub fn get_memory_mib(&self) -> f64 {
+        self.running.as_ref().map_or(0.0, |running| running.memory_mib)
+    }
+
     /// Updates the resource figures. Fails if the process has exited by itself.
     pub fn sample_usage(&mut self) -> Result<()> {
         let Some(running) = &mut self.running else { return Ok(()) };
         if let Some(status) = running.child.try_wait()? {
             bail!("the process of {} ended unexpectedly ({status})", get_node_name(self.launch.node_id));
         }
-        let statistics = std::fs::read_to_string(format!("/proc/{}/stat", running.child.id()))?;
-        let fields: Vec<&str> = statistics.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
-        // proc_pid_stat(5) numbers the fields from 1, and the first after the name is 3.
-        let get_field =
-            |number: usize| fields.get(number - 3).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0);
-        let cpu_s = (get_field(14) + get_field(15)) / rustix::param::clock_ticks_per_second() as f64;
-        let memory_mib = get_field(24) * rustix::param::page_size() as f64 / f64::from(1 << 20);
+        let ProcessUsage { cpu_s, memory_mib } = ProcessUsage::read_from_kernel(running.child.id())?;
+        running.memory_mib = memory_mib;
         self.cpu_s += cpu_s - std::mem::replace(&mut running.cpu_s, cpu_s);
         self.memory_mib_max = self.memory_mib_max.max(memory_mib);
         if running.created_at.elapsed() >= WARM_UP_DURATION {

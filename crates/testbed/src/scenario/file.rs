@@ -3,6 +3,7 @@
 use super::commands::CommandTable;
 use super::events::EventTable;
 use super::faults::{FaultTable, end_faults_at_restarts};
+use super::random_faults::RandomFaultsTable;
 use super::*;
 use quorumloop_controller::{Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
@@ -52,6 +53,7 @@ struct ScenarioTable {
     load: Vec<LoadTable>,
     event: Vec<EventTable>,
     fault: Vec<FaultTable>,
+    random_faults: Option<RandomFaultsTable>,
 }
 
 impl Default for ScenarioTable {
@@ -82,6 +84,7 @@ impl Default for ScenarioTable {
             load: Vec::new(),
             event: Vec::new(),
             fault: Vec::new(),
+            random_faults: None,
         }
     }
 }
@@ -217,6 +220,7 @@ impl Scenario {
             loads: Vec::new(),
             events: Vec::new(),
             faults: Vec::new(),
+            has_random_faults: table.random_faults.is_some(),
         };
         scenario.loads = convert_tables("load", table.load, |load| scenario.convert_load(load))?;
         let reads_traces = matches!(access, Access::Files(_));
@@ -233,6 +237,10 @@ impl Scenario {
         scenario.commands.sort_by_key(ScheduledCommand::get_start);
         scenario.events.sort_by_key(|event| event.at);
         scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();
+        if let Some(table) = table.random_faults {
+            let faults = scenario.draw_random_faults(table).map_err(|reason| format!("[random_faults]: {reason}"))?;
+            scenario.faults.extend(faults);
+        }
         scenario.faults.sort_by_key(|fault| fault.interval.start);
         end_faults_at_restarts(&mut scenario.faults);
         Ok(scenario)

@@ -5,6 +5,7 @@ mod events;
 mod faults;
 mod file;
 mod names;
+mod random_faults;
 
 pub use commands::ScheduledCommand;
 pub use file::{DEFAULT_CONTROLLER, ScenarioError};
@@ -54,6 +55,8 @@ pub struct Scenario {
     pub events: Vec<Event>,
     /// In order of their start.
     pub faults: Vec<Fault>,
+    /// Some of `faults` were drawn from the seed.
+    pub has_random_faults: bool,
 }
 
 /// Sorted loop ids, or `None` for all loops.

@@ -1,0 +1,96 @@
+//! What a run uses of this machine: CPU time, and memory over time.
+
+use crate::scenario::{Scenario, get_node_name};
+use anyhow::{Context, Result};
+use quorumloop_wire::{NodeId, Time};
+use std::path::Path;
+
+const MEMORY_FILE_NAME: &str = "memory.csv";
+/// Longer runs get samples that are further apart.
+const MEMORY_SAMPLE_COUNT_MAX: Time = 1000;
+
+/// The figures from time 0 on that a recording does not hold.
+pub struct Resources {
+    /// The mean number of workers in a poll that found work.
+    pub work_core_count: f64,
+    /// The share of the machine's CPU time in which a hypervisor ran something else.
+    pub stolen_ratio: f64,
+    pub memory: MemorySeries,
+}
+
+/// The resident size of each process over time.
+pub struct MemorySeries {
+    /// The nodes by id, then the launcher, which runs the checker.
+    pub process_names: Vec<String>,
+    /// The time from time 0, and the MiB of each process. One that is down has 0.
+    pub samples: Vec<(Time, Vec<f64>)>,
+    interval: Time,
+}
+
+impl MemorySeries {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let node_names = (0..scenario.get_node_count() as NodeId).map(get_node_name);
+        let process_names = node_names.chain(["launcher".into()]).collect();
+        Self { process_names, samples: Vec::new(), interval: scenario.duration / MEMORY_SAMPLE_COUNT_MAX }
+    }
+
+    pub(super) fn add_sample(&mut self, time: Time, node_memory_mib: impl Iterator<Item = f64>) -> Result<()> {
+        if time >= self.samples.len() as Time * self.interval {
+            let launcher = ProcessUsage::read_from_kernel(std::process::id())?;
+            self.samples.push((time, node_memory_mib.chain([launcher.memory_mib]).collect()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_to(&self, directory: &Path) -> Result<()> {
+        let header: String = self.process_names.iter().map(|name| format!(",{name}_mib")).collect();
+        let format_sample = |(time, sizes): &(Time, Vec<f64>)| {
+            let cells: String = sizes.iter().map(|mib| format!(",{mib:.2}")).collect();
+            format!("{:.1}{cells}\n", *time as f64 / 1e9)
+        };
+        let (path, rows) = (directory.join(MEMORY_FILE_NAME), self.samples.iter().map(format_sample));
+        std::fs::write(&path, format!("time_s{header}\n{}", String::from_iter(rows)))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+pub(super) struct ProcessUsage {
+    pub cpu_s: f64,
+    pub memory_mib: f64,
+}
+
+impl ProcessUsage {
+    pub fn read_from_kernel(pid: u32) -> Result<Self> {
+        let statistics = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let fields: Vec<&str> = statistics.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
+        // proc_pid_stat(5) numbers the fields from 1, and the first after the name is 3.
+        let get_field =
+            |number: usize| fields.get(number - 3).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0);
+        Ok(Self {
+            cpu_s: (get_field(14) + get_field(15)) / rustix::param::clock_ticks_per_second() as f64,
+            memory_mib: get_field(24) * rustix::param::page_size() as f64 / f64::from(1 << 20),
+        })
+    }
+}
+
+/// Clock ticks of all cores since the machine started.
+#[derive(Clone, Copy)]
+pub(super) struct MachineTime {
+    total_tick_count: u64,
+    stolen_tick_count: u64,
+}
+
+impl MachineTime {
+    /// Both counts are 0 where `/proc/stat` is hidden.
+    pub fn read_from_kernel() -> Self {
+        let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        // In proc_stat(5), the 8th number is the stolen time, and those after it are included in earlier ones.
+        let counts: Vec<u64> = statistics.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+        Self { total_tick_count: counts.iter().sum(), stolen_tick_count: counts.get(7).copied().unwrap_or(0) }
+    }
+
+    pub fn get_stolen_ratio(self, earlier: Self) -> f64 {
+        let total_tick_count = self.total_tick_count.saturating_sub(earlier.total_tick_count).max(1);
+        self.stolen_tick_count.saturating_sub(earlier.stolen_tick_count) as f64 / total_tick_count as f64
+    }
+}

@@ -1,0 +1,38 @@
+//! Past saturation the loops signal their misses, and they recover when the load drops.
+
+use crate::fixture::*;
+use quorumloop_engine::Record;
+use quorumloop_testbed::scenario::ACTUATOR_NODE;
+
+/// The periods that a loop may miss after a slow step or a late hop.
+const ASYNCHRONY_PERIODS: i64 = 24;
+
+#[test]
+fn the_loops_recover_from_a_load_beyond_their_workers() {
+    let liar = ["kind = 'equivocate', node = 'replica3'", "kind = 'false_output', node = 'replica3'"];
+    // The 2 workers of a replica have 4,000 us per period, and the 16 steps need 1.2, 4 and 12 times that.
+    for (step_us, faults) in [300, 1000, 3000].into_iter().flat_map(|step_us| [(step_us, NO_FAULT), (step_us, &liar)]) {
+        let load = format!("load = [{{at_ms=40, duration_ms=200, extra_step_us={step_us}}}]");
+        let run = Run::simulate(&format!("duration_ms = 400; loop_count = 16; {load}"), faults);
+        let load = run.report.timed_load.unwrap();
+        assert!(load.loop_period_count == 1600 && load.missed_count >= 1600 / 6, "{run}");
+        assert_eq!(load.missed_count + load.later_missed_count, run.report.missed_count, "{run}");
+        assert!(load.recovery_periods <= ASYNCHRONY_PERIODS, "{run}");
+        let last_missed_period = run.report.missed_periods.last().unwrap().period;
+        assert_eq!(load.recovery_periods, (last_missed_period - 119).max(0), "{run}");
+        let signals = run.get_records(ACTUATOR_NODE).filter_map(|(_, record)| match record {
+            Record::Missed { first_period, period_count, .. } if first_period >= run.first_period => Some(period_count),
+            _ => None,
+        });
+        assert_eq!(signals.sum::<i64>() as u64, run.report.missed_count, "{run}");
+    }
+}
+
+#[test]
+fn the_misses_of_an_overload_are_counted_beyond_the_listed_periods() {
+    let load = "load = [{at_ms=100, duration_ms=4400, extra_step_us=2500}]";
+    let run = Run::simulate(&format!("duration_ms = 4700; {load}"), NO_FAULT);
+    let load = run.report.timed_load.unwrap();
+    assert!(run.report.missed_periods.len() < 2200 && load.missed_count == 2200, "{run}");
+    assert_eq!(load.later_missed_count, run.report.missed_count - 2200, "{run}");
+}
