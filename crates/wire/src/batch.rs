@@ -113,7 +113,7 @@ impl<'a> Proof<'a> {
     /// Returns the root whose signature must verify, and leaves the nodes in `tree`.
     pub fn compute_root<'b>(
         &self,
-        statements: impl ExactSizeIterator<Item = &'b [u8]>,
+        statements: impl ExactSizeIterator<Item = &'b [u8]> + Clone,
         tree: &mut MerkleTree,
     ) -> Result<Root, DecodeError> {
         let digest = tree.compute_root(self.leaf_count.into(), self.first_index.into(), statements, self.path)?;

@@ -12,6 +12,7 @@ mod merkle;
 mod message;
 mod replica_set;
 mod sample;
+mod sha256;
 mod signing_key;
 mod status;
 mod value;

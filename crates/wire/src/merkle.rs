@@ -1,5 +1,6 @@
 //! Merkle trees with proofs for a range of leaves. The path of one leaf is the proof of a range of one.
 
+use crate::sha256::compute_digests;
 use crate::{BATCH_SIZE_MAX, DecodeError, Digest, Reader};
 use arrayvec::ArrayVec;
 use std::ops::Range;
@@ -59,34 +60,39 @@ impl MerkleTree {
         &mut self,
         leaf_count: usize,
         first_index: usize,
-        statements: impl ExactSizeIterator<Item = &'a [u8]>,
+        mut statements: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
         path: &[u8],
     ) -> Result<Digest, DecodeError> {
         let range = first_index..first_index + statements.len();
         DecodeError::check_field(leaf_count <= BATCH_SIZE_MAX, "leaf_count", leaf_count)?;
         DecodeError::check_field(!range.is_empty() && range.end <= leaf_count, "leaf_index", range.end)?;
+        let statement_size = statements.clone().map(<[u8]>::len).max().unwrap_or(0);
+        DecodeError::check_field(statement_size <= u8::MAX.into(), "statement_size", statement_size)?;
         self.leaf_count = leaf_count;
-        for (node, statement) in self.nodes[range.clone()].iter_mut().zip(statements) {
-            *node = Digest::compute(&[statement]);
-        }
+        compute_digests(&mut self.nodes[range.clone()], |_, message| {
+            message.set_parts(&[statements.next().expect("the range has the length of the statements")]);
+        });
         let mut path = Reader::new(path);
         let mut root_index = 0;
         for level in get_levels(leaf_count, range) {
             for index in level.get_siblings() {
                 self.nodes[index] = Digest(path.read_array()?);
             }
-            let parents = level.get_parent_level();
-            for parent in parents.range {
-                let left = level.offset + 2 * parent;
-                self.nodes[parents.offset + parent] = if left + 1 < parents.offset {
-                    Digest::compute(&[&INNER_NODE_PREFIX, &self.nodes[left].0, &self.nodes[left + 1].0])
-                } else {
-                    self.nodes[left]
-                };
-            }
-            root_index = parents.offset;
+            self.compute_parents(&level);
+            root_index = level.offset + level.node_count;
         }
         path.check_end().map(|()| self.nodes[root_index])
+    }
+
+    fn compute_parents(&mut self, level: &Level) {
+        let (children, parents) = self.nodes[level.offset..].split_at_mut(level.node_count);
+        let (pairs, unpaired) = children.as_chunks::<2>();
+        let Range { start, end } = level.get_parent_level().range;
+        compute_digests(&mut parents[start..end.min(pairs.len())], |index, message| {
+            let [left, right] = &pairs[start + index];
+            message.set_parts(&[&INNER_NODE_PREFIX, &left.0, &right.0]);
+        });
+        parents[pairs.len()..][..unpaired.len()].copy_from_slice(unpaired);
     }
 
     /// Returns the proof of `range`, which must lie within the statements given to [`Self::compute_root`].
@@ -114,6 +120,29 @@ mod tests {
                 assert_eq!(partial.get_path(end - 1..end), full.get_path(end - 1..end));
             }
         }
+    }
+
+    #[test]
+    fn the_root_follows_the_documented_construction() {
+        let statements: Vec<[u8; 2]> = (0..BATCH_SIZE_MAX as u8).map(|index| [1, index]).collect();
+        for leaf_count in 1..=BATCH_SIZE_MAX {
+            let leaves = statements[..leaf_count].iter().map(|statement| &statement[..]);
+            let mut level: Vec<_> = leaves.clone().map(|statement| Digest::compute(&[statement])).collect();
+            while level.len() > 1 {
+                let compute_parent = |nodes: &[Digest]| match nodes {
+                    [left, right] => Digest::compute(&[&[0], &left.0, &right.0]),
+                    _ => nodes[0],
+                };
+                level = level.chunks(2).map(compute_parent).collect();
+            }
+            assert_eq!(MerkleTree::default().compute_root(leaf_count, 0, leaves, &[]), Ok(level[0]));
+        }
+    }
+
+    #[test]
+    fn an_oversized_statement_is_rejected() {
+        let result = MerkleTree::default().compute_root(1, 0, [&[1; 400][..]].into_iter(), &[]);
+        assert_eq!(result, Err(DecodeError::InvalidField { name: "statement_size", value: 400 }));
     }
 
     #[test]
