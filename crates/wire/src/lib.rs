@@ -7,6 +7,7 @@ mod checkpoint;
 mod codec;
 mod datagram;
 mod digest;
+mod gmac;
 mod keys;
 mod merkle;
 mod message;

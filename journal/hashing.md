@@ -1,0 +1,39 @@
+# Hashing and authenticating short messages
+
+## Problem
+
+Per loop and period a replica hashes 3 frames, a leaf and a Merkle node, and computes the MAC of about 1.6 datagrams.
+With the libraries' general interfaces that is about 1 us of the 4 us that a loop may cost at 500 loops per worker. The
+messages are so short that the time is latency and call overhead, not throughput.
+
+All figures are medians in ns of 4,000 repetitions, old and new alternating in one process, on a loaded Zen 5 machine.
+
+## SHA-256
+
+| | `Sha256::new` | Padded in place | 16 messages per vector |
+|---|---|---|---|
+| Frame of 32 bytes (1 block) | 84 | 78 | 37 |
+| Frame of 64 bytes (2 blocks) | 142 | 131 | 58 |
+| Frame of 120 bytes (3 blocks) | 191 | 181 | 76 |
+| Tree of 50 statements | 7,681 | | 4,196 |
+| Tree of 128 statements | 19,779 | | 8,994 |
+
+I expected more of padding in place, and that the CPU would overlap consecutive blocks. It does not: a block takes about
+50 ns, alone or among independent ones. `sha2` and `aws-lc-rs` have no interface for several messages. So the rounds are
+written out for AVX-512, in safe Rust through `fearless_simd`. A vector costs as much as 6 or 7 single messages, so
+smaller groups, and CPUs without AVX-512, use the library.
+
+## GMAC
+
+| Payload | `aws-lc-rs` | `graviola` | `ghash` and `aes` | Stored powers |
+|---|---|---|---|---|
+| 100 bytes | 168 | 234 | 196 | 71 |
+| About 1,400 bytes | 283 | 316 | 780 | 128 |
+
+The two middle columns are from an earlier run, in which `aws-lc-rs` took 191 and 346. Over half of its time does not
+depend on the size: it clears and copies a context, and the last block and the size block each wait for a reduction.
+With all 92 powers of the hash key stored (1.5 kB per key), the products are independent and are reduced once. AES is
+still the library's. A test compares the tags with the library's for every size, and CPUs without AVX-512 use the library.
+
+Sharing work between the 4 recipients of a sensor's datagram is not possible, because each link has its own hash key.
+The padding and the header are under 100 bytes per datagram and were left as they are.
