@@ -16,7 +16,6 @@ fn every_family_passes_its_first_seeds() {
         );
         assert_eq!(summary.case_count, SEED_COUNT);
         assert!(summary.rejoin_periods_max > 0, "no fault of {family:?} made a replica rejoin");
-        let is_within_limit = matches!(family, Family::SingleFault | Family::FaultPerLoop);
-        assert_eq!(summary.missed_count == 0, is_within_limit, "{family:?}");
+        assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}");
     }
 }

@@ -27,6 +27,14 @@ pub enum Family {
     Devices,
     /// A clock step on one replica, while another is stopped.
     Clock,
+    /// As `single-fault`, with frames that take up a sensor delay. No deadline may be missed.
+    SensorDelay,
+}
+
+impl Family {
+    pub fn is_within_fault_limit(self) -> bool {
+        matches!(self, Self::SingleFault | Self::FaultPerLoop | Self::SensorDelay)
+    }
 }
 
 pub struct Case {
@@ -40,6 +48,7 @@ struct Generator {
     random: Random,
     loop_count: usize,
     worker_count: usize,
+    sensor_delay_us: i64,
     faults: Vec<String>,
     loads: Vec<String>,
     /// Fault-free periods at the start. All other periods of the generator count from their end.
@@ -61,8 +70,9 @@ impl Case {
             Family::Liar => generator.add_liar(),
             Family::Devices => generator.add_device_faults(),
             Family::Clock => generator.add_clock_faults(),
+            Family::SensorDelay => generator.add_sensor_delay(),
         }
-        let is_within_limit = matches!(family, Family::SingleFault | Family::FaultPerLoop);
+        let is_within_limit = family.is_within_fault_limit();
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
         generator.add_source_faults(recovered_period);
         generator.add_tight_timing();
@@ -78,7 +88,16 @@ impl Generator {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = if random.draw_chance(4) { random.draw_item(&[16, 64]) } else { few_loops };
         let worker_count = random.draw_item(&[1, 2, 2, 3]);
-        Self { random, loop_count, worker_count, faults: Vec::new(), loads: Vec::new(), lead_periods: 0, end_period: 0 }
+        Self {
+            random,
+            loop_count,
+            worker_count,
+            sensor_delay_us: 0,
+            faults: Vec::new(),
+            loads: Vec::new(),
+            lead_periods: 0,
+            end_period: 0,
+        }
     }
 
     /// Uses up the slack that the promises leave: hops near the delay bound, and a step that barely fits.
@@ -91,7 +110,8 @@ impl Generator {
             self.faults.push(format!("kind = 'link', {key} = {}", self.random.draw_number(50..=100)));
         }
         if self.worker_count > 1 && self.random.draw_chance(30) {
-            self.loads.insert(0, format!("loops = [0], extra_step_us = {}", self.random.draw_number(20..=390)));
+            let extra_step_us = (self.random.draw_number(20..=390) - self.sensor_delay_us).max(0);
+            self.loads.insert(0, format!("loops = [0], extra_step_us = {extra_step_us}"));
         }
     }
 
@@ -146,6 +166,13 @@ impl Generator {
             let (kind, replica) = (self.random.draw_item(&["full_disk", "slow_disk"]), self.draw_replicas()[0]);
             self.add_fault(0..20, |_| format!("kind = '{kind}', node = {}", format_replica(replica)));
         }
+    }
+
+    fn add_sensor_delay(&mut self) {
+        self.sensor_delay_us = self.random.draw_item(&[70, 200, 330, 400]);
+        let key = self.random.draw_item(&["delay_us", "jitter_us"]);
+        self.faults.push(format!("kind = 'link', from = ['sensors'], {key} = {}", self.sensor_delay_us));
+        self.add_single_faults();
     }
 
     fn add_faults_per_loop(&mut self) {
@@ -228,6 +255,7 @@ impl Generator {
             ("duration_ms", (period_count * PERIOD_US / 1000).to_string()),
             ("loop_count", self.loop_count.to_string()),
             ("worker_count", self.worker_count.to_string()),
+            ("sensor_delay_us", self.sensor_delay_us.to_string()),
             ("controller", random.draw_item(&["'droop'", "'droop'", "'inverter'"]).into()),
             ("execution", random.draw_item(&["'eager'", "'eager'", "'eager'", "'sequential'"]).into()),
             ("early_votes", random.draw_chance(50).to_string()),

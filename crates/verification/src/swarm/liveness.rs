@@ -146,7 +146,8 @@ impl<'a> LivenessChecker<'a> {
         let schedule = self.schedule;
         let (tick, is_consistent) =
             (schedule.settings.timing.get_tick(period), schedule.scenario.has_consistent_sources);
-        let decision_delay_max = if is_consistent { 3 * HOP } else { 7 * HOP };
+        let decision_delay_max =
+            schedule.settings.timing.sensor_delay_ns + if is_consistent { 3 * HOP } else { 7 * HOP };
         for replica in correct.iter() {
             let output = record.outputs[replica].filter(|output| output.decided_at - tick <= decision_delay_max);
             let Some(output) = output else {

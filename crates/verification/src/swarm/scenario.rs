@@ -77,6 +77,8 @@ pub struct Scenario {
     pub node_fault: NodeFault,
     /// Each source sends all replicas the same frame in time, or nothing.
     pub has_consistent_sources: bool,
+    /// Sources send at any time within a sensor delay above 0.
+    pub has_sensor_delay: bool,
     /// Faults start within at most this many periods.
     pub onset_periods: Period,
     /// Network faults, pauses and clock steps continue for this many periods after the onset.
@@ -155,6 +157,10 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("repair", Byzantine, Net::None, Node::Repair, 12, 12, Recovers(150)),
         ("repair-async", Byzantine, Net::Asynchrony, Node::Repair, 12, 12, Recovers(150)),
         ("actuator", Byzantine, Net::None, Node::Actuator, 150, 0, Recovers(150)),
+        ("delayed-sync-consistent", Byzantine, Net::None, Node::None, 1, 0, Masked),
+        ("delayed-sync", Byzantine, Net::None, Node::None, 1, 0, Masked),
+        ("delayed-restart", CORRECT, Net::None, Node::Restarts(1, 1), 40, 0, Masked),
+        ("delayed-async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11)),
     ];
     let mut rows = rows.map(|row| (row.0.to_string(), row.1, row.2, row.3, row.4, row.5, row.6)).to_vec();
     let outages = [
@@ -175,6 +181,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
+            has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,
         }
     });

@@ -87,7 +87,11 @@ impl<'a> Schedule<'a> {
         let has_command = source_count > 1 && !scenario.has_consistent_sources && random.draw_chance(25);
         let sensor_count = source_count - usize::from(has_command);
         let mut early_random = Random::new(!seed);
-        let settings = draw_settings(source_count, sensor_count, early_random.draw_chance(50), random);
+        let mut settings = draw_settings(source_count, sensor_count, early_random.draw_chance(50), random);
+        if scenario.has_sensor_delay {
+            settings.timing.sensor_delay_ns = random.draw_item(&[HOP / 3, HOP, 2 * HOP, 9 * HOP / 2]);
+            settings.timing.period_ns += settings.timing.sensor_delay_ns;
+        }
         let timing = settings.timing;
         let offset_max = match scenario.node_fault {
             NodeFault::ClockSkew => random.draw_item(&[2, 8, 24]) * HOP,
@@ -108,7 +112,7 @@ impl<'a> Schedule<'a> {
             source_count,
             sensor_count,
             checkpoint_phase: random.draw_number(0..=15),
-            step_duration_max: random.draw_item(&[1, timing.period_ns - 8 * HOP - 1]),
+            step_duration_max: random.draw_item(&[1, timing.get_sensor_delay_max() - timing.sensor_delay_ns - 1]),
             clock_offsets: std::array::from_fn(|_| random.draw_number(0..=offset_max)),
             roles,
             first_period,

@@ -30,6 +30,14 @@ impl<'a> Sensors<'a> {
         Self { schedule, fault_percent, fixed_seed: random.draw_chance(40).then(|| random.draw_seed()), random }
     }
 
+    /// Returns how long after the tick one frame is sent to one replica.
+    pub fn draw_send_delay(&mut self) -> Time {
+        match self.schedule.settings.timing.sensor_delay_ns {
+            0 => 0,
+            delay_max => self.random.draw_number(-delay_max..=2 * delay_max).clamp(0, delay_max),
+        }
+    }
+
     pub fn draw_frames(&mut self) -> PeriodFrames {
         let random = &mut Random::new(self.fixed_seed.unwrap_or_else(|| self.random.draw_seed()));
         let mut frames = PeriodFrames::default();

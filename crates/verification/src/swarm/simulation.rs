@@ -169,7 +169,8 @@ impl<'a> Simulation<'a> {
             for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
                 let sample = Sample { loop_id: LOOP_ID, period, source, values: get_readings(frame.variant) };
                 let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
-                self.send_packet(replica, &packet, frame.lateness);
+                let delay = self.sensors.draw_send_delay() + frame.lateness;
+                self.send_packet(replica, &packet, delay);
             }
         }
         if period < self.schedule.first_period + 2 {

@@ -4,6 +4,7 @@ use crate::random::Random;
 use crate::swarm::packet::Class;
 use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::STALL_PERIODS;
+use quorumloop_protocol::Timing;
 use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 
@@ -46,24 +47,24 @@ pub struct Strategy {
 }
 
 /// Mostly at or just beside a multiple of Δ, where every timer expires.
-fn draw_phase(period_ns: Time, random: &mut Random) -> Time {
+fn draw_phase(timing: Timing, random: &mut Random) -> Time {
     if random.draw_chance(25) {
-        return random.draw_number(0..=period_ns - 1);
+        return random.draw_number(0..=timing.period_ns - 1);
     }
-    let boundaries = [0, 0, HOP, HOP, 2 * HOP, 3 * HOP, 4 * HOP, 5 * HOP, 6 * HOP, 7 * HOP, -HOP, -HOP, -2 * HOP];
+    let hop_counts = [0, 0, 1, 1, 2, 3, 4, 5, 6, 7, -1, -1, -2];
     let margin = random.draw_item(&[-HOP / 2, -HOP / 8, -2, -1, 0, 1, HOP / 8]);
-    (random.draw_item(&boundaries) + margin).rem_euclid(period_ns)
+    (timing.get_hop_time(0, random.draw_item(&hop_counts)) + margin).rem_euclid(timing.period_ns)
 }
 
 impl Strategy {
     pub fn draw(schedule: &Schedule, peers: [usize; 3], random: &mut Random) -> Self {
-        let period_ns = schedule.get_period_ns();
+        let timing = schedule.settings.timing;
         let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [0, 30, 100], [20, 50, 80], [100; 3]]);
         let mut strategy = Self {
             reactions: Class::ALL
                 .map(|_| [(); _].map(|()| Reaction { percent: random.draw_item(&percents), phase: None })),
             echo_percent: random.draw_item(&[30, 70, 100, 100]),
-            delay_max: random.draw_item(&[1, 1, HOP, 3 * HOP, period_ns]),
+            delay_max: random.draw_item(&[1, 1, HOP, 3 * HOP, timing.period_ns]),
             periodic_forgeries: Vec::new(),
             noise_percent: random.draw_item(&[0, 0, 0, 5, 25, 80]),
             voting_percents: [100; _],
@@ -75,7 +76,7 @@ impl Strategy {
         for _ in 0..random.draw_item(&[0, 1, 2, 3, 4, 6, 12]) {
             let class = random.draw_item(&Class::ALL[..=Class::Relay as usize]);
             let class = random.draw_item(&[class, class, Class::Observation, Class::Commit]);
-            let (phase, seed) = (draw_phase(period_ns, random), random.draw_seed());
+            let (phase, seed) = (draw_phase(timing, random), random.draw_seed());
             let recipients = peers.into_iter().filter(|_| random.draw_chance(55));
             strategy.periodic_forgeries.extend(recipients.map(|recipient| PeriodicForgery {
                 class,
@@ -86,7 +87,7 @@ impl Strategy {
             }));
         }
         if random.draw_chance(35) {
-            strategy.select_timing_attack(period_ns, random);
+            strategy.select_timing_attack(timing, random);
         }
         if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
         {
@@ -96,14 +97,14 @@ impl Strategy {
     }
 
     /// Completes quorums with true votes, but for chosen replicas and at chosen instants, and sends little else.
-    fn select_timing_attack(&mut self, period_ns: Time, random: &mut Random) {
+    fn select_timing_attack(&mut self, timing: Timing, random: &mut Random) {
         self.periodic_forgeries.truncate(random.draw_item(&[0, 0, 1, 3]));
         (self.reactions, self.noise_percent, self.echo_percent, self.delay_max) = (Default::default(), 0, 100, 1);
         let excluded_replica = random.draw_index(REPLICA_COUNT);
         for class in [Class::Observation, Class::Prepare, Class::Commit, Class::Status, Class::Relay, Class::Signature]
         {
             let is_used = matches!(class, Class::Observation | Class::Commit) || random.draw_chance(50);
-            let phases = [None, Some(draw_phase(period_ns, random)), Some(draw_phase(period_ns, random))];
+            let phases = [None, Some(draw_phase(timing, random)), Some(draw_phase(timing, random))];
             let usual_phase = random.draw_item(&phases);
             for (recipient, reaction) in self.reactions[class as usize].iter_mut().enumerate() {
                 let is_served = is_used && random.draw_chance(if recipient == excluded_replica { 10 } else { 95 });
