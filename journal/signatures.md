@@ -20,6 +20,19 @@ The cost is 660 kB and about a millisecond per key, in actuator nodes only. The 
 test compares them on keys and commitments with small-order components and on non-canonical scalars, and the checker
 verifies every run's votes again with other code.
 
+## Eight additions at once
+
+The 64 additions are independent, and `curve25519-dalek` uses vectors only inside its own multiplications. With the
+52-bit multiplier of AVX-512 they become 7 additions of 8 lanes and 3 across the lanes. The final inversion is
+`crypto-bigint`'s, in variable time. One verification went from 20.5 to 9.2 us (medians of 4,000, old and new alternating
+in one process on a loaded machine), and an actuator does two or three in a row. The price is 200 lines of our own curve
+arithmetic, on public inputs only. Tests compare it with the library's on every table entry and at the bounds of the
+limbs. CPUs without AVX-512 keep the former path.
+
+Signing takes 9 to 12 us and is unchanged. Computing its nonce and commitment ahead of time would remove nearly all of
+that from the path. It was not built: the nonce would no longer follow from the message, so a restored snapshot of a
+virtual machine could use one twice and disclose the key.
+
 ## Flush granularity
 
 Outputs wait only for quick steps that are already decided, for at most Δ/2, so a shard usually signs once per period.
