@@ -26,10 +26,23 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-const FAULTS: [(&str, &str); 7] = [
+/// Casts no vote that proves it faulty, so it is never a suspect and every slot stays contested.
+const QUIET_LIAR: &str = r#"
+[[fault]]
+kind = "equivocate"
+node = "replica3"
+withholds_commits = true
+
+[[fault]]
+kind = "false_output"
+node = "replica3"
+"#;
+
+const FAULTS: [(&str, &str); 8] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
     ("liar", LIAR),
+    ("quiet-liar", QUIET_LIAR),
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
     ("pause", "[[fault]]\nkind = 'pause'\nnode = 'replica3'\nat_ms = 0.7\nduration_ms = 300\nrepeat_ms = 1000.3\n"),

@@ -42,14 +42,17 @@ impl Equivocator {
         {
             return;
         }
-        let variant_count = outgoing.active.get_kinds(loop_id).find_map(|kind| match kind {
-            FaultKind::Equivocate { variant_count } => Some(*variant_count as u16),
+        let parameters = outgoing.active.get_kinds(loop_id).find_map(|kind| match kind {
+            &FaultKind::Equivocate { variant_count, withholds_commits } => {
+                Some((variant_count as u16, withholds_commits))
+            }
             _ => None,
         });
-        let Some(variant_count) = variant_count else { return outgoing.push_message(message) };
+        let Some((variant_count, withholds_commits)) = parameters else { return outgoing.push_message(message) };
         let claim = self.claims.get(&(loop_id, outgoing.peer)).copied().unwrap_or_default();
         let body = match message.body {
             Body::Observation(input) => return self.send_variants(message, &input, variant_count, outgoing),
+            Body::Commit(..) | Body::Decided(_) | Body::Logged(_) if withholds_commits => return,
             Body::Logged(input) => {
                 return alter_input(&input, u16::MAX, |altered| {
                     outgoing.push_message(&Message { body: Body::Logged(altered), ..*message })

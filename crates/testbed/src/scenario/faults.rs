@@ -62,6 +62,7 @@ pub struct FaultTable {
     offset_us: Option<f64>,
     interval_periods: Option<i64>,
     variant_count: Option<u32>,
+    withholds_commits: Option<bool>,
     rate_per_s: Option<f64>,
 }
 
@@ -161,6 +162,7 @@ impl Scenario {
             }
             KindName::Equivocate => FaultKind::Equivocate {
                 variant_count: check_range("variant_count", table.variant_count.take().unwrap_or(3), 1..=1024)?,
+                withholds_commits: table.withholds_commits.take().unwrap_or(false),
             },
             KindName::Flood => FaultKind::Flood {
                 rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(100e3), 1.0..=10e6)?,

@@ -118,6 +118,8 @@ pub enum FaultKind {
     SlowDisk(Time),
     Equivocate {
         variant_count: u32,
+        /// Sends no `COMMIT` and no `DECIDED`, which are the votes that can prove a replica faulty.
+        withholds_commits: bool,
     },
     Withhold,
     /// Each message reaches each peer at once, just before one of its timeouts, or just after.

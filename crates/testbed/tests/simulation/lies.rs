@@ -52,6 +52,19 @@ fn equivocation_is_masked() {
 }
 
 #[test]
+fn equivocation_without_commits_contests_every_slot_and_is_masked() {
+    let run = simulate_lies(&["kind = 'equivocate', node = 'replica0', withholds_commits = true"]);
+    assert_eq!(get_equivocated_loops(&run, 0), [0, 1, 2, 3]);
+    let count_messages = |replica, is_match: fn(Body) -> bool| {
+        let messages = run.get_messages(replica).filter(|(delivery, _)| delivery.arrived_at > PERIOD_NS);
+        messages.filter(|(_, message)| is_match(message.body)).count()
+    };
+    assert_eq!(count_messages(0, |body| matches!(body, Body::Commit(..) | Body::Decided(_) | Body::Logged(_))), 0);
+    // 99 periods, 4 loops, 3 peers.
+    assert!(count_messages(1, |body| body == Body::Contested) >= 99 * 4 * 3, "{run}");
+}
+
+#[test]
 fn false_outputs_are_masked_even_under_other_replicas_names() {
     let run = simulate_lies(&["kind = 'false_output', node = 'replica1'"]);
     let votes = get_votes(&run, 1);

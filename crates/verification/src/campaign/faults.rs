@@ -11,7 +11,10 @@ pub fn format_replica(replica: usize) -> String {
 /// A fault that only lies, and that `loops` can restrict.
 pub fn draw_loop_lie(random: &mut Random, node: &str) -> String {
     let kind = match random.draw_index(6) {
-        0 | 1 => format!("'equivocate', variant_count = {}", random.draw_item(&[1, 2, 3, 3, 7, 64])),
+        choice @ (0 | 1) => {
+            let variant_count = random.draw_item(&[1, 2, 3, 3, 7, 64]);
+            format!("'equivocate', variant_count = {variant_count}, withholds_commits = {}", choice == 1)
+        }
         2 => "'withhold'".into(),
         3 => "'false_output'".into(),
         4 => "'false_checkpoint'".into(),
