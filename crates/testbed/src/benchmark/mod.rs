@@ -45,7 +45,7 @@ struct ProbeResult {
     coinciding_miss_count: u64,
 }
 
-/// Runs one scenario per site, all at once.
+/// Runs one scenario per site, all at once. Each is planned for an equal share of the cores.
 pub fn measure_case(
     case_name: &str,
     scenarios: &[Scenario],
@@ -55,7 +55,7 @@ pub fn measure_case(
 ) -> Result<Measurement> {
     let measure_site = |index: usize, scenario| {
         let directory = if scenarios.len() == 1 { directory.into() } else { directory.join(format!("site{index}")) };
-        measure_scenario(scenario, registry, &directory, is_interrupted)
+        measure_scenario(scenario, count_cores() / scenarios.len(), registry, &directory, is_interrupted)
     };
     let (sites, probes): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let sites = scenarios.iter().enumerate();
@@ -72,11 +72,12 @@ pub fn measure_case(
 
 fn measure_scenario(
     scenario: &Scenario,
+    core_count: usize,
     registry: &Registry,
     directory: &Path,
     is_interrupted: &AtomicBool,
 ) -> Result<(RunResult, Option<ProbeResult>)> {
-    let plan = Plan { reports_scheduling: false, ..Plan::new(scenario, count_cores()) };
+    let plan = Plan { reports_scheduling: false, ..Plan::new(scenario, core_count) };
     let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_CORE));
     let has_probe = plan.polling == Polling::Busy && plan.total_worker_count + checker_core_count < plan.core_count;
     let (is_finished, mut origin) = (AtomicBool::new(false), None);

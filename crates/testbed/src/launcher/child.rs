@@ -72,7 +72,8 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     let workers =
         assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
     let workers = workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect();
-    let scheduling = Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: false };
+    let scheduling =
+        Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: launch.plan.is_real_time };
     // All nodes have the same scheduling, so the first process of one reports it.
     let reports_scheduling = launch.plan.reports_scheduling && node_id == ACTUATOR_NODE && origin().is_none();
     let inject_disk_fault = move || {

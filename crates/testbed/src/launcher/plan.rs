@@ -1,6 +1,6 @@
 //! Fits a scenario to this machine's cores.
 
-use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
+use crate::scenario::{ACTUATOR_NODE, FaultKind, SENSOR_NODE, Scenario};
 use quorumloop_node::Polling;
 use quorumloop_wire::{NodeId, REPLICA_COUNT};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ const LOOP_COUNT_PER_REPLICA_WORKER: usize = 100;
 const LOOP_COUNT_PER_DEVICE_WORKER: usize = 500;
 /// If the cores do not suffice, the sensor node and the actuator node each keep one in this many.
 const DEVICE_CORE_DIVISOR: usize = 7;
+/// The loops at 500 Hz that sleeping workers can run on each core with time to spare.
+const LOOP_COUNT_PER_SHARED_CORE: usize = 4;
 /// The loops of the built-in scenario on a machine with enough cores.
 pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
@@ -25,6 +27,9 @@ pub struct Plan {
     /// Of all nodes together.
     pub total_worker_count: usize,
     pub polling: Polling,
+    /// Sleeping workers get real-time priority where that is permitted, as in a deployment. Otherwise, beside other
+    /// busy processes, the waits for a core on a period's 5 wake-ups can add up to more than the period.
+    pub is_real_time: bool,
     /// Print the scheduling policy in effect to standard error.
     pub reports_scheduling: bool,
 }
@@ -32,7 +37,7 @@ pub struct Plan {
 /// The loops of the built-in scenario that `core_count` cores can run in time.
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
-        0 => 4 * core_count,
+        0 => LOOP_COUNT_PER_SHARED_CORE * core_count,
         worker_count => (100 * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
@@ -40,6 +45,17 @@ pub fn get_default_loop_count(core_count: usize) -> usize {
 /// The workers that a node with `loop_count` loops can use. Even one loop has two, so that one can take over.
 fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usize {
     loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(loop_count_per_worker))
+}
+
+/// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
+fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
+    let has_flood = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. }));
+    let step_rate_hz = scenario.loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
+    !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
+}
+
+fn has_slow_steps(scenario: &Scenario) -> bool {
+    scenario.loads.iter().any(|load| load.extra_step_time > 0)
 }
 
 impl Plan {
@@ -56,10 +72,9 @@ impl Plan {
         let replica_worker_count = scenario.worker_count.unwrap_or_else(|| {
             let loop_count = (scenario.loop_count * REPLICA_COUNT).div_ceil(node_count);
             // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
-            let has_slow_steps = scenario.loads.iter().any(|load| load.extra_step_time > 0);
             count_useful_workers(loop_count, LOOP_COUNT_PER_REPLICA_WORKER)
                 .min(available_count.saturating_sub(device_core_count) / node_count)
-                .max(1 + usize::from(has_slow_steps))
+                .max(1 + usize::from(has_slow_steps(scenario)))
         });
         let [sensor_worker_count, actuator_worker_count] = count_device_workers(
             (available_count.saturating_sub(node_count * replica_worker_count) / 2)
@@ -77,6 +92,7 @@ impl Plan {
             actuator_worker_count,
             total_worker_count,
             polling,
+            is_real_time: polling == Polling::Sleep && is_light_load(scenario, core_count),
             reports_scheduling: true,
         }
     }

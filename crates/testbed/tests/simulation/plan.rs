@@ -50,3 +50,17 @@ fn every_replica_worker_has_the_same_shard_count() {
         }
     }
 }
+
+#[test]
+fn only_a_load_that_cannot_saturate_the_cores_gets_real_time_priority() {
+    for (text, expected) in [
+        ("loop_count = 8", true),
+        ("loop_count = 9", false),
+        ("loop_count = 40\nperiod_us = 10000", true),
+        ("loop_count = 1\npolling = 'hybrid'", false),
+        ("loop_count = 1\n[[load]]\nextra_step_us = 100", false),
+        ("loop_count = 1\n[[fault]]\nkind = 'flood'\nnode = 'replica0'", false),
+    ] {
+        assert_eq!(Plan::new(&parse_scenario(text), 2).is_real_time, expected, "{text}");
+    }
+}
