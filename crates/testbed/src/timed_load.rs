@@ -12,6 +12,8 @@ pub struct TimedLoad {
     pub loop_period_count: u64,
     pub missed_count: u64,
     pub later_missed_count: u64,
+    /// From the end of the load to the first period without a miss; `None` if the report shows no such period.
+    pub resumption_periods: Option<Period>,
     /// From the end of the load to the end of the last missed period, whatever its cause; 0 if none is later.
     pub recovery_periods: Period,
 }
@@ -30,9 +32,17 @@ impl TimedLoad {
             loop_period_count: (end - start) as u64 * report.loop_count as u64,
             missed_count: count_misses_from(start) - count_misses_from(end),
             later_missed_count: count_misses_from(end),
+            resumption_periods: find_period_without_miss(report, end).map(|period| period - end),
             recovery_periods: misses.last().map_or(0, |(period, _)| (period + 1 - end).max(0)),
         })
     }
+}
+
+fn find_period_without_miss(report: &Report, first_period: Period) -> Option<Period> {
+    let listed = &report.missed_periods;
+    let is_list_complete = listed.iter().map(|missed| missed.loop_count).sum::<u64>() == report.missed_count;
+    let known_until = if is_list_complete { report.period_count } else { listed.last()?.period };
+    (first_period..known_until).find(|period| listed.binary_search_by_key(period, |missed| missed.period).is_err())
 }
 
 /// Returns periods with their miss counts, in order. A report lists only the first missed periods, so each further miss
@@ -52,10 +62,13 @@ fn list_misses(scenario: &Scenario, report: &Report) -> Vec<(Period, u64)> {
 
 impl fmt::Display for TimedLoad {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { loop_period_count, missed_count, later_missed_count, recovery_periods } = self;
+        let Self { loop_period_count, missed_count, later_missed_count, resumption_periods, recovery_periods } = self;
         write!(formatter, "{missed_count} of {loop_period_count} missed under it, {later_missed_count} later")?;
         if *later_missed_count > 0 {
             write!(formatter, ", the last {recovery_periods} periods after its end")?;
+            if let Some(period_count) = resumption_periods {
+                write!(formatter, "; a period without a miss after {period_count}")?;
+            }
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ fn the_loops_recover_from_a_load_beyond_their_workers() {
         assert!(load.recovery_periods <= ASYNCHRONY_PERIODS, "{run}");
         let last_missed_period = run.report.missed_periods.last().unwrap().period;
         assert_eq!(load.recovery_periods, (last_missed_period - 119).max(0), "{run}");
+        assert!(load.resumption_periods.is_some_and(|periods| periods <= load.recovery_periods), "{run}");
         let signals = run.get_records(ACTUATOR_NODE).filter_map(|(_, record)| match record {
             Record::Missed { first_period, period_count, .. } if first_period >= run.first_period => Some(period_count),
             _ => None,
@@ -34,5 +35,6 @@ fn the_misses_of_an_overload_are_counted_beyond_the_listed_periods() {
     let run = Run::simulate(&format!("duration_ms = 4700; {load}"), NO_FAULT);
     let load = run.report.timed_load.unwrap();
     assert!(run.report.missed_periods.len() < 2200 && load.missed_count == 2200, "{run}");
+    assert_eq!(load.resumption_periods, None, "{run}");
     assert_eq!(load.later_missed_count, run.report.missed_count - 2200, "{run}");
 }
