@@ -2,7 +2,7 @@
 //!
 //! A worker never waits for that thread, and while there is no command a visit reads only two fields.
 
-use crate::replica::VisitEffects;
+use crate::replica::{LoopSet, VisitEffects};
 use crate::{Cluster, Node, Role, Shard};
 use quorumloop_controller::{AcceptedCommand, COMMAND_SOURCE, Command};
 use quorumloop_protocol::{Clock, Replica};
@@ -96,14 +96,14 @@ impl CommandOffers {
     }
 
     /// Answers requests, and adds each due command to the local value of the current period. Call it before the rules.
-    /// Returns the mask of the replicas that got input.
+    /// Returns the loops that got input.
     #[cold]
-    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> u128 {
+    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> LoopSet {
         let period = self.cluster.settings.timing.get_period(clock.now);
         if self.mailbox.request_count.load(Relaxed) == 0 && self.offered_period == Some(period) {
-            return 0;
+            return LoopSet::EMPTY;
         }
-        let mut offered_loops = 0;
+        let mut offered_loops = LoopSet::EMPTY;
         for (index, (replica, pending)) in replicas.iter_mut().zip(&mut self.pending).enumerate() {
             let has_request = &self.mailbox.has_request[index];
             let mut exchange = has_request.load(Relaxed).then(|| self.mailbox.exchanges[index].try_lock()).flatten();
@@ -126,7 +126,7 @@ impl CommandOffers {
                 replica.set_clock(clock, effects);
                 // A verified command fits the layout, and the period is the current one.
                 _ = replica.store_frame(period, COMMAND_SOURCE, values);
-                offered_loops |= 1 << index;
+                offered_loops.add_member(index);
             }
         }
         self.offered_period = self.pending.iter().any(Option::is_some).then_some(period);

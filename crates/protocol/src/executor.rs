@@ -1,6 +1,7 @@
 //! The replicated state, and the competing executions of the next slot.
 
 use crate::frames::InputBuffer;
+use crate::memory::allocate_interleaved;
 use crate::{Priority, Settings, allocate_bytes};
 use quorumloop_wire::{CheckpointId, Input, LoopId, Period, Value};
 
@@ -86,7 +87,7 @@ pub struct Executor {
     pub period: Period,
     current: StepResult,
     /// One more than the candidate limit, for a decided value that was not a candidate.
-    candidates: Box<[Candidate]>,
+    candidates: Box<[Box<Candidate>]>,
     candidate_count: usize,
     /// Index of the decided value in `candidates`, and whether it was there before the decision.
     decided: Option<(usize, bool)>,
@@ -94,18 +95,23 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(settings: &Settings) -> Self {
-        let (value, result) = (Value::default(), StepResult::new(settings));
-        let candidate = Candidate { id: 0, value, priority: Priority::Decided, progress: Progress::Queued, result };
-        Self {
+    /// Returns an executor for each of `loop_count` loops.
+    pub fn create_for_loops(settings: &Settings, loop_count: usize) -> Vec<Self> {
+        let create_candidate = || {
+            let (value, result) = (Value::default(), StepResult::new(settings));
+            Box::new(Candidate { id: 0, value, priority: Priority::Decided, progress: Progress::Queued, result })
+        };
+        let create_executor = |candidates: Vec<_>| Self {
             position: CheckpointId::default(),
             period: 0,
             current: StepResult::new(settings),
-            candidates: vec![candidate; settings.candidate_limit + 1].into(),
+            candidates: candidates.into(),
             candidate_count: 0,
             decided: None,
             last_candidate_id: 0,
-        }
+        };
+        let loops = allocate_interleaved(loop_count, settings.candidate_limit + 1, create_candidate);
+        loops.into_iter().map(create_executor).collect()
     }
 
     pub fn get_state(&self) -> &[u8] {
@@ -122,7 +128,7 @@ impl Executor {
         self.current.state.copy_from_slice(state);
     }
 
-    fn get_candidates(&self) -> &[Candidate] {
+    fn get_candidates(&self) -> &[Box<Candidate>] {
         &self.candidates[..self.candidate_count]
     }
 
@@ -195,8 +201,11 @@ impl Executor {
     #[inline]
     fn find_waiting_index(&self) -> Option<usize> {
         let indexes = self.decided.map_or(0..self.candidate_count, |(index, _)| index..index + 1);
-        let waiting = indexes.filter(|&i| matches!(self.candidates[i].progress, Progress::Queued | Progress::Overdue));
-        waiting.rev().max_by_key(|&index| self.candidates[index].priority)
+        let is_waiting = |&i: &usize| matches!(self.candidates[i].progress, Progress::Queued | Progress::Overdue);
+        if indexes.len() <= 1 {
+            return indexes.into_iter().find(is_waiting);
+        }
+        indexes.filter(is_waiting).rev().max_by_key(|&index| self.candidates[index].priority)
     }
 
     #[inline]
@@ -204,15 +213,15 @@ impl Executor {
         self.find_waiting_index().map(|index| self.candidates[index].priority)
     }
 
-    /// Copies the best waiting step into `job`. `find_input` returns the readings of its value.
+    /// Copies the best waiting step into `job`. `write_input` supplies the readings of its value.
     #[inline]
-    pub fn claim_step<'a>(&mut self, job: &mut StepJob, find_input: impl FnOnce(&Value) -> Input<'a>) -> bool {
+    pub fn claim_step(&mut self, job: &mut StepJob, write_input: impl FnOnce(&Value, &mut InputBuffer)) -> bool {
         let Some(index) = self.find_waiting_index() else { return false };
         let candidate = &mut self.candidates[index];
         candidate.progress = Progress::Running;
         (job.candidate_id, job.priority, job.has_failed) = (candidate.id, candidate.priority, false);
         (job.previous_period, job.is_state_lost) = (self.period, self.position.slot == 0);
-        job.input.set_input(&find_input(&candidate.value));
+        write_input(&candidate.value, &mut job.input);
         job.result.state.copy_from_slice(&self.current.state);
         true
     }

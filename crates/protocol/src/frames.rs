@@ -1,5 +1,6 @@
 //! Storage of sensor readings: by period as received from the sources, and by digest within a slot.
 
+use crate::memory::allocate_interleaved;
 use crate::{Rejection, allocate_bytes};
 use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, Value};
 use std::ops::Range;
@@ -26,6 +27,15 @@ impl FrameLayout {
 
     pub fn get_total_size(&self) -> usize {
         self.offsets[SOURCE_COUNT_MAX].into()
+    }
+
+    /// True if `value` has a frame of every sensor.
+    pub fn is_complete(&self, value: &Value) -> bool {
+        value
+            .frames
+            .iter()
+            .enumerate()
+            .all(|(source, digest)| self.required_sources >> source & 1 == 0 || !digest.is_absent())
     }
 
     #[inline]
@@ -74,6 +84,12 @@ impl InputBuffer {
     }
 
     #[inline]
+    pub fn copy_from(&mut self, other: &Self) {
+        (self.period, self.sources) = (other.period, other.sources);
+        self.bytes.copy_from_slice(&other.bytes);
+    }
+
+    #[inline]
     pub fn get_input(&self) -> Input<'_> {
         let get_frame =
             |source| if self.has_frame(source) { &self.bytes[self.layout.get_range(source)] } else { &[][..] };
@@ -81,43 +97,81 @@ impl InputBuffer {
     }
 }
 
-/// The local values of recent periods: the first frame received from each source.
+/// The first frame received from each source for one period, and their digests.
 #[derive(Clone, Debug)]
-pub struct LocalFrames([InputBuffer; Self::CAPACITY]);
+#[repr(C)]
+pub struct LocalValue {
+    pub input: InputBuffer,
+    pub value: Value,
+}
+
+/// The local values of recent periods.
+#[derive(Clone, Debug)]
+pub struct LocalFrames([Box<LocalValue>; Self::CAPACITY]);
 
 impl LocalFrames {
     /// Covers [`FRAME_PERIODS`](crate::FRAME_PERIODS) and the next period.
     const CAPACITY: usize = 8;
 
     pub fn new(layout: FrameLayout) -> Self {
-        Self(std::array::from_fn(|_| InputBuffer::new(layout)))
+        Self::create_for_loops(layout, 1).remove(0)
+    }
+
+    pub(crate) fn create_for_loops(layout: FrameLayout, loop_count: usize) -> Vec<Self> {
+        let create_value = || Box::new(LocalValue { input: InputBuffer::new(layout), value: Value::default() });
+        let loops = allocate_interleaved(loop_count, Self::CAPACITY, create_value);
+        loops.into_iter().map(|values| Self(values.try_into().expect("there are CAPACITY values"))).collect()
     }
 
     /// `period` must be recent or the next one, and `readings` must fit the layout.
-    #[inline]
     pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) {
-        let buffer = &mut self.0[period as usize % Self::CAPACITY];
-        if buffer.period != period {
-            (buffer.period, buffer.sources) = (period, 0);
-        }
-        if !buffer.has_frame(source) {
-            buffer.set_frame(source, readings);
-        }
+        self.store_hashed_frame(period, source, readings, &Digest::compute_for_frame(period, source, readings));
     }
 
     #[inline]
-    fn find_buffer(&self, period: Period) -> Option<&InputBuffer> {
-        Some(&self.0[period as usize % Self::CAPACITY]).filter(|buffer| buffer.period == period)
+    pub(crate) fn store_hashed_frame(&mut self, period: Period, source: usize, readings: &[u8], digest: &Digest) {
+        let LocalValue { input, value } = &mut *self.0[period as usize % Self::CAPACITY];
+        if input.period != period {
+            (input.period, input.sources, *value) = (period, 0, Value::create_empty(period));
+        }
+        if !input.has_frame(source) {
+            input.set_frame(source, readings);
+            value.frames[source] = *digest;
+        }
+    }
+
+    /// True if storing a frame of `period` and `source` would alter or replace the local value of `stored_period`.
+    #[inline]
+    pub fn would_change(&self, stored_period: Period, period: Period, source: usize) -> bool {
+        let input = &self.get_local_value(period).input;
+        input.period == stored_period && (period != stored_period || !input.has_frame(source))
+    }
+
+    /// The result is of another period unless a frame of `period` is stored.
+    #[inline]
+    pub(crate) fn get_local_value(&self, period: Period) -> &LocalValue {
+        &self.0[period as usize % Self::CAPACITY]
+    }
+
+    #[inline]
+    fn find_local_value(&self, period: Period) -> Option<&LocalValue> {
+        Some(self.get_local_value(period)).filter(|local| local.input.period == period)
     }
 
     #[inline]
     pub fn get_input(&self, period: Period) -> Input<'_> {
-        self.find_buffer(period).map_or(Input { period, ..Input::default() }, InputBuffer::get_input)
+        self.find_local_value(period).map_or(Input { period, ..Input::default() }, |local| local.input.get_input())
+    }
+
+    #[inline]
+    pub(crate) fn get_value(&self, period: Period) -> Value {
+        self.find_local_value(period).map_or(Value::create_empty(period), |local| local.value)
     }
 
     #[inline]
     pub fn is_complete(&self, period: Period) -> bool {
-        self.find_buffer(period).is_some_and(|buffer| !buffer.sources & buffer.layout.required_sources == 0)
+        self.find_local_value(period)
+            .is_some_and(|local| !local.input.sources & local.input.layout.required_sources == 0)
     }
 }
 
@@ -205,9 +259,8 @@ impl FrameTable {
         let mut is_complete = true;
         for (source, digest) in value.frames.iter().enumerate().filter(|(_, digest)| !digest.is_absent()) {
             if self.find_row(value.period, source, digest).is_none() {
-                let readings = local.get_input(value.period).frames[source];
-                is_complete &= Digest::compute_for_frame(value.period, source, readings) == *digest
-                    && self.push_frame(value.period, source, *digest, readings);
+                is_complete &= local.get_value(value.period).frames[source] == *digest
+                    && self.push_frame(value.period, source, *digest, local.get_input(value.period).frames[source]);
             }
         }
         is_complete
@@ -220,6 +273,15 @@ impl FrameTable {
             value.frames[source] = self.store_frame(input.period, source, readings);
         }
         value
+    }
+
+    /// Stores those frames of `input` that are missing, if there is room. `value` has their digests.
+    pub fn store_hashed_input(&mut self, value: &Value, input: &Input) {
+        for (source, readings) in input.frames.iter().enumerate().filter(|(_, readings)| !readings.is_empty()) {
+            if self.find_row(value.period, source, &value.frames[source]).is_none() {
+                self.push_frame(value.period, source, value.frames[source], readings);
+            }
+        }
     }
 
     /// Returns `None` unless every frame of `value` is stored.

@@ -1,8 +1,9 @@
 //! The most recently decided slots, for execution and for peers that lag.
 
 use crate::frames::InputBuffer;
+use crate::memory::allocate_interleaved;
 use crate::{FrameLayout, Milestones};
-use quorumloop_wire::{Input, SlotIndex, Value};
+use quorumloop_wire::{SlotIndex, Value};
 
 #[derive(Clone)]
 pub struct Entry {
@@ -15,7 +16,7 @@ pub struct Entry {
 
 #[derive(Clone)]
 pub struct Log {
-    entries: Box<[Entry]>,
+    entries: Box<[Box<Entry>]>,
     /// The stored slots.
     pub slots: std::ops::Range<SlotIndex>,
 }
@@ -24,10 +25,12 @@ impl Log {
     /// Four checkpoint intervals.
     pub const CAPACITY: SlotIndex = 64;
 
-    pub fn new(layout: FrameLayout) -> Self {
+    /// Returns an empty log for each of `loop_count` loops.
+    pub fn create_for_loops(layout: FrameLayout, loop_count: usize) -> Vec<Self> {
         let (value, milestones) = Default::default();
-        let entry = Entry { value, input: InputBuffer::new(layout), is_voted: false, milestones };
-        Self { entries: vec![entry; Self::CAPACITY as usize].into(), slots: 1..1 }
+        let create_entry = || Box::new(Entry { value, input: InputBuffer::new(layout), is_voted: false, milestones });
+        let loops = allocate_interleaved(loop_count, Self::CAPACITY as usize, create_entry);
+        loops.into_iter().map(|entries| Self { entries: entries.into(), slots: 1..1 }).collect()
     }
 
     /// Empties the log. The next entry follows `head_slot`.
@@ -35,14 +38,20 @@ impl Log {
         self.slots = head_slot + 1..head_slot + 1;
     }
 
-    /// Overwrites the oldest entry if the log is full.
+    /// Overwrites the oldest entry if the log is full. Returns the buffer to which the caller must write the readings.
     #[inline]
-    pub fn push_entry(&mut self, value: &Value, input: &Input, is_voted: bool, milestones: Milestones) {
-        let entry = &mut self.entries[(self.slots.end % Self::CAPACITY) as usize];
+    pub fn push_entry(&mut self, value: &Value, is_voted: bool, milestones: Milestones) -> &mut InputBuffer {
+        let slot = self.slots.end;
+        self.slots = self.slots.start.max(slot + 1 - Self::CAPACITY)..slot + 1;
+        let entry = &mut self.entries[slot as usize % Self::CAPACITY as usize];
         (entry.value, entry.is_voted, entry.milestones) = (*value, is_voted, milestones);
-        entry.input.set_input(input);
-        self.slots.end += 1;
-        self.truncate_through(self.slots.end - 1 - Self::CAPACITY);
+        &mut entry.input
+    }
+
+    /// The entry that was pushed last, even if it has been truncated.
+    #[inline]
+    pub fn get_newest_entry(&self) -> &Entry {
+        &self.entries[(self.slots.end - 1) as usize % Self::CAPACITY as usize]
     }
 
     pub fn truncate_through(&mut self, slot: SlotIndex) {
@@ -51,6 +60,6 @@ impl Log {
 
     #[inline]
     pub fn find_entry(&self, slot: SlotIndex) -> Option<&Entry> {
-        self.slots.contains(&slot).then(|| &self.entries[(slot % Self::CAPACITY) as usize])
+        self.slots.contains(&slot).then(|| &*self.entries[slot as usize % Self::CAPACITY as usize])
     }
 }

@@ -4,7 +4,24 @@
 //! adopt the observation at once if it had the readings, so a peer whose observation recently differed gets them.
 
 use crate::Slot;
-use quorumloop_wire::{REPLICA_COUNT, ReplicaSet};
+use quorumloop_wire::{Body, Input, REPLICA_COUNT, ReplicaSet, Value};
+
+/// Sends `value` to `digest_recipients`, and its readings to the other `peers`.
+#[inline]
+pub fn send_observation<'a>(
+    peers: ReplicaSet,
+    digest_recipients: ReplicaSet,
+    value: &Value,
+    get_input: impl FnOnce() -> Input<'a>,
+    send: &mut impl FnMut(ReplicaSet, Body),
+) {
+    if digest_recipients != peers {
+        send(peers.remove_replicas(digest_recipients), Body::Observation(get_input()));
+    }
+    if !digest_recipients.is_empty() {
+        send(digest_recipients, Body::Prepare(0, *value));
+    }
+}
 
 #[derive(Clone)]
 pub struct ReadingsPolicy {
@@ -12,11 +29,12 @@ pub struct ReadingsPolicy {
     period_count: u32,
     /// Per peer: the periods since its observation last differed.
     ages: [u32; REPLICA_COUNT],
+    recipients: ReplicaSet,
 }
 
 impl ReadingsPolicy {
     pub fn new(period_count: u32) -> Self {
-        Self { period_count, ages: [0; _] }
+        Self { period_count, ages: [0; _], recipients: ReplicaSet::from_predicate(|_| period_count > 0) }
     }
 
     /// Call once per period, with the last decided slot.
@@ -25,10 +43,11 @@ impl ReadingsPolicy {
         for (peer, age) in self.ages.iter_mut().enumerate() {
             *age = if differing_peers.contains(peer) { 0 } else { (*age + 1).min(u32::MAX - 1) };
         }
+        self.recipients = ReplicaSet::from_predicate(|peer| self.ages[peer] < self.period_count);
     }
 
     #[inline]
     pub fn get_recipients(&self) -> ReplicaSet {
-        ReplicaSet::from_predicate(|peer| self.ages[peer] < self.period_count)
+        self.recipients
     }
 }

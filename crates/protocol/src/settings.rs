@@ -75,6 +75,12 @@ impl Timing {
         self.get_tick(period) + sensor_delay + hop_count * self.delay_bound_ns
     }
 
+    /// A proposal in the last Δ of `period` could reach peers after they have proposed the next one.
+    #[inline]
+    pub fn is_proposal_timely(&self, period: Period, now: Time) -> bool {
+        now <= self.get_hop_time(period + 1, -1)
+    }
+
     /// Returns the first boundary after `now`: a tick, or a time that is a multiple of Δ before or after the end of its
     /// period's sensor delay. Every timer expires at one.
     pub fn get_next_boundary(&self, now: Time) -> Time {
@@ -118,16 +124,4 @@ impl Settings {
     pub fn get_vote_quorum(&self) -> usize {
         if self.mode == ExecutionMode::Unreplicated { 1 } else { 2 }
     }
-}
-
-/// Allocates a buffer and touches its pages, so that first use causes no page fault.
-pub fn allocate_bytes(size: usize) -> Box<[u8]> {
-    vec![u8::MAX; size].into()
-}
-
-/// As [`allocate_bytes`], for a buffer that is appended to.
-pub fn allocate_vector(capacity: usize) -> Vec<u8> {
-    let mut bytes = allocate_bytes(capacity).into_vec();
-    bytes.clear();
-    bytes
 }

@@ -1,7 +1,9 @@
 //! Agreement on one slot: stored votes and the rules of ballot 0 (D, K, O, C).
 
 use crate::frames::FrameTable;
+use crate::readings::send_observation;
 use crate::recovery::{Recovery, RecoveryPool};
+use crate::unanimous::UnanimousVotes;
 use crate::votes::{Tallies, ValueId, Votes, count_votes};
 use crate::{FRAME_PERIODS, FrameLayout, LocalFrames, Timing};
 use quorumloop_wire::{Ballot, Body, Digest, Input, Period, ReplicaSet, Time, Value};
@@ -23,7 +25,7 @@ pub struct Context<'a> {
     pub readings_recipients: ReplicaSet,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,
-    /// False while execution lags, so that an overloaded loop skips periods instead of queueing them.
+    /// False while execution lags.
     pub can_propose: bool,
     pub local_frames: &'a LocalFrames,
 }
@@ -100,7 +102,7 @@ impl Slot {
         self.is_empty = false;
         match body {
             Body::Observation(input) if self.votes.tallies.observations[sender].is_none() => {
-                let id = self.intern_input(input);
+                let id = self.votes.intern_value(&self.frames.store_input(input));
                 self.store_observation(sender, id);
             }
             Body::Prepare(0, value) if self.votes.tallies.observations[sender].is_none() => {
@@ -134,9 +136,23 @@ impl Slot {
         }
     }
 
-    #[inline]
-    fn intern_input(&mut self, input: &Input) -> ValueId {
-        self.votes.intern_value(&self.frames.store_input(input))
+    /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`, if they are here.
+    pub(crate) fn restore_votes(
+        &mut self,
+        votes: UnanimousVotes,
+        value: &Value,
+        input: Option<&Input>,
+        other_value: &Value,
+    ) {
+        input.inspect(|input| self.frames.store_hashed_input(value, input));
+        let id = self.votes.intern_value(value);
+        votes.observers.iter().for_each(|sender| self.store_observation(sender, id));
+        votes.committers.iter().for_each(|sender| self.votes.store_commit(sender, 0, id));
+        for sender in votes.other_committer.iter() {
+            let other_id = self.votes.intern_value(other_value);
+            self.votes.store_commit(sender, 0, other_id);
+        }
+        (self.digest_recipients, self.is_empty) = (votes.digest_recipients, false);
     }
 
     #[inline]
@@ -188,7 +204,7 @@ impl Slot {
 
     /// Decides the local value without votes, for the unreplicated baseline.
     pub(crate) fn decide_local_value(&mut self, context: &Context) -> bool {
-        self.votes.tallies.decision = self.find_proposal(context).map(|input| self.intern_input(&input));
+        self.votes.tallies.decision = self.intern_proposal(context);
         self.votes.tallies.decision.is_some()
     }
 
@@ -268,20 +284,13 @@ impl Slot {
     fn send_observation(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
         let id = match self.votes.tallies.decision {
             Some(id) => Some(id).filter(|&id| self.votes.get_value(id).period <= context.period),
-            None => self
-                .find_adoption(context)
-                .or_else(|| self.find_proposal(context).map(|input| self.intern_input(&input))),
+            None => self.find_adoption(context).or_else(|| self.intern_proposal(context)),
         };
         let Some((id, input)) = id.and_then(|id| Some((id, self.frames.find_input(self.votes.get_value(id))?))) else {
             return false;
         };
         self.digest_recipients = context.get_peers().remove_replicas(context.readings_recipients);
-        if self.digest_recipients != context.get_peers() {
-            send(context.get_peers().remove_replicas(self.digest_recipients), Body::Observation(input));
-        }
-        if !self.digest_recipients.is_empty() {
-            send(self.digest_recipients, Body::Prepare(0, *self.votes.get_value(id)));
-        }
+        send_observation(context.get_peers(), self.digest_recipients, self.votes.get_value(id), || input, send);
         self.store_observation(context.index, id);
         true
     }
@@ -329,13 +338,16 @@ impl Slot {
             .or_else(|| observed.filter(|&id| is_adoptable(id, true)).max_by_key(|&id| votes.get_value(id).period))
     }
 
-    /// Rule O.4. A proposal in the last Δ of a period could reach peers after they have proposed the next period.
+    /// Rule O.4.
     #[inline]
-    fn find_proposal<'a>(&self, context: &'a Context) -> Option<Input<'a>> {
+    fn intern_proposal(&mut self, context: &Context) -> Option<ValueId> {
         let is_allowed = context.can_propose
             && context.period >= self.earliest_period
-            && context.now <= context.timing.get_hop_time(context.period + 1, -1);
-        is_allowed.then(|| context.find_ready_input(context.period))?
+            && context.timing.is_proposal_timely(context.period, context.now);
+        let input = is_allowed.then(|| context.find_ready_input(context.period))??;
+        let value = context.local_frames.get_value(context.period);
+        self.frames.store_hashed_input(&value, &input);
+        Some(self.votes.intern_value(&value))
     }
 
     /// Rule C. Sending a `STATUS` promises not to commit in any earlier ballot.

@@ -18,12 +18,18 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
+    /// The slot that decided `decided_period` proves that `replicas` are faulty. Takes effect with the next review.
+    #[inline]
+    pub fn add_suspects(&mut self, replicas: ReplicaSet, decided_period: Period) {
+        for replica in replicas.iter() {
+            self.suspect_until[replica] = decided_period + SUSPICION_PERIODS;
+        }
+    }
+
     /// Call once per period, with the last decided slot.
     pub fn review_slot(&mut self, slot: Option<&Slot>, period: Period) {
         if let Some((slot, decision)) = slot.and_then(|slot| Some((slot, slot.find_decision()?))) {
-            for liar in slot.votes.find_faulty_replicas().iter() {
-                self.suspect_until[liar] = decision.period + SUSPICION_PERIODS;
-            }
+            self.add_suspects(slot.votes.find_faulty_replicas(), decision.period);
         }
         let is_suspect = |peer: usize| (0..SUSPICION_PERIODS).contains(&(self.suspect_until[peer] - period));
         self.suspects = ReplicaSet::from_predicate(is_suspect);

@@ -49,23 +49,25 @@ impl Window {
         slot.is_some_and(|slot| slot.is_contested)
     }
 
+    /// Returns how many slots `message` is past the last decided one.
     #[inline]
-    pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
+    pub fn get_distance(&self, message: &Message) -> Result<usize, Rejection> {
         let distance = message.slot - self.head.slot;
-        if message.epoch != self.head.epoch || !(0..=SLOT_WINDOW).contains(&distance) {
-            return Err(Rejection::OutOfRange);
-        }
-        let distance = distance as usize;
+        let is_stored = message.epoch == self.head.epoch && (0..=SLOT_WINDOW).contains(&distance);
+        if is_stored { Ok(distance as usize) } else { Err(Rejection::OutOfRange) }
+    }
+
+    /// `distance` is from [`Self::get_distance`].
+    pub fn store_message(&mut self, sender: usize, distance: usize, body: &Body) {
         self.extend_slots(distance);
         let slot = if distance == 0 { self.previous.as_mut() } else { self.slots.get_mut(distance - 1) };
-        let Some(slot) = slot else { return Ok(()) };
-        match &message.body {
+        let Some(slot) = slot else { return };
+        match body {
             body if distance < RECOVERY_SLOT_COUNT => slot.store_message(sender, body, &mut self.recovery_pool),
             Body::Status(..) => slot.store_message(sender, &Body::Contested, &mut self.recovery_pool),
             Body::Prepare(1.., _) | Body::Relay { .. } => {}
             body => slot.store_message(sender, body, &mut self.recovery_pool),
         }
-        Ok(())
     }
 
     fn extend_slots(&mut self, slot_count: usize) {
@@ -81,7 +83,7 @@ impl Window {
         }
     }
 
-    fn open_slot(&mut self, earliest_period: Period) {
+    pub fn open_slot(&mut self, earliest_period: Period) {
         self.extend_slots(1);
         self.slots[0].open(self.head_period, earliest_period);
     }
@@ -92,6 +94,23 @@ impl Window {
         self.release_slot(retired);
         (self.head.slot, self.head_period) = (self.head.slot + 1, period);
         self.open_slot(earliest_period);
+    }
+
+    /// Moves past a slot that the fast path decided for `period`. The empty open slot stands for the next one.
+    #[inline]
+    pub fn skip_slot(&mut self, period: Period) {
+        if let Some(retired) = self.previous.take() {
+            self.release_slot(Some(retired));
+        }
+        (self.head.slot, self.head_period) = (self.head.slot + 1, period);
+    }
+
+    /// Has `fill` restore the last skipped slot, which followed `previous_period`.
+    pub fn restore_previous_slot(&mut self, previous_period: Period, fill: impl FnOnce(&mut Slot)) {
+        self.slots[0].open(previous_period, 0);
+        fill(&mut self.slots[0]);
+        self.previous = self.slots.pop_front();
+        self.extend_slots(1);
     }
 
     /// Moves to a checkpoint. Keeps the messages for later slots only if it is ahead in the same epoch.

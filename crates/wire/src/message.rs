@@ -8,6 +8,7 @@ use crate::{
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
 pub const CHECKPOINT_PART_SIZE: usize = 1344;
+const HEADER_SIZE: usize = 22;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Message<'a> {
@@ -56,22 +57,31 @@ pub struct CheckpointPart<'a> {
 impl<'a> Message<'a> {
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.extend([self.body.get_type(), self.voters.to_bits()]);
-        output.extend(self.loop_id.to_le_bytes());
-        output.extend(self.epoch.to_le_bytes());
-        output.extend(self.slot.to_le_bytes());
+        let mut header = [0; HEADER_SIZE];
+        header[..2].copy_from_slice(&[self.body.get_type(), self.voters.to_bits()]);
+        header[2..6].copy_from_slice(&self.loop_id.to_le_bytes());
+        header[6..14].copy_from_slice(&self.epoch.to_le_bytes());
+        header[14..].copy_from_slice(&self.slot.to_le_bytes());
+        output.extend_from_slice(&header);
         self.body.encode(output);
     }
 
     #[inline]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let body_type = reader.read_u8()?;
-        Ok(Self {
-            voters: ReplicaSet::decode(reader)?,
-            loop_id: reader.read_u32()?,
-            epoch: reader.read_number("epoch")?,
-            slot: reader.read_number("slot")?,
-            body: Body::decode(body_type, reader)?,
+        Self::decode_with(reader, |message| *message)
+    }
+
+    /// Passes the next message to `consume`. Inlined, that is specialized for votes, which then are never copied.
+    #[inline(always)]
+    pub fn decode_with<T>(reader: &mut Reader<'a>, consume: impl FnOnce(&Self) -> T) -> Result<T, DecodeError> {
+        let header = &mut Reader::new(reader.read_bytes(HEADER_SIZE)?);
+        let (body_type, voters, loop_id) = (header.read_u8()?, ReplicaSet::decode(header)?, header.read_u32()?);
+        let (epoch, slot) = (header.read_number("epoch")?, header.read_number("slot")?);
+        let create_message = |body| Self { loop_id, voters, epoch, slot, body };
+        Ok(match body_type {
+            2 => consume(&create_message(Body::Prepare(reader.read_number("ballot")?, Value::decode(reader)?))),
+            3 => consume(&create_message(Body::Commit(reader.read_number("ballot")?, Value::decode(reader)?))),
+            _ => consume(&create_message(Body::decode(body_type, reader)?)),
         })
     }
 }
@@ -124,12 +134,11 @@ impl<'a> Body<'a> {
         }
     }
 
-    #[inline]
+    /// Decodes the types other than `PREPARE` with digests and `COMMIT`.
+    #[inline(never)]
     fn decode(body_type: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match body_type {
             1 => Self::Observation(Input::decode(reader)?),
-            2 => Self::Prepare(reader.read_number("ballot")?, Value::decode(reader)?),
-            3 => Self::Commit(reader.read_number("ballot")?, Value::decode(reader)?),
             4 => Self::Decided(Value::decode(reader)?),
             5 => Self::Logged(Input::decode(reader)?),
             6 => Self::Contested,

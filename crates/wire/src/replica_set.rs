@@ -60,6 +60,13 @@ impl ReplicaSet {
         self.0.count_ones() as usize
     }
 
+    /// True for 3 or 4 replicas. Any two such sets share a correct one.
+    #[inline]
+    pub fn has_quorum(self) -> bool {
+        let absent = Self::ALL.0 ^ self.0;
+        absent & absent.wrapping_sub(1) == 0
+    }
+
     #[inline]
     pub fn is_empty(self) -> bool {
         self == Self::EMPTY

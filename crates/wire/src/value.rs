@@ -27,14 +27,15 @@ impl Value {
         Self { period, ..Self::default() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.reserve(Self::ENCODED_SIZE_MAX);
         encode_fields(self.period, &self.frames, output, Digest::is_absent, |digest, output| {
             output.extend_from_slice(&digest.0);
         });
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (period, frames) = decode_fields(reader, |reader| reader.read_array().map(Digest))?;
         Ok(Self { period, frames })
@@ -73,7 +74,7 @@ pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Dec
 }
 
 /// Writes the period, a bit mask of the sources that are present, and their frames.
-#[inline]
+#[inline(always)]
 fn encode_fields<T>(
     period: Period,
     frames: &[T; SOURCE_COUNT_MAX],
@@ -84,13 +85,17 @@ fn encode_fields<T>(
     output.extend(period.to_le_bytes());
     let mask_offset = output.len();
     output.push(0);
-    for (source, frame) in frames.iter().enumerate().filter(|(_, frame)| !is_absent(frame)) {
-        output[mask_offset] |= 1 << source;
-        write_frame(frame, output);
+    let mut mask = 0;
+    for (source, frame) in frames.iter().enumerate() {
+        if !is_absent(frame) {
+            mask |= 1 << source;
+            write_frame(frame, output);
+        }
     }
+    output[mask_offset] = mask;
 }
 
-#[inline]
+#[inline(always)]
 fn decode_fields<'a, T: Copy + Default>(
     reader: &mut Reader<'a>,
     read_frame: impl Fn(&mut Reader<'a>) -> Result<T, DecodeError>,
@@ -98,8 +103,10 @@ fn decode_fields<'a, T: Copy + Default>(
     let period = reader.read_number("period")?;
     let mask = reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)?;
     let mut frames = [T::default(); SOURCE_COUNT_MAX];
-    for (_, frame) in frames.iter_mut().enumerate().filter(|(source, _)| mask >> source & 1 == 1) {
-        *frame = read_frame(reader)?;
+    for (source, frame) in frames.iter_mut().enumerate() {
+        if mask >> source & 1 == 1 {
+            *frame = read_frame(reader)?;
+        }
     }
     Ok((period, frames))
 }

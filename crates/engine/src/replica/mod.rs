@@ -1,6 +1,7 @@
 //! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
 //! and then sends, signs or executes without the lock.
 
+mod input;
 mod loop_set;
 mod outbox;
 mod output_queue;
@@ -12,6 +13,7 @@ use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+pub(crate) use loop_set::LoopSet;
 use outbox::Outbox;
 pub(crate) use outbox::VisitEffects;
 use quorumloop_protocol::Priority;

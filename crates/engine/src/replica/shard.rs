@@ -10,14 +10,11 @@ use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
 use crate::lane::{Lane, get_datagram_rate};
-use crate::link::{Datagram, Inbox};
-use crate::{DropReason, Host, Node, Role, Shard, Work};
+use crate::{Host, Node, Role, Shard};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
-use quorumloop_wire::{BatchBuilder, Kind, LoopId, Message, Period, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
+use quorumloop_wire::{BatchBuilder, LoopId, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Visits in a row that may only store input, while a backlog is read.
-const DEFERRAL_COUNT_MAX: u32 = 64;
 /// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
 const REPLY_DATAGRAM_COUNT: usize = 12;
 
@@ -41,6 +38,8 @@ pub struct ReplicaShard {
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_loops: LoopSet,
+    /// What `pending` holds of each loop's waiting step.
+    step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
     decided_periods: Vec<Period>,
     /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
@@ -53,7 +52,8 @@ pub struct ReplicaShard {
     reply_budgets: [Budget; REPLICA_COUNT],
     /// By peer: the loop after the last one answered.
     reply_cursors: [usize; REPLICA_COUNT],
-    deferral_count: u32,
+    /// See [`Self::store_datagrams`].
+    pub(super) deferral_count: u32,
     commands: CommandOffers,
 }
 
@@ -61,19 +61,18 @@ impl ReplicaShard {
     pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
         let (settings, program) = (&node.cluster.settings, &node.cluster.program);
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
-        let mut state = vec![0; settings.state_size];
-        let replicas = shard.loops.clone().map(|loop_id| {
-            program.write_initial_state(loop_id, &mut state);
-            Replica::new(settings, loop_id, index, shard.id.into(), &state, clock)
-        });
+        let write_state = |loop_id, state: &mut [u8]| program.write_initial_state(loop_id, state);
+        let replicas =
+            Replica::create_for_loops(settings, shard.loops.clone(), index, shard.id.into(), write_state, clock);
         let reply_rate = get_datagram_rate(node, shard) / 3;
         Self {
-            replicas: replicas.collect(),
+            replicas,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_loops: LoopSet::EMPTY,
+            step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
@@ -92,12 +91,22 @@ impl ReplicaShard {
         self.wake_at.min(clock.monotonic) + clock.get_offset()
     }
 
-    /// Returns a loop's replica, ready for input.
-    #[inline]
-    fn open_replica(&mut self, loop_index: usize, clock: Clock, effects: &mut VisitEffects) -> &mut Replica {
-        self.pending.input.set_member(loop_index, true);
-        self.replicas[loop_index].set_clock(clock, effects);
-        &mut self.replicas[loop_index]
+    /// Has `store` give input to a loop's replica, and notes if that may have enabled a rule.
+    #[inline(always)]
+    pub(super) fn store_input<T>(
+        &mut self,
+        loop_index: usize,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        store: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
+        let replica = &mut self.replicas[loop_index];
+        replica.set_clock(clock, effects);
+        let result = store(replica);
+        if replica.needs_rules() {
+            self.pending.input.add_member(loop_index);
+        }
+        result
     }
 
     /// Takes what the worker computed without the lock.
@@ -112,88 +121,36 @@ impl ReplicaShard {
             self.estimates[step.loop_index].add_sample(step.duration);
             let estimate = self.estimates[step.loop_index];
             self.slow_loops.set_member(step.loop_index, estimate.is_slow());
-            let replica = self.open_replica(step.loop_index, clock, effects);
-            replica.set_speculation(estimate.allows_wide_speculation());
-            replica.complete_step(&mut step.job);
+            self.store_input(step.loop_index, clock, effects, |replica| {
+                replica.set_speculation(estimate.allows_wide_speculation());
+                replica.complete_step(&mut step.job);
+            });
         }
         // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
         for (signature, proof) in verifier.get_signatures() {
-            let replica = self.open_replica(signature.loop_index, clock, effects);
-            _ = replica.store_signature(signature.signer, signature.checkpoint, proof);
+            _ = self.store_input(signature.loop_index, clock, effects, |replica| {
+                replica.store_signature(signature.signer, signature.checkpoint, proof)
+            });
         }
         for (loop_index, certificate) in verifier.get_certificates() {
-            _ = self.open_replica(loop_index, clock, effects).store_certificate(certificate);
+            _ = self.store_input(loop_index, clock, effects, |replica| replica.store_certificate(certificate));
         }
         steps.clear();
         verifier.clear();
     }
 
-    pub fn store_datagrams(
-        &mut self,
-        lane: &Lane<Self>,
-        inbox: &Inbox,
-        clock: Clock,
-        effects: &mut VisitEffects,
-        host: &mut dyn Host,
-    ) {
-        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints) {
-            let (link, mut reader) = (&lane.links[datagram.link_index], Reader::new(datagram.payload));
-            let mut message_count = 0;
-            while !reader.is_empty() {
-                message_count += 1;
-                if let Err(reason) = self.store_next_message(lane, datagram, &mut reader, clock, effects) {
-                    lane.count_drops(link, reason, 1);
-                    if reason == DropReason::Malformed {
-                        break;
-                    }
-                }
-            }
-            host.note_work(Work::Messages(message_count));
-        }
-        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
-        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
-        self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
-    }
-
-    #[inline]
-    fn store_next_message(
-        &mut self,
-        lane: &Lane<Self>,
-        datagram: Datagram,
-        reader: &mut Reader,
-        clock: Clock,
-        effects: &mut VisitEffects,
-    ) -> Result<(), DropReason> {
-        let link = &lane.links[datagram.link_index];
-        let find_index = |loop_id| lane.shard.find_loop_index(loop_id).ok_or(DropReason::OutOfRange);
-        match (datagram.kind, link.role) {
-            (Kind::Messages, Role::Replica(sender)) => {
-                let message = Message::decode(reader)?;
-                Ok(self.open_replica(find_index(message.loop_id)?, clock, effects).store_message(sender, &message)?)
-            }
-            (Kind::Frames, Role::Sensor) => {
-                let Sample { loop_id, period, source, values } = Sample::decode(reader)?;
-                if lane.shard.sources.get(source) != Some(&link.peer) {
-                    return Err(DropReason::Malformed);
-                }
-                Ok(self.open_replica(find_index(loop_id)?, clock, effects).store_frame(period, source, values)?)
-            }
-            _ => Err(DropReason::Malformed),
-        }
-    }
-
     /// Applies the rules of every loop that has input or an expired timer.
     pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, effects: &mut VisitEffects, host: &mut dyn Host) {
         if self.commands.is_active() {
-            self.pending.input.0 |= self.commands.offer_commands(&mut self.replicas, clock, effects);
+            self.pending.input |= self.commands.offer_commands(&mut self.replicas, clock, effects);
         }
         for index in 0..if is_repeat || clock.monotonic >= self.wake_at { self.replicas.len() } else { 0 } {
             if is_repeat {
-                let replica = self.open_replica(index, clock, effects);
-                replica.repeat_steps();
-                effects.outputs.set_member(index, replica.find_output().is_some());
-            } else if clock.monotonic >= self.wake_times[index] {
-                self.pending.input.set_member(index, true);
+                self.store_input(index, clock, effects, Replica::repeat_steps);
+                effects.outputs.set_member(index, self.replicas[index].find_output().is_some());
+            }
+            if is_repeat || clock.monotonic >= self.wake_times[index] {
+                self.pending.input.add_member(index);
             }
         }
         self.outputs.start_visit(clock.monotonic);
@@ -216,7 +173,7 @@ impl ReplicaShard {
             self.update_pending_step(index);
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
-        self.outputs.loops.0 |= effects.outputs.0;
+        self.outputs.loops |= effects.outputs;
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
@@ -232,9 +189,12 @@ impl ReplicaShard {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn update_pending_step(&mut self, index: usize) {
         let (priority, pending) = (self.replicas[index].get_step_priority(), &mut self.pending);
+        if std::mem::replace(&mut self.step_priorities[index], priority) == priority {
+            return;
+        }
         pending.decided_steps.set_member(index, priority == Some(Priority::Decided));
         pending.likely_steps.set_member(
             index,
@@ -355,11 +315,11 @@ impl ReplicaShard {
                 self.replicas[index].answer_request(peer, effects);
                 self.update_pending_background_work(index);
                 self.reply_cursors[peer] = index + 1;
-                if effects.outbox.buffers[peer].get_datagram_count() >= REPLY_DATAGRAM_COUNT {
+                if effects.outbox.get_datagram_count(peer) >= REPLY_DATAGRAM_COUNT {
                     break;
                 }
             }
-            self.reply_budgets[peer].spend_tokens(effects.outbox.buffers[peer].get_datagram_count(), clock.monotonic);
+            self.reply_budgets[peer].spend_tokens(effects.outbox.get_datagram_count(peer), clock.monotonic);
         }
         !peers.is_empty()
     }

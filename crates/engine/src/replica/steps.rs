@@ -7,7 +7,7 @@ use quorumloop_wire::Time;
 
 /// The expected execution time at which a batch is full. A worker polls its links between batches.
 const BATCH_DURATION: Time = 20_000;
-const BATCH_SIZE: usize = 32;
+const BATCH_SIZE: usize = 64;
 /// Claiming a step and returning its result costs about this much.
 const SHORT_STEP_DURATION: Time = 1_200;
 /// A step that takes longer runs alone, and only on a worker that has nothing urgent to do.
@@ -29,6 +29,11 @@ impl StepEstimate {
         self.duration > SHORT_STEP_DURATION
     }
 
+    /// Reading the clock would add a tenth to such a step.
+    fn was_short(&self) -> bool {
+        self.last_duration.is_some_and(|duration| duration <= SHORT_STEP_DURATION)
+    }
+
     pub fn is_slow(&self) -> bool {
         self.duration > SLOW_STEP_DURATION
     }
@@ -46,16 +51,18 @@ pub struct StepBatch {
     step_count: usize,
     expected_duration: Time,
     is_slow: bool,
+    /// Some step may not be short, so each is timed.
+    needs_timing: bool,
 }
 
 impl StepBatch {
     pub fn new(settings: &Settings) -> Self {
         let steps = (0..BATCH_SIZE).map(|_| ClaimedStep { loop_index: 0, job: StepJob::new(settings), duration: 0 });
-        Self { steps: steps.collect(), step_count: 0, expected_duration: 0, is_slow: false }
+        Self { steps: steps.collect(), step_count: 0, expected_duration: 0, is_slow: false, needs_timing: false }
     }
 
     pub fn clear(&mut self) {
-        (self.step_count, self.expected_duration, self.is_slow) = (0, 0, false);
+        (self.step_count, self.expected_duration, self.is_slow, self.needs_timing) = Default::default();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,6 +90,7 @@ impl StepBatch {
             self.step_count += 1;
             self.expected_duration += estimate.duration;
             self.is_slow |= estimate.is_slow();
+            self.needs_timing |= !estimate.was_short();
         }
     }
 
@@ -92,15 +100,21 @@ impl StepBatch {
 
     pub fn execute_steps(&mut self, node: &Node, host: &mut dyn Host) {
         let (program, period_ns) = (&node.cluster.program, node.cluster.settings.timing.period_ns);
+        let group_size = if self.needs_timing { 1 } else { BATCH_SIZE };
         let mut started_at = host.read_clock().monotonic;
-        for ClaimedStep { job, duration, .. } in self.get_steps() {
-            let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
-            let (input, state, setpoints) = job.get_arguments();
-            let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
-            let result = host.execute_step(&mut Step { program, context, frames: &input.frames, state, setpoints });
-            job.has_failed = result.is_err();
+        for group in self.get_steps().chunks_mut(group_size) {
+            for ClaimedStep { job, .. } in &mut *group {
+                let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
+                let (input, state, setpoints) = job.get_arguments();
+                let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
+                let result = host.execute_step(&mut Step { program, context, frames: &input.frames, state, setpoints });
+                job.has_failed = result.is_err();
+            }
             let ended_at = host.read_clock().monotonic;
-            *duration = ended_at - std::mem::replace(&mut started_at, ended_at);
+            let total = ended_at - std::mem::replace(&mut started_at, ended_at);
+            // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
+            let mean = total / group.len() as Time;
+            group.iter_mut().for_each(|step| step.duration = if mean <= SHORT_STEP_DURATION { mean } else { total });
         }
     }
 }

@@ -23,9 +23,13 @@ impl Replica {
     pub fn claim_step(&mut self, job: &mut StepJob) -> bool {
         job.loop_id = self.loop_id;
         let decided = self.log.find_entry(self.executor.position.slot + 1);
-        self.executor.claim_step(job, |value| match decided {
-            Some(entry) => entry.input.get_input(),
-            None => self.window.get_open_slot().frames.find_input(value).expect("a candidate has its readings"),
+        self.executor.claim_step(job, |value, input| match decided {
+            Some(entry) => input.copy_from(&entry.input),
+            None if self.fast_path.is_active => input.copy_from(&self.local_frames.get_local_value(value.period).input),
+            None => {
+                let frames = &self.window.get_open_slot().frames;
+                input.set_input(&frames.find_input(value).expect("a candidate has its readings"));
+            }
         })
     }
 
@@ -40,6 +44,7 @@ impl Replica {
     #[inline]
     pub fn complete_step(&mut self, job: &mut StepJob) {
         self.executor.complete_step(job);
+        self.needs_execution |= self.window.head.slot > self.executor.position.slot || self.settings.early_votes;
     }
 
     /// Offers the running steps again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
@@ -73,7 +78,8 @@ impl Replica {
 
     #[inline]
     fn find_early_output(&self) -> Option<Output<'_>> {
-        let (head, value) = (self.window.head, self.window.get_open_slot().find_initial_commit(self.index)?);
+        let find_in_slot = || self.window.get_open_slot().find_initial_commit(self.index);
+        let (head, value) = (self.window.head, self.fast_path.find_commit(self.index).or_else(find_in_slot)?);
         // While execution lags, the candidates are those of an earlier slot.
         if !self.is_voting() || self.executor.position != head || !self.is_timely(value.period) {
             return None;
@@ -118,12 +124,27 @@ impl Replica {
                 (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }
         }
-        let slot = &mut self.window.slots[0];
-        if self.settings.mode == ExecutionMode::Eager && std::mem::take(&mut slot.has_new_prepare) {
-            self.executor.drop_queued_candidates();
-            select_candidates(slot, self.index, self.speculates_widely, |value, priority| {
-                self.executor.schedule_candidate(value, priority)
-            });
+        if self.settings.mode == ExecutionMode::Eager {
+            self.schedule_candidates();
         }
+    }
+
+    #[inline]
+    fn schedule_candidates(&mut self) {
+        if self.fast_path.is_active {
+            if let Some(value) = self.fast_path.take_candidate() {
+                self.executor.schedule_candidate(value, Priority::Observed);
+            }
+        } else if std::mem::take(&mut self.window.slots[0].has_new_prepare) {
+            self.reselect_candidates();
+        }
+    }
+
+    #[inline(never)]
+    fn reselect_candidates(&mut self) {
+        self.executor.drop_queued_candidates();
+        select_candidates(&self.window.slots[0], self.index, self.speculates_widely, |value, priority| {
+            self.executor.schedule_candidate(value, priority)
+        });
     }
 }

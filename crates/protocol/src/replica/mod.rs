@@ -1,6 +1,8 @@
 //! One replica of one control loop.
 
+mod construction;
 mod execution;
+mod fast_path;
 mod rejoin;
 
 use crate::checkpoints::Checkpoints;
@@ -15,9 +17,10 @@ use crate::window::Window;
 use crate::{
     Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
 };
+use fast_path::FastPath;
 use quorumloop_wire::{
-    Body, Certificate, CheckpointId, Epoch, LoopId, Message, OutputStatement, Period, REPLICA_COUNT, ReplicaSet,
-    SlotIndex, Time,
+    Body, CheckpointId, Digest, Epoch, LoopId, Message, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotIndex,
+    Time,
 };
 use std::ops::Range;
 
@@ -61,6 +64,7 @@ pub struct Replica {
     membership: Membership,
     suspicion: Suspicion,
     readings_policy: ReadingsPolicy,
+    fast_path: FastPath,
     window: Window,
     milestones: Milestones,
     local_frames: LocalFrames,
@@ -75,9 +79,13 @@ pub struct Replica {
     transfers: Box<[Transfer; REPLICA_COUNT]>,
     /// The rules of checkpoints and epochs may be enabled. They rarely are, and their state is not in the cache.
     needs_rejoin_rules: bool,
+    /// One of them waits for the next period.
+    has_deferred_rejoin_rule: bool,
     has_new_background_work: bool,
     /// A rule of agreement may be enabled. A finished step alone enables none.
     needs_agreement: bool,
+    /// A finished step may yield an output.
+    needs_execution: bool,
     speculates_widely: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
@@ -87,74 +95,34 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts fenced, from the initial state. Pass a checkpoint from disk to [`Self::store_certificate`].
-    ///
-    /// All replicas of a loop must have the same `checkpoint_phase`. Loops that share it sign their checkpoints in
-    /// the same period, and so in one batch.
-    pub fn new(
-        settings: &Settings,
-        loop_id: LoopId,
-        index: usize,
-        checkpoint_phase: Period,
-        initial_state: &[u8],
-        clock: Clock,
-    ) -> Self {
-        let size_max = Certificate::get_size_max(settings.state_size);
-        let mut replica = Self {
-            settings: settings.clone(),
-            loop_id,
-            index,
-            checkpoint_phase,
-            clock,
-            period: settings.timing.get_period(clock.now),
-            interval: clock.now..settings.timing.get_next_boundary(clock.now),
-            highest_time: clock.now,
-            fence: 0,
-            membership: Membership::new(settings.timing, index, clock),
-            suspicion: Suspicion::default(),
-            readings_policy: ReadingsPolicy::new(settings.readings_periods),
-            window: Window::new(settings.frame_layout),
-            milestones: Milestones::default(),
-            local_frames: LocalFrames::new(settings.frame_layout),
-            log: Log::new(settings.frame_layout),
-            executor: Executor::new(settings),
-            has_output: false,
-            has_voted_early: false,
-            retransmission: Retransmission::new(settings.timing),
-            checkpoints: Box::new(Checkpoints::new(loop_id, initial_state)),
-            transfers: Box::new(std::array::from_fn(|peer| Transfer::new(if peer == index { 0 } else { size_max }))),
-            needs_rejoin_rules: true,
-            has_new_background_work: false,
-            needs_agreement: true,
-            speculates_widely: true,
-            origin: Default::default(),
-            has_rejoined: false,
-            alarm_at: 0,
-        };
-        replica.forget_volatile_state();
-        replica
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn set_clock(&mut self, clock: Clock, effects: &mut impl Effects) {
+        if clock == self.clock {
+            return;
+        }
         let last_clock = std::mem::replace(&mut self.clock, clock);
         self.highest_time = self.highest_time.max(clock.now);
         if !self.interval.contains(&clock.now) || clock.get_offset() != last_clock.get_offset() {
-            self.enter_interval(clock.monotonic - last_clock.monotonic, effects);
+            self.enter_interval(last_clock, effects);
         }
     }
 
-    fn enter_interval(&mut self, elapsed: Time, effects: &mut impl Effects) {
+    #[inline(never)]
+    fn enter_interval(&mut self, last_clock: Clock, effects: &mut impl Effects) {
         let (timing, clock) = (self.settings.timing, self.clock);
         // Time during which this process was stopped says nothing about the loop.
-        self.alarm_at += (elapsed - 2 * timing.period_ns).max(0);
+        self.alarm_at += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
         self.interval = clock.now..timing.get_next_boundary(clock.now);
-        self.fence = self.membership.get_fence(clock);
+        if clock.get_offset() != last_clock.get_offset() {
+            self.leave_fast_path();
+            self.fence = self.membership.get_fence(clock);
+        }
         self.membership.expire_voters(clock);
         self.needs_agreement = true;
         let period = timing.get_period(clock.now);
         if std::mem::replace(&mut self.period, period) != period {
-            self.needs_rejoin_rules = true;
+            self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < 2;
+            self.suspicion.add_suspects(self.fast_path.find_faulty_replicas(), self.window.head_period);
             self.suspicion.review_slot(self.window.previous.as_deref(), period);
             self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
         }
@@ -177,8 +145,8 @@ impl Replica {
     /// True if neither the open slot nor the last decided one is fenced.
     #[inline]
     pub fn is_voting(&self) -> bool {
-        let period = self.window.previous.as_ref().map_or(self.window.head_period, |slot| slot.previous_period);
-        period >= self.fence || self.is_unreplicated()
+        let get_period = || self.window.previous.as_ref().map_or(self.window.head_period, |slot| slot.previous_period);
+        self.fast_path.is_active || get_period() >= self.fence || self.is_unreplicated()
     }
 
     #[inline]
@@ -195,22 +163,52 @@ impl Replica {
         self.settings.mode == ExecutionMode::Unreplicated
     }
 
-    #[inline]
     pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+        self.store_hashed_frame(period, source, readings, &Digest::compute_for_frame(period, source, readings))
+    }
+
+    /// For a caller that hashes many frames at once, which is faster.
+    #[inline(always)]
+    pub fn store_hashed_frame(
+        &mut self,
+        period: Period,
+        source: usize,
+        readings: &[u8],
+        digest: &Digest,
+    ) -> Result<(), Rejection> {
         self.settings.frame_layout.check_frame(source, readings)?;
         if period <= self.period - FRAME_PERIODS || period > self.period + 1 {
             return Err(Rejection::OutOfRange);
         }
-        self.local_frames.store_frame(period, source, readings);
+        if self
+            .fast_path
+            .find_readings_period()
+            .is_some_and(|stored| self.local_frames.would_change(stored, period, source))
+        {
+            self.leave_fast_path();
+        }
+        self.local_frames.store_hashed_frame(period, source, readings, digest);
         self.needs_agreement = true;
         Ok(())
     }
 
     /// `sender` must be an authenticated peer.
-    #[inline]
+    #[inline(always)]
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        self.needs_agreement = true;
+        self.needs_agreement |= !self.fast_path.is_active;
         self.membership.store_report(sender, message.voters, self.clock);
+        let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
+        let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {
+            !is_unanimous && self.window.is_contested(message.slot)
+        });
+        if is_ignored || (self.fast_path.is_active && self.store_unanimous_vote(sender, message)) {
+            return Ok(());
+        }
+        self.store_other_message(sender, message)
+    }
+
+    #[inline(never)]
+    fn store_other_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
         let position = CheckpointId { epoch: message.epoch, slot: message.slot };
         match &message.body {
             Body::Fetch(certified) => {
@@ -230,25 +228,30 @@ impl Replica {
             body if body.get_ballot() > Some(self.period + 1) => return Err(Rejection::OutOfRange),
             _ => {}
         }
-        if self
-            .suspicion
-            .is_ignored(sender, &message.body, &self.local_frames, || self.window.is_contested(message.slot))
-        {
-            return Ok(());
-        }
-        self.window.store_message(sender, message)
+        let distance = self.window.get_distance(message)?;
+        self.leave_fast_path();
+        self.window.store_message(sender, distance, &message.body);
+        Ok(())
+    }
+
+    /// False if the input since the last [`Self::apply_rules`] has enabled nothing, so that the call can be skipped.
+    #[inline]
+    pub fn needs_rules(&self) -> bool {
+        self.needs_agreement | self.needs_execution | self.needs_rejoin_rules | self.has_new_background_work
     }
 
     /// Applies every enabled rule.
+    #[inline]
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
         if std::mem::take(&mut self.needs_rejoin_rules) || !self.has_rejoined {
             self.apply_rejoin_rules(effects);
             self.needs_agreement = true;
         }
         loop {
-            if std::mem::take(&mut self.needs_agreement) {
-                while self.advance_agreement(effects) {}
+            if self.needs_agreement {
+                self.apply_agreement_rules(effects);
             }
+            (self.needs_agreement, self.needs_execution) = (false, false);
             self.advance_execution(effects);
             if !self.needs_agreement {
                 break;
@@ -259,10 +262,27 @@ impl Replica {
             effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, body));
         }
         self.report_liveness(effects);
+        if !self.fast_path.is_active {
+            self.enter_fast_path();
+        }
+    }
+
+    #[inline]
+    fn apply_agreement_rules(&mut self, effects: &mut impl Effects) {
+        if self.fast_path.is_active {
+            self.apply_fast_rules(effects);
+        }
+        while !self.fast_path.is_active && self.advance_agreement(effects) {}
+    }
+
+    /// False while execution lags, so that an overloaded loop skips periods instead of queueing them.
+    #[inline]
+    fn can_propose(&self) -> bool {
+        self.window.head.slot - self.executor.position.slot < 2
     }
 
     /// Decides the open slot, or applies one other rule. Returns false if none is enabled.
-    #[inline]
+    #[inline(never)]
     fn advance_agreement(&mut self, effects: &mut impl Effects) -> bool {
         let (voters, head) = (self.get_voters(), self.window.head);
         let execution_lag = head.slot - self.executor.position.slot;
@@ -276,7 +296,7 @@ impl Replica {
             readings_recipients: self.readings_policy.get_recipients(),
             suspects: self.suspicion.suspects,
             is_degraded: self.membership.is_degraded(voters),
-            can_propose: execution_lag < 2,
+            can_propose: self.can_propose(),
             local_frames: &self.local_frames,
         };
         let is_decided = match self.settings.mode {
@@ -315,17 +335,27 @@ impl Replica {
 
     fn log_decision(&mut self) {
         // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
-        let is_late = self.clock.now > self.settings.timing.get_hop_time(self.period + 1, -1);
+        let is_late = !self.settings.timing.is_proposal_timely(self.period, self.clock.now);
         let joinable_period = self.period + 1 + Period::from(is_late);
         let slot = self.window.get_open_slot();
         let period = slot.find_decision().expect("the slot is decided").period;
         self.window.advance_head(period, if slot.is_contested { joinable_period } else { 0 });
 
+        let (is_voted, milestones) = (self.is_voting(), self.take_milestones());
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
         let value = slot.find_decision().expect("the slot is decided");
         let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
-        let milestones = Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) };
-        self.log.push_entry(value, &input, self.is_voting(), milestones);
+        self.log.push_entry(value, is_voted, milestones).set_input(&input);
+        self.note_decision(period);
+    }
+
+    #[inline]
+    fn take_milestones(&mut self) -> Milestones {
+        Milestones { decided_at: self.clock.now, ..std::mem::take(&mut self.milestones) }
+    }
+
+    #[inline]
+    fn note_decision(&mut self, period: Period) {
         self.has_voted_early = false;
         self.retransmission.note_decision(period, self.clock);
         self.postpone_alarm(self.period - period);
@@ -335,11 +365,16 @@ impl Replica {
     #[inline]
     pub fn get_wake_time(&self) -> Time {
         let is_idle = self.window.head_period == self.period
-            && self.window.get_open_slot().is_unused()
             && !self.local_frames.is_complete(self.period + 1)
-            && self.window.previous.as_ref().is_none_or(|slot| self.is_unreplicated() || slot.is_finished(self.index))
+            && (self.fast_path.is_active || self.is_window_idle())
             && self.has_rejoined;
         if is_idle { self.settings.timing.get_hop_time(self.period + 1, 1) } else { self.interval.end }
+    }
+
+    /// True if the open slot has no message, and no timer can enable a rule of the last decided one.
+    fn is_window_idle(&self) -> bool {
+        self.window.get_open_slot().is_unused()
+            && self.window.previous.as_ref().is_none_or(|slot| self.is_unreplicated() || slot.is_finished(self.index))
     }
 
     fn get_peers(&self) -> ReplicaSet {

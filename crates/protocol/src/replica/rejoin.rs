@@ -60,6 +60,7 @@ impl Replica {
     /// Replies to the last `FETCH` of `peer`. The caller decides when, so that replies never delay a deadline.
     pub fn answer_request(&mut self, peer: usize, effects: &mut impl Effects) {
         let Some(request) = self.retransmission.take_request(peer) else { return };
+        self.leave_fast_path();
         self.checkpoints.repeat_signature(self.period);
         let (recipient, certified) = (ReplicaSet::from_replica(peer), self.checkpoints.certified.id);
         if let Some(certificate) = self.checkpoints.find_certificate().filter(|_| certified > request.certified) {
@@ -88,6 +89,7 @@ impl Replica {
         }
     }
 
+    #[inline(never)]
     pub(super) fn apply_rejoin_rules(&mut self, effects: &mut impl Effects) {
         if self.checkpoints.has_diverged {
             self.restart(RestartCause::StateDiverged, effects);
@@ -102,10 +104,14 @@ impl Replica {
             }
         }
         self.apply_reset_rules();
-        self.has_new_background_work |= self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
+        let has_background_work = self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
+        self.has_new_background_work |= has_background_work;
+        self.has_deferred_rejoin_rule = has_background_work || certified.period >= self.period;
     }
 
+    #[cold]
     fn install_checkpoint(&mut self, effects: &mut impl Effects) {
+        self.leave_fast_path();
         let Checkpoint { id, period, .. } = self.checkpoints.certified;
         self.executor.install_state(id, period, self.checkpoints.get_certified_state());
         if id > self.window.head {
@@ -141,6 +147,7 @@ impl Replica {
     }
 
     fn set_fence(&mut self, fence: Period) {
+        self.leave_fast_path();
         self.membership.set_fence(fence, self.clock);
         self.fence = fence;
     }
@@ -151,6 +158,7 @@ impl Replica {
             && self.period >= self.window.head_period
     }
 
+    #[cold]
     pub(super) fn restart(&mut self, cause: RestartCause, effects: &mut impl Effects) {
         effects.report_event(self.loop_id, Event::Restarted(cause));
         self.forget_volatile_state();
@@ -163,6 +171,7 @@ impl Replica {
         self.fence = self.membership.get_fence(self.clock);
         self.retransmission = Retransmission::new(self.settings.timing);
         self.checkpoints.clear();
+        self.fast_path.clear();
         self.window.clear();
         self.log.clear(0);
         self.executor.install_state(self.window.head, 0, self.checkpoints.get_certified_state());

@@ -18,6 +18,8 @@ pub use scenario::{Expectation, Scenario, get_scenarios};
 
 use crate::Violation;
 use crate::seeds::run_seeds;
+use crate::violation::check_property;
+use schedule::Schedule;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -48,13 +50,24 @@ pub enum Ending {
 pub struct Outcome {
     pub ending: Ending,
     pub period_count: i64,
+    /// Covers the time, sender, recipient and bytes of every packet that a correct node sent.
+    pub packet_hash: u64,
     pub maxima: Maxima,
 }
 
-/// Runs one schedule. With `is_tracing`, prints every fault, message and decision.
+/// Runs one schedule with the replicas' fast path and without it, and requires the same outcome.
+/// With `is_tracing`, prints every fault, message and decision.
 pub fn run_schedule(scenario: &Scenario, seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
-    let schedule = schedule::Schedule::draw(scenario, seed);
-    let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(&schedule, is_tracing).run_to_end()));
+    let mut schedule = Schedule::draw(scenario, seed);
+    let fast = run_simulation(&schedule, is_tracing)?;
+    schedule.uses_fast_path = false;
+    let general = run_simulation(&schedule, is_tracing)?;
+    check_property!(fast == general, "fast path changes nothing", "with={fast:?}, without={general:?}");
+    Ok(fast)
+}
+
+fn run_simulation(schedule: &Schedule, is_tracing: bool) -> Result<Outcome, Violation> {
+    let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(schedule, is_tracing).run_to_end()));
     result.unwrap_or_else(|_| Err(Violation { property: "no panic", detail: "see the standard error stream".into() }))
 }
 

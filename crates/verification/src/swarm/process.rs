@@ -178,6 +178,9 @@ impl<'a> Process<'a> {
     ) -> Self {
         let (settings, phase) = (&schedule.settings, schedule.checkpoint_phase);
         let mut replica = Replica::new(settings, LOOP_ID, index, phase, &create_state(0, settings.state_size), clock);
+        if !schedule.uses_fast_path {
+            replica.disable_fast_path();
+        }
         replica.set_speculation(random.draw_chance(70));
         if let Some(disk_index) = disk_index {
             replica.store_certificate(&disk[disk_index]).expect("a saved certificate is valid");

@@ -46,6 +46,7 @@ pub struct Schedule<'a> {
     /// Seeds the choices about early votes, so that the replicas run alike with and without them.
     pub early_seed: u64,
     pub settings: Settings,
+    pub uses_fast_path: bool,
     pub source_count: usize,
     /// The sources that a period waits for. The last source may instead be the operator's command.
     pub sensor_count: usize,
@@ -109,6 +110,7 @@ impl<'a> Schedule<'a> {
             seed: random.draw_seed(),
             early_seed: early_random.draw_seed(),
             settings,
+            uses_fast_path: true,
             source_count,
             sensor_count,
             checkpoint_phase: random.draw_number(0..=15),

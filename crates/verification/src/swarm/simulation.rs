@@ -18,6 +18,7 @@ use crate::violation::check_property;
 use quorumloop_protocol::{Action, Actuator, Clock, RestartCause};
 use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
 use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
 const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
@@ -61,6 +62,7 @@ pub struct Simulation<'a> {
     safety: SafetyChecker<'a>,
     liveness: LivenessChecker<'a>,
     ending: Option<Ending>,
+    packet_hash: u64,
 }
 
 fn create_clock(now: Time, offset: Time) -> Clock {
@@ -93,6 +95,7 @@ impl<'a> Simulation<'a> {
             safety: SafetyChecker::new(schedule),
             liveness: LivenessChecker::new(schedule),
             ending: None,
+            packet_hash: 0,
             random,
         };
         schedule.faults.iter().for_each(|&(time, fault)| simulation.push_event(time, Event::Fault(fault)));
@@ -116,7 +119,12 @@ impl<'a> Simulation<'a> {
             self.poll_actuator()?;
             if let Some(ending) = self.ending {
                 let period_count = settings.timing.get_period(self.now) - self.schedule.first_period;
-                return Ok(Outcome { ending, period_count, maxima: self.liveness.maxima });
+                return Ok(Outcome {
+                    ending,
+                    period_count,
+                    packet_hash: self.packet_hash,
+                    maxima: self.liveness.maxima,
+                });
             }
             let due_times = self.processes.iter().flatten().map(Process::get_due_time);
             let next_event_at = self.events.first_key_value().map(|(key, _)| key.0);
@@ -228,7 +236,13 @@ impl<'a> Simulation<'a> {
         });
     }
 
+    fn hash_packet(&mut self, recipient: usize, packet: &Packet) {
+        let route = (self.now as u64) << 8 | (packet.sender * NODE_COUNT + recipient) as u64;
+        self.packet_hash = xxh3_64_with_seed(&packet.bytes, self.packet_hash ^ route);
+    }
+
     fn send_packet(&mut self, recipient: usize, packet: &Packet, extra_delay: Time) {
+        self.hash_packet(recipient, packet);
         if recipient == ACTUATOR || self.processes[recipient].is_some() {
             for delay in self.network.draw_delays(self.now, recipient, packet).into_iter().flatten() {
                 self.push_event(self.now + delay + extra_delay, Event::Arrival(recipient, packet.clone()));
@@ -271,6 +285,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn send_early_vote(&mut self, vote: Packet) {
+        self.hash_packet(ACTUATOR, &vote);
         trace!(self, "send to=actuator {vote:?}");
         let byzantine = self.schedule.find_byzantine_replica().filter(|_| self.adversary.is_some());
         for (delay, packet) in self.early_traffic.draw_arrivals(vote, byzantine) {

@@ -1,0 +1,125 @@
+//! Decodes the frames and messages of a visit, and gives each to its loop.
+
+use super::outbox::VisitEffects;
+use super::shard::ReplicaShard;
+use crate::lane::{Lane, Link};
+use crate::link::Inbox;
+use crate::{DropReason, Host, Role, Work};
+use arrayvec::ArrayVec;
+use quorumloop_protocol::Clock;
+use quorumloop_wire::{Digest, Kind, Message, Reader, Sample};
+
+/// Visits in a row that may only store input, while a backlog is read.
+const DEFERRAL_COUNT_MAX: u32 = 64;
+/// Frames that are hashed together.
+const FRAME_GROUP_SIZE: usize = 48;
+
+impl ReplicaShard {
+    pub fn store_datagrams(
+        &mut self,
+        lane: &Lane<Self>,
+        inbox: &Inbox,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        host: &mut dyn Host,
+    ) {
+        let mut frames = ArrayVec::<_, FRAME_GROUP_SIZE>::new();
+        let mut datagrams = inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints).peekable();
+        while let Some(datagram) = datagrams.next() {
+            let link = &lane.links[datagram.link_index];
+            let message_count = match (datagram.kind, link.role) {
+                (Kind::Messages, Role::Replica(sender)) => read_payload(lane, link, datagram.payload, |reader| {
+                    self.store_next_message(lane, sender, reader, clock, effects)
+                }),
+                (Kind::Frames, Role::Sensor) => read_payload(lane, link, datagram.payload, |reader| {
+                    let frame = Sample::decode(reader)?;
+                    if lane.shard.sources.get(frame.source) != Some(&link.peer) {
+                        return Err(DropReason::Malformed);
+                    }
+                    frames.push(frame);
+                    if frames.is_full() {
+                        self.store_frames(lane, link, &mut frames, clock, effects);
+                    }
+                    Ok(())
+                }),
+                _ => read_payload(lane, link, datagram.payload, |_| Err(DropReason::Malformed)),
+            };
+            if !frames.is_empty() && datagrams.peek().is_none_or(|next| next.link_index != datagram.link_index) {
+                self.store_frames(lane, link, &mut frames, clock, effects);
+            }
+            host.note_work(Work::Messages(message_count));
+        }
+        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
+        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
+        self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
+    }
+
+    #[inline(always)]
+    fn store_next_message(
+        &mut self,
+        lane: &Lane<Self>,
+        sender: usize,
+        reader: &mut Reader,
+        clock: Clock,
+        effects: &mut VisitEffects,
+    ) -> Result<(), DropReason> {
+        Message::decode_with(
+            reader,
+            #[inline(always)]
+            |message| {
+                let loop_index = lane.shard.find_loop_index(message.loop_id).ok_or(DropReason::OutOfRange)?;
+                Ok(self.store_input(
+                    loop_index,
+                    clock,
+                    effects,
+                    #[inline(always)]
+                    |replica| replica.store_message(sender, message),
+                )?)
+            },
+        )?
+    }
+
+    /// Empties `frames`, which came from `link`.
+    fn store_frames(
+        &mut self,
+        lane: &Lane<Self>,
+        link: &Link,
+        frames: &mut ArrayVec<Sample, FRAME_GROUP_SIZE>,
+        clock: Clock,
+        effects: &mut VisitEffects,
+    ) {
+        let digests = &mut [Digest::ABSENT; FRAME_GROUP_SIZE][..frames.len()];
+        Digest::compute_for_frames(frames, digests);
+        for (Sample { loop_id, period, source, values }, digest) in frames.drain(..).zip(digests) {
+            let result = lane.shard.find_loop_index(loop_id).ok_or(DropReason::OutOfRange).and_then(|loop_index| {
+                Ok(self.store_input(loop_index, clock, effects, |replica| {
+                    replica.store_hashed_frame(period, source, values, digest)
+                })?)
+            });
+            if let Err(reason) = result {
+                lane.count_drops(link, reason, 1);
+            }
+        }
+    }
+}
+
+/// Calls `read_next` until `payload` is used up or malformed, and counts the drops. Returns the number of calls.
+#[inline(never)]
+fn read_payload<'a>(
+    lane: &Lane<ReplicaShard>,
+    link: &Link,
+    payload: &'a [u8],
+    mut read_next: impl FnMut(&mut Reader<'a>) -> Result<(), DropReason>,
+) -> usize {
+    let (mut reader, mut message_count) = (Reader::new(payload), 0);
+    while !reader.is_empty() {
+        message_count += 1;
+        if let Err(reason) = read_next(&mut reader) {
+            lane.count_drops(link, reason, 1);
+            if reason == DropReason::Malformed {
+                break;
+            }
+        }
+    }
+    message_count
+}
