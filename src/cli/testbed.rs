@@ -154,8 +154,8 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
 pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Result<ExitCode> {
     let simulator = Simulator::new(&Scenario::read_file(&arguments.scenario, registry)?, registry)?;
     let directory = arguments.output.create_directory()?;
-    let mut monitor = Monitor::new(&simulator.setup, Some(&directory), usize::from(count_cores() > 1))?;
-    simulator.run_to_end(&mut |entry| monitor.push_entry(entry))?;
+    let mut monitor = Monitor::new(&simulator.setup, Some(&directory), count_cores())?;
+    simulator.run_in_parallel(count_cores(), |entry| monitor.push_entry(entry))?;
     Ok(print_report(&monitor.finish()?, &directory))
 }
 

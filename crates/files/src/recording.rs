@@ -14,7 +14,7 @@ const VERSION: u32 = 1;
 const FILE_HEADER_SIZE: usize = MAGIC.len() + size_of::<u32>();
 const CHUNK_HEADER_SIZE: usize = size_of::<u32>() + size_of::<u64>();
 /// A chunk is written once it has this size.
-const CHUNK_SIZE: usize = 256 << 10;
+pub const CHUNK_SIZE: usize = 256 << 10;
 const CHUNK_SIZE_MAX: usize = 64 << 20;
 
 const PROCESS_CHANGES: [ProcessChange; 5] = [
@@ -107,15 +107,24 @@ impl RecordingWriter {
         if self.chunk.len() >= CHUNK_SIZE { self.flush_chunk() } else { Ok(()) }
     }
 
-    /// Writes the buffered entries or, if they exceed the budget, the empty chunk that marks the cut.
+    /// Writes the buffered entries.
     pub fn flush_chunk(&mut self) -> Result<()> {
-        let Some(remaining_size) = self.remaining_size.filter(|_| !self.chunk.is_empty()) else { return Ok(()) };
-        self.remaining_size = remaining_size.checked_sub((CHUNK_HEADER_SIZE + self.chunk.len()) as u64);
-        let chunk = if self.is_over_budget() { &[] } else { &self.chunk[..] };
+        let chunk = std::mem::take(&mut self.chunk);
+        let result = self.write_chunk(&chunk);
+        self.chunk = chunk;
+        self.chunk.clear();
+        result
+    }
+
+    /// Writes `entries`, a sequence of [`encode_entry`] outputs of at most 64 MiB, ahead of any buffered ones. If they
+    /// exceed the budget, it writes the empty chunk that marks the cut.
+    pub fn write_chunk(&mut self, entries: &[u8]) -> Result<()> {
+        let Some(remaining_size) = self.remaining_size.filter(|_| !entries.is_empty()) else { return Ok(()) };
+        self.remaining_size = remaining_size.checked_sub((CHUNK_HEADER_SIZE + entries.len()) as u64);
+        let chunk = if self.is_over_budget() { &[] } else { entries };
         let checksum = xxh3_64_with_seed(chunk, self.chunk_index);
         let header = [&(chunk.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes()].concat();
         let result = self.file.write_all(&header).and_then(|()| self.file.write_all(chunk));
-        self.chunk.clear();
         self.chunk_index += 1;
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }

@@ -11,6 +11,7 @@ pub mod manifest;
 pub mod monitor;
 mod operator;
 mod orchestration;
+mod recorder;
 pub mod replay;
 pub mod report;
 pub mod scenario;

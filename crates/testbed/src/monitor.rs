@@ -1,23 +1,25 @@
 //! Records and checks a stream of entries, while a run goes on or from its directory afterwards.
+//!
+//! The unit of work is a batch of one shard's entries: any thread can take it, and the shard's state stays in that
+//! thread's cache until the batch ends.
 
 use crate::checker::{Checker, Coverage, Statistics};
 use crate::html::{self, TimeSeries};
 use crate::manifest::Setup;
+use crate::recorder::{Recorder, StopReason};
 use crate::report::{self, Report};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
+use quorumloop_engine::Shard;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::count_cores;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
-use std::thread::JoinHandle;
 
-/// Entries are passed to a checker thread once they have this size.
-const BATCH_SIZE: usize = 64 << 10;
-/// Batches that may wait for one thread before [`Monitor::push_entry`] blocks.
-const QUEUE_CAPACITY: usize = 512;
+/// Pushed entries are checked once a shard has this many bytes of them.
+const BATCH_SIZE: usize = 512 << 10;
 
 /// Counts so far. Periods without an actuator record, and violations of deadlines, are counted only later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,134 +29,135 @@ pub struct Progress {
     pub violation_count: u64,
 }
 
-/// A [`Checker`] behind a bounded queue.
-struct CheckerThread {
-    batch: Vec<u8>,
-    sender: SyncSender<Vec<u8>>,
-    progress: Arc<Mutex<Progress>>,
-    handle: Option<JoinHandle<Result<Checker>>>,
+/// Yields the `Block` and `Lost` entries of one shard.
+pub(crate) trait ShardSource: Send {
+    fn drain_entries(&mut self, sink: impl FnMut(Entry) -> Result<()>) -> Result<()>;
 }
 
-impl CheckerThread {
-    fn spawn(mut checker: Checker) -> Result<Self> {
-        let (sender, receiver) = sync_channel::<Vec<u8>>(QUEUE_CAPACITY);
-        let progress = Arc::new(Mutex::new(Progress::default()));
-        let published = progress.clone();
-        let handle = std::thread::Builder::new().name("checker".into()).spawn(move || {
-            for batch in receiver {
-                decode_entries(&batch, |entry| checker.check_entry(entry))?;
-                *published.lock().expect("no holder panics") = checker.get_progress();
-            }
-            Ok(checker)
-        });
-        Ok(Self { batch: Vec::new(), sender, progress, handle: Some(handle.context("cannot start a checker thread")?) })
+struct ShardMonitor {
+    checker: Checker,
+    /// Of the entries from a [`ShardSource`].
+    coverage: Coverage,
+    /// Encoded entries. Empty between batches, except for those that were pushed and are not checked yet.
+    batch: Vec<u8>,
+}
+
+impl ShardMonitor {
+    fn new(setup: &Setup, shard: &Shard, has_time_series: bool) -> Result<Self> {
+        let checker = Checker::new(setup, shard, has_time_series.then(|| TimeSeries::new(setup)))?;
+        Ok(Self { checker, coverage: Coverage::new(setup)?, batch: Vec::new() })
     }
 
-    fn push_entry(&mut self, entry: &Entry) -> Result<()> {
-        encode_entry(entry, &mut self.batch);
-        if self.batch.len() >= BATCH_SIZE {
-            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(2 * BATCH_SIZE));
-            if self.sender.send(batch).is_err() {
-                return join_checker(self.handle.take()).map(drop);
-            }
-        }
+    fn check_batch(&mut self) -> Result<()> {
+        decode_entries(&self.batch, |entry| self.checker.check_entry(entry))?;
+        self.batch.clear();
         Ok(())
     }
 
-    fn finish(self) -> Result<Checker> {
-        // Sending fails only if the thread has stopped with an error, which joining returns.
-        _ = self.sender.send(self.batch);
-        drop(self.sender);
-        join_checker(self.handle)
+    fn pull_entries(&mut self, source: &mut impl ShardSource, recorder: Option<&Recorder>) -> Result<()> {
+        self.check_batch()?;
+        source.drain_entries(|entry| {
+            self.coverage.note_entry(&entry)?;
+            if recorder.is_some() {
+                encode_entry(&entry, &mut self.batch);
+            }
+            self.checker.check_entry(entry)
+        })?;
+        if let Some(recorder) = recorder {
+            self.batch = recorder.send_entries(std::mem::take(&mut self.batch));
+        }
+        Ok(())
     }
-}
-
-fn join_checker(handle: Option<JoinHandle<Result<Checker>>>) -> Result<Checker> {
-    let handle = handle.context("a checker thread has already failed")?;
-    handle.join().map_err(|_| anyhow!("a checker thread panicked"))?
-}
-
-enum Checkers {
-    Inline(Box<Checker>),
-    /// Thread `i` checks the shards whose id is `i` modulo the thread count.
-    Threads(Vec<CheckerThread>),
 }
 
 /// The report depends only on the entries, not on the thread count.
 pub struct Monitor {
     setup: Setup,
     coverage: Coverage,
-    checkers: Checkers,
+    /// By shard id.
+    shards: Vec<ShardMonitor>,
+    pool: Option<ThreadPool>,
     output: Option<Output>,
 }
 
 struct Output {
     directory: PathBuf,
-    writer: RecordingWriter,
-    time_series: TimeSeries,
+    recorder: Recorder,
 }
 
 impl Monitor {
-    /// With a `thread_count` of 0, [`Self::push_entry`] checks on the caller's thread.
+    /// With a `thread_count` of 0, [`Self::push_entry`] checks each entry at once, on the caller's thread.
     pub fn new(setup: &Setup, output_directory: Option<&Path>, thread_count: usize) -> Result<Self> {
         let coverage = Coverage::new(setup)?;
-        let checkers = match thread_count.min(setup.cluster.shards.len()) {
-            0 => Checkers::Inline(Box::new(Checker::new(setup, 0, 1)?)),
-            count => {
-                let threads = (0..count).map(|index| CheckerThread::spawn(Checker::new(setup, index, count)?));
-                Checkers::Threads(threads.collect::<Result<_>>()?)
-            }
-        };
+        let shards =
+            setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, output_directory.is_some()));
+        let shards: Vec<_> = shards.collect::<Result<_>>()?;
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(shards.len()));
+        let pool = (thread_count > 0).then(|| builder.thread_name(|_| "checker".into()).build());
+        let pool = pool.transpose().context("cannot start the checker threads")?;
         let output = output_directory.map(|directory| create_output(setup, directory)).transpose()?;
-        Ok(Self { setup: setup.clone(), coverage, checkers, output })
+        Ok(Self { setup: setup.clone(), coverage, shards, pool, output })
     }
 
     pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.coverage.note_entry(&entry)?;
-        if let Some(Output { writer, time_series, .. }) = &mut self.output {
-            writer.push_entry(&entry)?;
-            time_series.note_entry(&entry);
+        if let Some(Output { recorder, .. }) = &mut self.output {
+            recorder.push_entry(&entry)?;
         }
-        match (&mut self.checkers, entry) {
-            (Checkers::Inline(checker), _) => checker.check_entry(entry),
-            (Checkers::Threads(threads), Entry::Block { shard, .. } | Entry::Lost { shard, .. }) => {
-                let index = usize::from(shard) % threads.len();
-                threads[index].push_entry(&entry)
-            }
-            (Checkers::Threads(threads), _) => threads.iter_mut().try_for_each(|thread| thread.push_entry(&entry)),
+        let shards = match entry {
+            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => &mut self.shards[shard.into()..=shard.into()],
+            _ => &mut self.shards,
+        };
+        if self.pool.is_none() {
+            return shards.iter_mut().try_for_each(|shard| shard.checker.check_entry(entry));
         }
+        shards.iter_mut().for_each(|shard| encode_entry(&entry, &mut shard.batch));
+        if shards.iter().any(|shard| shard.batch.len() >= BATCH_SIZE) { self.check_batches() } else { Ok(()) }
+    }
+
+    fn check_batches(&mut self) -> Result<()> {
+        let Some(pool) = &self.pool else { return Ok(()) };
+        let shards = self.shards.par_iter_mut().with_max_len(1);
+        // Collecting all results makes the error that of the first shard, whichever thread fails first.
+        pool.install(|| shards.map(ShardMonitor::check_batch).collect::<Vec<_>>()).into_iter().collect()
+    }
+
+    /// Records and checks what `sources`, one per shard, yield now. Each is drained by the thread that checks it, so no
+    /// entry passes through a queue.
+    pub(crate) fn pull_entries(&mut self, sources: &mut [impl ShardSource]) -> Result<()> {
+        let pool = self.pool.as_ref().context("thread_count is 0, expected at least 1 to pull entries")?;
+        self.output.as_mut().map(|output| output.recorder.flush_entries()).transpose()?;
+        let recorder = self.output.as_ref().map(|output| &output.recorder).filter(|recorder| !recorder.is_stopped());
+        let shards = self.shards.par_iter_mut().zip(sources).with_max_len(1);
+        pool.install(|| shards.try_for_each(|(shard, source)| shard.pull_entries(source, recorder)))
     }
 
     pub fn get_progress(&self) -> Progress {
-        match &self.checkers {
-            Checkers::Inline(checker) => checker.get_progress(),
-            Checkers::Threads(threads) => threads.iter().fold(Progress::default(), |sum, thread| {
-                let part = *thread.progress.lock().expect("no holder panics");
-                Progress {
-                    applied_count: sum.applied_count + part.applied_count,
-                    missed_count: sum.missed_count + part.missed_count,
-                    violation_count: sum.violation_count + part.violation_count,
-                }
-            }),
-        }
+        self.shards.iter().map(|shard| shard.checker.get_progress()).fold(Progress::default(), |sum, part| Progress {
+            applied_count: sum.applied_count + part.applied_count,
+            missed_count: sum.missed_count + part.missed_count,
+            violation_count: sum.violation_count + part.violation_count,
+        })
     }
 
     /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
     pub fn finish(mut self) -> Result<Report> {
-        if let Some(Output { writer, .. }) = &mut self.output {
-            writer.flush_chunk()?;
-        }
-        let checkers = match self.checkers {
-            Checkers::Inline(checker) => vec![*checker],
-            Checkers::Threads(threads) => threads.into_iter().map(CheckerThread::finish).collect::<Result<_>>()?,
+        self.check_batches()?;
+        self.shards.iter().for_each(|shard| self.coverage.merge_blocks(&shard.coverage));
+        let finish_shard = |shard: ShardMonitor| shard.checker.finish(&self.coverage);
+        let parts: Vec<_> = match &self.pool {
+            Some(pool) => pool.install(|| self.shards.into_par_iter().map(finish_shard).collect()),
+            None => self.shards.into_iter().map(finish_shard).collect(),
         };
-        let parts = checkers.into_iter().map(|checker| checker.finish(&self.coverage));
-        let statistics = parts.reduce(Statistics::merge).expect("there is at least one checker");
+        let mut statistics = parts.into_iter().reduce(Statistics::merge).expect("there is at least one shard");
+        let time_series = statistics.time_series.take();
         let mut report = statistics.create_report(&self.setup, &self.coverage);
-        if let Some(Output { directory, writer, time_series }) = &mut self.output {
-            report.is_recording_over_budget = writer.is_over_budget();
-            report.write_to(directory)?;
-            html::write_page(&self.setup, &report, time_series, directory)?;
+        if let Some((Output { directory, recorder }, mut time_series)) = self.output.zip(time_series) {
+            let stop_reason = recorder.finish()?;
+            report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
+            report.is_recording_truncated = stop_reason == Some(StopReason::Backlog);
+            report.write_to(&directory)?;
+            html::write_page(&self.setup, &report, &mut time_series, &directory)?;
         }
         Ok(report)
     }
@@ -168,7 +171,7 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
     }
     setup.manifest.write_to(directory)?;
     let writer = RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?;
-    Ok(Output { directory: directory.into(), writer, time_series: TimeSeries::new(setup) })
+    Ok(Output { directory: directory.into(), recorder: Recorder::start(writer)? })
 }
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.

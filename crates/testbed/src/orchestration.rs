@@ -1,7 +1,7 @@
 //! What the simulator and the launcher both decide: when time 0 is, and what happens to which process when.
 
 use crate::scenario::{Disk, FaultKind, Scenario};
-use quorumloop_engine::{Block, Cluster, Record};
+use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::entry::Entry;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::HashSet;
@@ -79,8 +79,8 @@ pub struct StartDetector {
 }
 
 impl StartDetector {
-    pub fn new(cluster: &Cluster) -> Self {
-        let waiting = cluster.shards.iter().flat_map(|shard| {
+    pub fn new(shards: &[Shard]) -> Self {
+        let waiting = shards.iter().flat_map(|shard| {
             let nodes = shard.replicas.iter().chain([&shard.actuator]);
             nodes.flat_map(|&node| shard.loops.clone().map(move |loop_id| (node, loop_id)))
         });

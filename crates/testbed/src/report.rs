@@ -1,5 +1,6 @@
 //! The result of a run, as `report.json` and as a summary. `docs/recordings.md` defines each key.
 
+use crate::scenario::Scenario;
 use crate::timed_load::TimedLoad;
 use anyhow::{Context, Result};
 use quorumloop_wire::{LoopId, Period};
@@ -11,8 +12,8 @@ use std::path::Path;
 pub const FILE_NAME: &str = "report.json";
 /// Entries in each list of examples.
 pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
-/// The width of an interval of [`Report::miss_histogram_ms`].
-pub(crate) const MISS_INTERVAL_MS: i64 = 100;
+const MISS_INTERVAL_MS_MIN: i64 = 100;
+const MISS_INTERVAL_COUNT_MAX: i64 = 20_000;
 const SUMMARY_VIOLATION_COUNT: usize = 3;
 
 /// Periods count from 0 at time 0.
@@ -60,9 +61,13 @@ pub struct Report {
     pub is_complete: bool,
     /// The recording file stops early because of `recording_budget_mib`.
     pub is_recording_over_budget: bool,
+    /// The recording file stops early because writing it was slower than the run.
+    #[serde(default)]
+    pub is_recording_truncated: bool,
     pub miss_attribution: Vec<Attribution>,
     pub missed_periods: Vec<MissedPeriod>,
-    /// Misses by the start of their 100 ms interval, in milliseconds. Intervals without a miss are omitted.
+    /// Misses by the start of their interval, in milliseconds. Intervals without a miss are omitted. An interval lasts
+    /// 100 ms, times the power of 10 that keeps a scenario within 20,000 intervals.
     pub miss_histogram_ms: BTreeMap<i64, u64>,
     /// Applications by the start of their latency bucket, in microseconds. A bucket is 1% of the period.
     pub latency_histogram_us: BTreeMap<u64, u64>,
@@ -233,12 +238,25 @@ impl Report {
                 format!("{} loops stalled, starting with {first_stalled:?}", stalled_loops.len()),
             ),
             (!disk.is_empty(), format!("checkpoints were not written on {}", disk.join(", "))),
-            (self.lost_block_count > 0, format!("nodes could not record {} blocks", self.lost_block_count)),
+            (
+                self.lost_block_count > 0,
+                format!("checking or recording fell behind, and {} blocks of records were lost", self.lost_block_count),
+            ),
             (self.is_recording_over_budget, "the recording file stops early, at recording_budget_mib".into()),
+            (self.is_recording_truncated, "the recording file stops early, because writing it was too slow".into()),
             (!self.is_complete, format!("incomplete: only the first {} periods were checked", self.period_count)),
         ];
         warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
     }
+}
+
+/// The width of an interval of [`Report::miss_histogram_ms`]. It grows by factors of 10, so that the interval count is bounded.
+pub(crate) fn get_miss_interval_ms(scenario: &Scenario) -> i64 {
+    let mut interval_ms = MISS_INTERVAL_MS_MIN;
+    while scenario.duration > MISS_INTERVAL_COUNT_MAX * interval_ms * 1_000_000 {
+        interval_ms *= 10;
+    }
+    interval_ms
 }
 
 /// Returns the name that `report.json` uses for a variant.

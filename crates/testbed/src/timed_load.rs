@@ -1,6 +1,6 @@
 //! The misses during and after a scenario's timed load, which show whether the loops recover from an overload.
 
-use crate::report::{MISS_INTERVAL_MS, Report};
+use crate::report::{Report, get_miss_interval_ms};
 use crate::scenario::Scenario;
 use quorumloop_wire::Period;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ fn list_misses(scenario: &Scenario, report: &Report) -> Vec<(Period, u64)> {
     let mut listed_count: u64 = misses.iter().map(|miss| miss.1).sum();
     for (start_ms, &count) in &report.miss_histogram_ms {
         if count > listed_count {
-            let last_period = scenario.timing.get_period((start_ms + MISS_INTERVAL_MS) * 1_000_000 - 1);
+            let last_period = scenario.timing.get_period((start_ms + get_miss_interval_ms(scenario)) * 1_000_000 - 1);
             misses.push((last_period.min(report.period_count - 1), count - listed_count));
         }
         listed_count = listed_count.saturating_sub(count);

@@ -23,12 +23,13 @@ impl<'a> Block<'a> {
         })
     }
 
-    #[inline]
-    fn read_record(&mut self) -> Result<Record<'a>, DecodeError> {
-        let reader = &mut self.reader;
-        Ok(match reader.read_u8()? {
+    /// Decodes the record at `remainder`, and continues after it only if it is valid.
+    #[inline(always)]
+    fn read_record(&mut self, mut remainder: Reader<'a>) -> Result<Record<'a>, DecodeError> {
+        let reader = &mut remainder;
+        let record = match reader.read_u8()? {
             1 => Record::Frame { recipients: ReplicaSet::decode(reader)?, sample: Sample::decode(reader)? },
-            2 => Record::Decision(self.read_decision()?),
+            2 => Record::Decision(Self::read_decision(reader, self.clock.now)?),
             3 => Record::Votes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
@@ -77,18 +78,18 @@ impl<'a> Block<'a> {
             },
             16 => Record::Command(Sample::decode(reader)?),
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
-        })
+        };
+        self.reader = remainder;
+        Ok(record)
     }
 
-    #[inline]
-    fn read_decision(&mut self) -> Result<Decision<'a>, DecodeError> {
-        let (reader, now) = (&mut self.reader, self.clock.now);
+    #[inline(always)]
+    fn read_decision(reader: &mut Reader<'a>, now: Time) -> Result<Decision<'a>, DecodeError> {
         let (loop_id, position, period) =
             (reader.read_u32()?, CheckpointId::decode(reader)?, reader.read_number("period")?);
-        let mut frames = [0; SOURCE_COUNT_MAX];
-        for frame in &mut frames[..reader.read_index("frame_count", SOURCE_COUNT_MAX + 1)?] {
-            *frame = u64::from_le_bytes(reader.read_array()?);
-        }
+        let frame_count = reader.read_index("frame_count", SOURCE_COUNT_MAX + 1)?;
+        let digests = reader.read_bytes(frame_count * size_of::<u64>())?.as_chunks().0;
+        let frames = std::array::from_fn(|index| digests.get(index).map_or(0, |&bytes| u64::from_le_bytes(bytes)));
         let (setpoints, state_hash) = (reader.read_sized_bytes()?, u64::from_le_bytes(reader.read_array()?));
         let [flags, execution_count] = reader.read_array()?;
         let mut read_time = || reader.read_u32().map(|age| if age == u32::MAX { 0 } else { now - Time::from(age) });
@@ -117,8 +118,13 @@ impl<'a> Block<'a> {
 impl<'a> Iterator for Block<'a> {
     type Item = Result<Record<'a>, DecodeError>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        (!self.reader.is_empty()).then(|| self.read_record().inspect_err(|_| self.reader = Reader::new(&[])))
+        if self.reader.is_empty() {
+            return None;
+        }
+        // The reader stays empty after an error. Inspecting the result instead would copy every record.
+        let reader = std::mem::replace(&mut self.reader, Reader::new(&[]));
+        Some(self.read_record(reader))
     }
 }

@@ -69,6 +69,12 @@ impl Coverage {
         Ok(())
     }
 
+    /// Adds what `other` has noted of `Block` and `Lost` entries.
+    pub fn merge_blocks(&mut self, other: &Self) {
+        self.latest_time = self.latest_time.max(other.latest_time);
+        self.lost_block_count = self.lost_block_count.saturating_add(other.lost_block_count);
+    }
+
     fn check_role(&self, node: NodeId, shard_id: ShardId) -> Result<()> {
         let role = self.setup.cluster.shards.get(usize::from(shard_id)).and_then(|shard| shard.find_role(node));
         role.map(drop).with_context(|| format!("{} has no role in shard {shard_id}", get_node_name(node)))

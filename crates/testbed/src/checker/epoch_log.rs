@@ -17,14 +17,19 @@ use std::num::NonZeroU32;
 const GAP_SLOT_COUNT: SlotIndex = 32;
 
 /// A binary search for keys that are mostly consecutive and mostly near the end.
-#[inline]
+#[inline(always)]
 pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
     let distance = items.back().map_or(-1, |last| get_key(last) - key);
     let Ok(distance) = usize::try_from(distance) else { return Err(items.len()) };
     match items.len().checked_sub(distance + 1) {
         Some(index) if get_key(&items[index]) == key => Ok(index),
-        _ => items.binary_search_by_key(&key, get_key),
+        _ => search_whole_sequence(items, key, get_key),
     }
+}
+
+#[cold]
+fn search_whole_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
+    items.binary_search_by_key(&key, get_key)
 }
 
 /// What all correct replicas must have in common for a slot.
@@ -120,8 +125,10 @@ impl EpochLog {
         self.executed.state.is_none()
     }
 
-    pub fn is_evicted(&self, index: SlotIndex) -> bool {
-        index <= self.evicted_slot
+    /// True if the log has never held the slot.
+    #[inline]
+    pub fn is_slot_new(&self, index: SlotIndex) -> bool {
+        index > self.evicted_slot && search_sequence(&self.slots, index, |slot| slot.index).is_err()
     }
 
     /// True if the slot for `period`, if there was one, may have been evicted.
@@ -145,8 +152,11 @@ impl EpochLog {
 
     #[inline]
     pub fn insert_slot(&mut self, index: SlotIndex, outcome: Outcome) {
-        if let Err(position) = search_sequence(&self.slots, index, |slot| slot.index) {
-            self.slots.insert(position, Slot { index, outcome, output_delays: [None; _], needed_recovery: false });
+        let slot = Slot { index, outcome, output_delays: [None; _], needed_recovery: false };
+        match search_sequence(&self.slots, index, |slot| slot.index) {
+            Err(position) if position == self.slots.len() => self.slots.push_back(slot),
+            Err(position) => self.slots.insert(position, slot),
+            Ok(_) => {}
         }
     }
 

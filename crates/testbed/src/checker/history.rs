@@ -123,19 +123,21 @@ impl History {
             self.create_epoch(position.epoch, context);
         }
         let index = self.open_epoch(position.epoch, context);
-        match index.map(|index| (index, self.epochs[index].find_slot(position.slot).map(|slot| slot.outcome))) {
-            Some((_, Some(expected))) if expected == outcome => {}
-            Some((_, Some(expected))) => {
-                let (field, slot) = (expected.name_difference(&outcome), position.slot);
-                let detail = format_args!("replica {replica} has another {field} for slot {slot} than the loop");
+        if let Some(index) = index.filter(|&index| self.epochs[index].is_slot_new(position.slot)) {
+            self.insert_slot(index, position.slot, outcome, context);
+            return self.epochs[index].find_slot(position.slot);
+        }
+        let slot = index.and_then(|index| self.epochs[index].find_slot(position.slot));
+        match &slot {
+            Some(slot) if slot.outcome == outcome => {}
+            Some(Slot { index, outcome: expected, .. }) => {
+                let field = expected.name_difference(&outcome);
+                let detail = format_args!("replica {replica} has another {field} for slot {index} than the loop");
                 context.report_violation(Check::Agreement, outcome.period, detail);
             }
-            Some((index, None)) if !self.epochs[index].is_evicted(position.slot) => {
-                self.insert_slot(index, position.slot, outcome, context)
-            }
-            _ => context.count_unverified(),
+            None => context.count_unverified(),
         }
-        self.epochs[index?].find_slot(position.slot)
+        slot
     }
 
     fn insert_slot(&mut self, index: usize, slot: SlotIndex, outcome: Outcome, context: &mut Context) {

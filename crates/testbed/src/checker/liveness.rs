@@ -129,8 +129,7 @@ impl Liveness {
         let applied_count = u64::from(facts.applied.count_ones());
         context.statistics.applied_count += applied_count;
         if let missed_count @ 1.. = shard.loops.len() as u64 - applied_count {
-            let period_ns = setup.scenario.timing.period_ns;
-            context.statistics.count_missed_period(period - self.first_period, period_ns, missed_count);
+            context.statistics.count_missed_period(period - self.first_period, &setup.scenario, missed_count);
         }
     }
 

@@ -15,6 +15,7 @@ mod liveness;
 mod probe;
 mod recovery;
 mod replica;
+mod root_cache;
 mod shard;
 mod signatures;
 mod statistics;
@@ -29,10 +30,12 @@ pub(crate) use statistics::Statistics;
 pub(crate) use timing_evidence::ASYNCHRONY_PERIODS;
 pub(crate) use votes::{Vote, VoteStore, hash_output};
 
+use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::monitor::Progress;
 use crate::scenario::get_node_name;
 use anyhow::{Context, Result};
+use quorumloop_engine::Shard;
 use quorumloop_files::entry::Entry;
 use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
@@ -46,32 +49,30 @@ const SENSOR_ROLE: RoleIndex = REPLICA_COUNT;
 const ACTUATOR_ROLE: RoleIndex = REPLICA_COUNT + 1;
 const ROLE_COUNT: usize = REPLICA_COUNT + 2;
 
-/// Checks every `stride`-th shard.
+/// Checks one shard.
 pub(crate) struct Checker {
-    shards: Vec<ShardChecker>,
-    stride: usize,
+    shard: ShardChecker,
     statistics: Statistics,
 }
 
 impl Checker {
-    pub fn new(setup: &Setup, first_shard: usize, stride: usize) -> Result<Self> {
-        let shards = setup.cluster.shards.iter().skip(first_shard).step_by(stride);
-        let shards = shards.map(|shard| ShardChecker::new(setup, shard)).collect::<Result<_>>()?;
-        Ok(Self { shards, stride, statistics: Statistics::default() })
+    /// The checker fills `time_series`, which saves decoding each record again.
+    pub fn new(setup: &Setup, shard: &Shard, time_series: Option<TimeSeries>) -> Result<Self> {
+        Ok(Self { shard: ShardChecker::new(setup, shard)?, statistics: Statistics::new(time_series) })
     }
 
-    /// `entry` must have passed [`Coverage::note_entry`], and concern one of this checker's shards or all shards.
+    /// `entry` must have passed [`Coverage::note_entry`], and concern this shard or all shards.
     pub fn check_entry(&mut self, entry: Entry) -> Result<()> {
         let statistics = &mut self.statistics;
         match entry {
-            Entry::Block { node, shard, bytes } => self.shards[usize::from(shard) / self.stride]
-                .check_block(node, bytes, statistics)
+            Entry::Block { node, shard, bytes } => (self.shard.check_block(node, bytes, statistics))
                 .with_context(|| format!("malformed block of {} for shard {shard}", get_node_name(node)))?,
-            Entry::Start { first_period } => self.shards.iter_mut().for_each(|shard| shard.start_periods(first_period)),
-            Entry::Process { node, change, at } => {
-                self.shards.iter_mut().for_each(|shard| shard.note_process_change(node, change, at, statistics))
+            Entry::Start { first_period } => {
+                self.shard.start_periods(first_period);
+                statistics.time_series.iter_mut().for_each(|time_series| time_series.start_periods(first_period));
             }
-            Entry::Lost { shard, .. } => self.shards[usize::from(shard) / self.stride].note_lost_blocks(),
+            Entry::Process { node, change, at } => self.shard.note_process_change(node, change, at, statistics),
+            Entry::Lost { .. } => self.shard.note_lost_blocks(),
             Entry::End(_) => {}
         }
         Ok(())
@@ -82,12 +83,11 @@ impl Checker {
     }
 
     pub fn get_progress(&self) -> Progress {
-        let violation_count = self.shards.iter().map(ShardChecker::get_violation_count).sum();
-        Progress { violation_count, ..self.statistics.progress }
+        Progress { violation_count: self.shard.get_violation_count(), ..self.statistics.progress }
     }
 
     pub fn finish(mut self, coverage: &Coverage) -> Statistics {
-        self.shards.into_iter().for_each(|shard| shard.finish(coverage, &mut self.statistics));
+        self.shard.finish(coverage, &mut self.statistics);
         self.statistics
     }
 }

@@ -3,6 +3,7 @@
 //! Ed25519 would take half of the checker's time, so the roots of votes are verified many at a time. See
 //! `journal/checker.md`.
 
+use super::root_cache::RootCache;
 use crate::manifest::Setup;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -54,6 +55,7 @@ pub struct SignatureVerifier {
     /// By replica index.
     signers: Vec<Signer>,
     tree: MerkleTree,
+    root_cache: RootCache,
     queue: Vec<QueuedRoot>,
 }
 
@@ -77,12 +79,19 @@ impl SignatureVerifier {
             })
         });
         let signers = signers.collect::<Result<_, _>>()?;
-        Ok(Self { cluster_id: cluster.id, signers, tree: MerkleTree::default(), queue: Vec::new() })
+        Ok(Self {
+            cluster_id: cluster.id,
+            signers,
+            tree: MerkleTree::default(),
+            root_cache: RootCache::default(),
+            queue: Vec::new(),
+        })
     }
 
     /// Returns false if `batch` has no root. Otherwise [`Self::take_invalid_roots`] gives the verdict.
     pub fn queue_votes(&mut self, replica: usize, period: Period, batch: &SignedBatch) -> bool {
-        let (Some(signer), Ok(root)) = (self.signers.get_mut(replica), batch.compute_root(&mut self.tree)) else {
+        let root = self.root_cache.compute_root(batch, &mut self.tree);
+        let (Some(signer), Some(root)) = (self.signers.get_mut(replica), root) else {
             return false;
         };
         self.queue.extend(signer.remember_root(root).then_some(QueuedRoot { replica, period, root }));

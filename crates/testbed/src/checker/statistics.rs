@@ -1,12 +1,14 @@
 //! The figures of a report. Merging is commutative, so they do not depend on how shards are spread over threads.
 
 use super::{Coverage, Probe};
+use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::monitor::Progress;
 use crate::report::{
-    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MISS_INTERVAL_MS, MissCause, MissedPeriod, Report,
-    Stage, Violation,
+    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
+    get_miss_interval_ms,
 };
+use crate::scenario::Scenario;
 use crate::timed_load::TimedLoad;
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
@@ -71,6 +73,7 @@ impl Durations {
 pub struct Statistics {
     pub progress: Progress,
     pub probe: Probe,
+    pub time_series: Option<TimeSeries>,
     pub latency: Durations,
     pub stage_latencies: [Durations; Stage::ALL.len()],
     pub applied_count: u64,
@@ -115,13 +118,17 @@ fn divide_counts(count: u64, total: u64) -> f64 {
 }
 
 impl Statistics {
-    pub fn count_missed_period(&mut self, period: Period, period_ns: Time, loop_count: u64) {
+    pub fn new(time_series: Option<TimeSeries>) -> Self {
+        Self { time_series, ..Self::default() }
+    }
+
+    pub fn count_missed_period(&mut self, period: Period, scenario: &Scenario, loop_count: u64) {
         add_counts(&mut self.missed_periods, [(period, loop_count)]);
         if self.missed_periods.len() > MISSED_PERIOD_COUNT_MAX {
             self.missed_periods.pop_last();
         }
-        let interval_index = period * period_ns / (MISS_INTERVAL_MS * 1_000_000);
-        add_counts(&mut self.miss_histogram_ms, [(interval_index * MISS_INTERVAL_MS, loop_count)]);
+        let (time_ms, interval_ms) = (scenario.timing.get_tick(period) / 1_000_000, get_miss_interval_ms(scenario));
+        add_counts(&mut self.miss_histogram_ms, [(time_ms / interval_ms * interval_ms, loop_count)]);
     }
 
     pub fn count_epoch_change(&mut self, discontinuity: Discontinuity) {
@@ -130,6 +137,7 @@ impl Statistics {
     }
 
     pub fn merge(mut self, other: Self) -> Self {
+        self.time_series.iter_mut().zip(other.time_series).for_each(|(sum, part)| sum.merge(part));
         self.latency.merge(other.latency);
         self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
         self.applied_count += other.applied_count;
@@ -212,6 +220,7 @@ impl Statistics {
             lost_block_count: coverage.lost_block_count,
             is_complete: coverage.is_complete(),
             is_recording_over_budget: false,
+            is_recording_truncated: false,
             miss_attribution: attribution
                 .map(|((stage, node), missed_count)| Attribution {
                     stage,

@@ -1,9 +1,7 @@
 //! Reduces a run to a bounded number of equal intervals, whose width doubles as the run goes on.
 
-use crate::checker::get_true_time;
 use crate::manifest::Setup;
-use quorumloop_engine::{Block, Record};
-use quorumloop_files::entry::Entry;
+use quorumloop_engine::{Record, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, Sample, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -64,7 +62,8 @@ impl Bucket {
 }
 
 pub struct TimeSeries {
-    setup: Setup,
+    timing: Timing,
+    period_count: Period,
     /// Empty until the start.
     periods: Range<Period>,
     /// The first loop that a grid event names, or else loop 0.
@@ -89,7 +88,8 @@ impl TimeSeries {
         });
         let loop_id = setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied());
         Self {
-            setup: setup.clone(),
+            timing: setup.scenario.timing,
+            period_count: setup.scenario.get_period_count(),
             periods: 0..0,
             loop_id: loop_id.unwrap_or(0),
             channel_index,
@@ -100,25 +100,25 @@ impl TimeSeries {
         }
     }
 
-    /// Ignores malformed records, which the checker reports.
-    pub fn note_entry(&mut self, entry: &Entry) {
-        match *entry {
-            Entry::Start { first_period } => {
-                self.periods = first_period..first_period + self.setup.scenario.get_period_count()
-            }
-            Entry::Block { node, bytes, .. } => {
-                let Ok(block) = Block::parse(bytes) else { return };
-                let time = get_true_time(&self.setup.manifest, block.clock);
-                block.flatten().for_each(|record| self.note_record(node, time, record));
-            }
-            _ => {}
+    pub fn start_periods(&mut self, first_period: Period) {
+        self.periods = first_period..first_period + self.period_count;
+    }
+
+    /// Adds the series of another shard.
+    pub fn merge(&mut self, other: Self) {
+        while self.width_log2 < other.width_log2 {
+            self.widen_buckets();
+        }
+        for (first_period, bucket) in (0..).step_by(1 << other.width_log2).zip(&other.buckets) {
+            self.update_bucket(self.periods.start + first_period, |sum| sum.merge(bucket));
         }
     }
 
+    /// `time` is the true time of the record's block.
     #[inline]
-    fn note_record(&mut self, node: NodeId, time: Time, record: Record) {
-        let timing = self.setup.scenario.timing;
-        match record {
+    pub fn note_record(&mut self, node: NodeId, time: Time, record: &Record) {
+        let timing = self.timing;
+        match *record {
             Record::Frame { sample, .. } if sample.loop_id == self.loop_id => self.note_frame(sample),
             Record::Applied { loop_id, period, delay, setpoints, .. } => {
                 self.update_bucket(period, |bucket| {
@@ -168,18 +168,23 @@ impl TimeSeries {
     #[inline]
     pub fn cover_period(&mut self, period: Period) {
         while period >> self.width_log2 >= BUCKET_COUNT_MAX {
-            let merge_pair = |pair: &[Bucket]| {
-                let mut merged = pair[0].clone();
-                pair[1..].iter().for_each(|second| merged.merge(second));
-                merged
-            };
-            self.buckets = self.buckets.chunks(2).map(merge_pair).collect();
-            self.width_log2 += 1;
+            self.widen_buckets();
         }
         let bucket_count = ((period >> self.width_log2) + 1) as usize;
         if bucket_count > self.buckets.len() {
             self.buckets.resize_with(bucket_count, Bucket::default);
         }
+    }
+
+    #[cold]
+    fn widen_buckets(&mut self) {
+        let merge_pair = |pair: &[Bucket]| {
+            let mut merged = pair[0].clone();
+            pair[1..].iter().for_each(|second| merged.merge(second));
+            merged
+        };
+        self.buckets = self.buckets.chunks(2).map(merge_pair).collect();
+        self.width_log2 += 1;
     }
 
     /// Returns each bucket with those of its periods that are below `period_count`.

@@ -1,12 +1,22 @@
-//! Drains all nodes' record rings into one causally ordered stream.
+//! Drains all nodes' record rings into one causally ordered stream per shard.
+//!
+//! The rings are the only queue. If the checker falls behind, they fill, and the nodes count the blocks that they lose.
 
 use super::child::DISK_ALARM_WORD;
+use crate::monitor::{Monitor, ShardSource};
+use crate::orchestration::StartDetector;
 use anyhow::Result;
-use quorumloop_engine::{Block, Cluster};
+use quorumloop_engine::{Block, Cluster, Shard};
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_node::{RecordRings, read_system_clock};
-use quorumloop_wire::{NodeId, ShardId, Time};
+use quorumloop_wire::{NodeId, Period, ShardId, Time};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// A longer batch loads a shard's state into the cache less often. It must stay far below the capacity of a ring.
+const BATCH_PERIODS: Period = 10;
+/// Shards are this far apart in the recording, which must be less than the margin of a truncated one.
+const BATCH_DURATION_MAX: Time = 20_000_000;
 
 /// One node's ring for one shard, with its next block.
 struct Cursor {
@@ -15,12 +25,6 @@ struct Cursor {
     block: Vec<u8>,
     /// The monotonic time of `block`, if it has not been emitted.
     block_time: Option<Time>,
-}
-
-pub struct Collector<'a> {
-    rings: &'a [RecordRings],
-    /// By shard id.
-    cursors: Vec<Vec<Cursor>>,
 }
 
 impl Cursor {
@@ -32,41 +36,159 @@ impl Cursor {
     }
 }
 
+struct ShardRings<'a> {
+    shard: ShardId,
+    /// By node id.
+    rings: &'a [RecordRings],
+    cursors: Vec<Cursor>,
+    /// The monotonic time up to which blocks are emitted.
+    cutoff: Time,
+    start_detector: StartDetector,
+}
+
+impl<'a> ShardRings<'a> {
+    fn new(shard: &Shard, rings: &'a [RecordRings]) -> Self {
+        let start_detector = StartDetector::new(std::slice::from_ref(shard));
+        Self { shard: shard.id, rings, cursors: Vec::new(), cutoff: 0, start_detector }
+    }
+}
+
+impl ShardSource for ShardRings<'_> {
+    /// Emits the blocks in order of time. That order is causal if `cutoff` has passed, because a node writes a block
+    /// before any datagram shows its effect.
+    fn drain_entries(&mut self, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+        let Self { shard, rings, cutoff, .. } = *self;
+        for cursor in &self.cursors {
+            let block_count = rings[usize::from(cursor.node)].take_lost_count(cursor.lane_index);
+            if block_count > 0 {
+                sink(Entry::Lost { node: cursor.node, shard, block_count })?;
+            }
+        }
+        while let Some((_, cursor)) = (self.cursors.iter_mut())
+            .filter_map(|cursor| Some((cursor.peek_time(rings).filter(|&time| time <= cutoff)?, cursor)))
+            .min_by_key(|(time, _)| *time)
+        {
+            cursor.block_time = None;
+            let entry = Entry::Block { node: cursor.node, shard, bytes: &cursor.block };
+            self.start_detector.observe_entry(&entry);
+            sink(entry)?;
+        }
+        Ok(())
+    }
+}
+
+pub struct Collector<'a> {
+    rings: &'a [RecordRings],
+    /// By shard id.
+    shards: Vec<ShardRings<'a>>,
+    batch_duration: Time,
+    /// The monotonic time up to which all shards are drained.
+    drained_until: Time,
+}
+
 impl<'a> Collector<'a> {
     pub fn new(cluster: &Cluster, rings: &'a [RecordRings]) -> Self {
-        let mut cursors: Vec<Vec<_>> = cluster.shards.iter().map(|_| Vec::new()).collect();
+        let mut shards: Vec<_> = cluster.shards.iter().map(|shard| ShardRings::new(shard, rings)).collect();
         for node in 0..rings.len() as NodeId {
             for (lane_index, shard) in cluster.get_shards_of(node).enumerate() {
-                cursors[usize::from(shard.id)].push(Cursor { node, lane_index, block: Vec::new(), block_time: None });
+                let cursor = Cursor { node, lane_index, block: Vec::new(), block_time: None };
+                shards[usize::from(shard.id)].cursors.push(cursor);
             }
         }
-        Self { rings, cursors }
+        let batch_duration = cluster.settings.timing.get_tick(BATCH_PERIODS).min(BATCH_DURATION_MAX);
+        Self { rings, shards, batch_duration, drained_until: read_system_clock().monotonic }
     }
 
-    /// Emits the blocks up to the monotonic time `cutoff`, which must have passed, each shard's in order of time. That
-    /// order is causal, because a node writes a block before any datagram shows its effect.
-    pub fn drain_rings(&mut self, cutoff: Time, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-        for (shard, cursors) in (0 as ShardId..).zip(&mut self.cursors) {
-            for cursor in cursors.iter() {
-                let block_count = self.rings[usize::from(cursor.node)].take_lost_count(cursor.lane_index);
-                if block_count > 0 {
-                    sink(Entry::Lost { node: cursor.node, shard, block_count })?;
-                }
-            }
-            while let Some((_, cursor)) = (cursors.iter_mut())
-                .filter_map(|cursor| Some((cursor.peek_time(self.rings).filter(|&time| time <= cutoff)?, cursor)))
-                .min_by_key(|(time, _)| *time)
-            {
-                cursor.block_time = None;
-                sink(Entry::Block { node: cursor.node, shard, bytes: &cursor.block })?;
-            }
+    pub fn have_loops_started(&self) -> bool {
+        self.shards.iter().all(|shard| shard.start_detector.is_ready())
+    }
+
+    /// Sleeps until the time of the next batch has passed.
+    pub fn wait_for_batch(&self) {
+        let remaining_time = self.drained_until + self.batch_duration - read_system_clock().monotonic;
+        std::thread::sleep(Duration::from_nanos(remaining_time.max(0) as u64));
+    }
+
+    /// Passes the whole batches before the monotonic time `now` to `monitor`. A backlog is drained batch by batch, so
+    /// that every ring regains space at the same rate.
+    pub fn drain_rings(&mut self, now: Time, monitor: &mut Monitor) -> Result<()> {
+        while self.drained_until + self.batch_duration <= now {
+            self.drained_until += self.batch_duration;
+            self.drain_batch(self.drained_until, monitor)?;
         }
+        Ok(())
+    }
+
+    /// Passes all remaining blocks to `monitor`. The nodes must have stopped.
+    pub fn finish(mut self, monitor: &mut Monitor) -> Result<()> {
+        self.drain_rings(read_system_clock().monotonic, monitor)?;
+        self.drain_batch(Time::MAX, monitor)
+    }
+
+    fn drain_batch(&mut self, cutoff: Time, monitor: &mut Monitor) -> Result<()> {
+        self.shards.iter_mut().for_each(|shard| shard.cutoff = cutoff);
+        monitor.pull_entries(&mut self.shards)?;
         for (node, rings) in (0..).zip(self.rings) {
             let alarm_count = &rings.get_mailbox()[DISK_ALARM_WORD];
             if alarm_count.load(Relaxed) > 0 && alarm_count.swap(0, Relaxed) > 0 {
-                sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: read_system_clock().now })?;
+                let at = read_system_clock().now;
+                monitor.push_entry(Entry::Process { node, change: ProcessChange::DiskAlarm, at })?;
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::monitor::check_directory;
+    use crate::report::Report;
+    use crate::scenario::Scenario;
+    use crate::simulator::Simulator;
+
+    /// Passes a simulated run through rings that are drained every `drain_interval`, and returns its report.
+    fn collect_simulation(keys: &str, drain_interval: Time) -> Report {
+        let mut registry = quorumloop_controller::Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        let text = format!("controller = 'droop'\n{keys}");
+        let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+        let (cluster, directory) = (simulator.setup.cluster.clone(), tempfile::tempdir().unwrap());
+        let mut monitor = Monitor::new(&simulator.setup, Some(directory.path()), 3).unwrap();
+        let nodes = 0..cluster.public_keys.len() as NodeId;
+        let rings: Vec<_> = nodes.map(|node| RecordRings::create(&cluster, node).unwrap()).collect();
+        let (mut collector, mut drained_at) = (Collector::new(&cluster, &rings), 0);
+        let result = simulator.run_to_end(&mut |entry| match entry {
+            Entry::Block { node, shard, bytes } => {
+                let time = Block::parse(bytes)?.clock.monotonic;
+                if time - drained_at >= drain_interval {
+                    drained_at = time;
+                    collector.drain_batch(time, &mut monitor)?;
+                }
+                rings[usize::from(node)].write_block(shard.into(), bytes);
+                Ok(())
+            }
+            Entry::End(_) => collector.drain_batch(Time::MAX, &mut monitor).and_then(|()| monitor.push_entry(entry)),
+            _ => monitor.push_entry(entry),
+        });
+        let report = result.and_then(|()| monitor.finish()).unwrap();
+        assert!(collector.have_loops_started() && report.is_complete && report.violation_count == 0, "{report}");
+        assert_eq!(check_directory(directory.path(), &registry).unwrap(), report);
+        report
+    }
+
+    #[test]
+    fn shards_that_are_drained_in_parallel_are_checked_and_recorded_completely() {
+        let keys = "loop_count = 12\nduration_ms = 200\nfault = [{ kind = 'restart', node = 'replica1', at_ms = 50 }]";
+        let report = collect_simulation(keys, BATCH_DURATION_MAX);
+        assert_eq!((report.applied_count, report.lost_block_count, report.unverified_count), (1200, 0, 0));
+        assert!(report.rejoin_periods_max > 0);
+    }
+
+    #[test]
+    fn a_checker_that_falls_behind_loses_blocks_and_says_so() {
+        let report = collect_simulation("loop_count = 1\nduration_ms = 4000", 3_000_000_000);
+        assert!(report.lost_block_count > 0 && report.unverified_count > 0, "{report}");
+        assert!(report.to_string().contains("fell behind"), "{report}");
     }
 }

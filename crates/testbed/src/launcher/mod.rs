@@ -14,7 +14,7 @@ pub use resources::{MemorySeries, Resources};
 
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
-use crate::orchestration::{self, ProcessAction, StartDetector};
+use crate::orchestration::{self, ProcessAction};
 use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
 use anyhow::{Context, Result};
@@ -23,7 +23,7 @@ use collector::Collector;
 use process::NodeProcess;
 use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
-use quorumloop_node::{RecordRings, SAVE_INTERVAL, draw_random_bytes, read_system_clock};
+use quorumloop_node::{RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, read_system_clock};
 use quorumloop_wire::{NodeId, SecretKey, Time};
 use resources::MachineTime;
 use std::net::SocketAddr;
@@ -33,7 +33,7 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
 use work_meter::WORK_TIME_WORD;
 
-const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
+const LOOPS_PER_CHECKER_THREAD: usize = 400;
 const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
@@ -68,7 +68,9 @@ pub fn run_scenario(
     let manifest =
         Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
     let setup = Setup::new_trusted(manifest, registry)?;
-    let monitor = Monitor::new(&setup, Some(output_directory), scenario.loop_count.div_ceil(400).min(plan.core_count))?;
+    // After the reservation, only the cores without a worker are counted.
+    let checker_thread_count = scenario.loop_count.div_ceil(LOOPS_PER_CHECKER_THREAD).min(count_cores());
+    let monitor = Monitor::new(&setup, Some(output_directory), checker_thread_count)?;
     let rings = (0..secret_keys.len() as NodeId).map(|node| RecordRings::create(&setup.cluster, node));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
 
@@ -126,11 +128,10 @@ fn check_records(
     is_ready: &AtomicBool,
     mut show_status: impl FnMut(Status),
 ) -> Result<Report> {
-    let (mut collector, mut start_detector) =
-        (Collector::new(&setup.cluster, rings), StartDetector::new(&setup.cluster));
+    let mut collector = Collector::new(&setup.cluster, rings);
     let (mut first_tick, mut end, mut is_finished) = (None, None, false);
     while !is_finished {
-        std::thread::sleep(DRAIN_INTERVAL);
+        collector.wait_for_batch();
         let clock = read_system_clock();
         loop {
             match entries.try_recv() {
@@ -144,13 +145,11 @@ fn check_records(
                 Err(error) => break is_finished = error == TryRecvError::Disconnected,
             }
         }
-        collector.drain_rings(if is_finished { Time::MAX } else { clock.monotonic }, |entry| {
-            start_detector.observe_entry(&entry);
-            monitor.push_entry(entry)
-        })?;
-        is_ready.store(start_detector.is_ready(), Relaxed);
+        collector.drain_rings(clock.monotonic, &mut monitor)?;
+        is_ready.store(collector.have_loops_started(), Relaxed);
         show_status(Status { elapsed: first_tick.map(|tick| clock.now - tick), progress: monitor.get_progress() });
     }
+    collector.finish(&mut monitor)?;
     end.map(|entry| monitor.push_entry(entry)).transpose()?;
     monitor.finish()
 }

@@ -112,7 +112,7 @@ impl<'a> Replayer<'a> {
     fn new(setup: &'a Setup, Request { loop_id, period, csv_path }: Request<'a>) -> Result<Self> {
         let shard = setup.get_shard(loop_id)?;
         let subject = Subject { setup, shard, loop_id };
-        let mut checker = Checker::new(setup, shard.id.into(), setup.cluster.shards.len())?;
+        let mut checker = Checker::new(setup, shard, None)?;
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
             rows: RowQueue::new(loop_id, &setup.cluster.settings),

@@ -1,6 +1,6 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
-use super::{CLOCK_OFFSET, Transmission};
+use super::{CLOCK_OFFSET, Delivery, Transmission};
 use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
 use quorumloop_controller::{StepContext, StepError};
@@ -19,7 +19,7 @@ const SIGN_COST: Time = 10_000;
 const VERIFY_COST: Time = 25_000;
 const STEP_COST: Time = 1_500;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Socket {
     pub peer: NodeId,
     queue: VecDeque<Vec<u8>>,
@@ -39,10 +39,17 @@ impl Socket {
     }
 }
 
-/// What a poll did to the world outside its node.
+/// What an event did to the world outside its node.
 #[derive(Default)]
 pub struct Effects {
+    pub worker_index: usize,
+    /// The duration of a poll; 0 before time 0.
+    pub busy_time: Time,
     pub transmissions: Vec<Transmission>,
+    /// Those that a fault has delayed. They may overtake each other.
+    pub delayed_transmissions: Vec<Transmission>,
+    /// Only for a probe.
+    pub delivery: Option<Delivery>,
     pub blocks: Vec<(ShardId, Vec<u8>)>,
     /// Each step, with its interval from time 0.
     pub steps: Vec<(StepContext, Range<Time>)>,
@@ -58,7 +65,7 @@ pub struct VirtualHost<'a> {
     /// By shard id and link index.
     pub sockets: &'a mut [Vec<Socket>],
     pub checkpoints: &'a mut CheckpointFile,
-    pub effects: &'a mut Effects,
+    pub effects: Effects,
 }
 
 fn count_datagrams(size: usize) -> Time {

@@ -3,29 +3,34 @@
 
 mod disk;
 mod host;
+mod machine;
+mod mode_selector;
 mod probe;
+mod windows;
 
 pub use probe::{Delivery, ExecutedStep, Probe};
 
 use crate::assembly::assemble_workers;
-use crate::faults::{Delayed, Injector};
+use crate::faults::Injector;
 use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::Monitor;
 use crate::orchestration::{self, Origin, ProcessAction, StartDetector};
 use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
-use anyhow::Result;
-use disk::VirtualDisk;
+use anyhow::{Context, Result};
 use fastrand::Rng;
-use host::{Effects, Socket, VirtualHost};
+use host::{Effects, VirtualHost};
+use machine::{Machine, Process};
+use mode_selector::ModeSelector;
 use quorumloop_controller::Registry;
-use quorumloop_engine::{Node, Poll, Worker};
+use quorumloop_engine::Node;
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
-use quorumloop_node::{CheckpointFile, SAVE_INTERVAL, SEGMENT_COUNT_MAX};
-use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey, ShardId, Time};
+use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
+use quorumloop_wire::{NodeId, SecretKey, ShardId, Time};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
 const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
@@ -34,8 +39,6 @@ const HOP_TIME: RangeInclusive<Time> = 20_000..=60_000;
 /// From the creation of a process until its workers run.
 const STARTUP_TIME: RangeInclusive<Time> = 5_000_000..=15_000_000;
 const DEFAULT_WORKER_COUNT: usize = 4;
-/// Even a poll that finds nothing takes time, which also guarantees progress.
-const POLL_COST: Time = 200;
 
 struct Transmission {
     sent_at: Time,
@@ -44,15 +47,8 @@ struct Transmission {
     datagrams: Vec<u8>,
 }
 
+/// An event of the driver. Polls and arrivals are queued in their [`Machine`].
 enum Event {
-    Poll {
-        node: NodeId,
-        worker_index: usize,
-    },
-    Deliver {
-        sender: NodeId,
-        transmission: Transmission,
-    },
     Act(NodeId, ProcessAction),
     /// The process created at this time starts its workers.
     Boot(NodeId, Time),
@@ -65,30 +61,6 @@ enum Event {
 /// Orders events by time, then by creation.
 type EventKey = (Time, u64);
 
-struct SimulatedWorker {
-    worker: Box<dyn Worker>,
-    /// Until this time it is still doing its last poll.
-    busy_until: Time,
-    next_poll: Option<EventKey>,
-}
-
-struct Process {
-    node: Node,
-    injector: Arc<Injector>,
-    workers: Vec<SimulatedWorker>,
-    sockets: Vec<Vec<Socket>>,
-    checkpoints: CheckpointFile,
-}
-
-#[derive(Default)]
-struct Machine {
-    /// When the current process was created; `None` if there is none.
-    created_at: Option<Time>,
-    process: Option<Process>,
-    is_paused: bool,
-    disk: VirtualDisk,
-}
-
 /// A scenario that is ready to be simulated.
 pub struct Simulator {
     pub setup: Setup,
@@ -99,12 +71,14 @@ pub struct Simulator {
     event_count: u64,
     machines: Vec<Machine>,
     /// The last arrival on each link, since only injected jitter reorders datagrams.
-    arrivals: HashMap<(NodeId, NodeId, ShardId), Time>,
+    last_arrivals: HashMap<(NodeId, NodeId, ShardId), Time>,
     origin: Arc<OnceLock<Time>>,
     start_detector: StartDetector,
     /// The workers' total busy time from time 0.
     busy_time: Time,
     probe: Option<Probe>,
+    /// Present if machines may run on the threads of the current thread pool.
+    mode_selector: Option<ModeSelector>,
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
@@ -121,7 +95,7 @@ impl Simulator {
             Manifest::new(Driver::Simulate, scenario, cluster_id, &secret_keys, shard_count, Some(CLOCK_OFFSET));
         let setup = Setup::new_trusted(manifest, registry)?;
         Ok(Self {
-            start_detector: StartDetector::new(&setup.cluster),
+            start_detector: StartDetector::new(&setup.cluster.shards),
             machines: secret_keys.iter().map(|_| Machine::default()).collect(),
             setup,
             secret_keys,
@@ -129,10 +103,11 @@ impl Simulator {
             random,
             events: BTreeMap::new(),
             event_count: 0,
-            arrivals: HashMap::new(),
+            last_arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
             probe: None,
+            mode_selector: None,
         })
     }
 
@@ -155,8 +130,27 @@ impl Simulator {
         self.handle_events(sink)
     }
 
+    /// As [`Self::run_to_end`], with the same entries, on up to `thread_count` threads and at most one per node.
+    pub fn run_in_parallel(
+        mut self,
+        thread_count: usize,
+        mut sink: impl FnMut(Entry) -> Result<()> + Send,
+    ) -> Result<()> {
+        if thread_count < 2 {
+            return self.handle_events(&mut sink);
+        }
+        self.mode_selector = Some(ModeSelector::new(Instant::now(), self.setup.scenario.timing.get_period(self.now)));
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.min(self.machines.len()));
+        let pool = builder.thread_name(|_| "simulator".into()).build().context("cannot start the simulator threads")?;
+        pool.install(|| self.handle_events(&mut sink))
+    }
+
+    fn get_origin(&self) -> Option<Time> {
+        self.origin.get().copied()
+    }
+
     fn get_scenario_time(&self) -> Time {
-        orchestration::get_scenario_time(self.origin.get().copied(), self.now)
+        orchestration::get_scenario_time(self.get_origin(), self.now)
     }
 
     fn handle_events(&mut self, sink: Sink) -> Result<()> {
@@ -165,12 +159,10 @@ impl Simulator {
         }
         self.schedule_event(self.now, Event::SaveCheckpoints);
         self.schedule_event(self.now, Event::CheckStart);
-        let mut effects = Effects::default();
-        while let Some(((now, _), event)) = self.events.pop_first() {
-            self.now = now;
+        while let Some((key, event)) = self.events.pop_first() {
+            self.run_machines(key, sink)?;
+            self.now = key.0;
             match event {
-                Event::Poll { node, worker_index } => self.poll_worker(node, worker_index, &mut effects, sink)?,
-                Event::Deliver { sender, transmission } => self.deliver_datagrams(sender, transmission),
                 Event::Act(node, action) => self.apply_action(node, action, sink)?,
                 Event::Boot(node, created_at) => self.boot_process(node, created_at)?,
                 Event::SaveCheckpoints => self.save_checkpoints(sink)?,
@@ -182,10 +174,9 @@ impl Simulator {
         sink(Entry::End(Usage { cpu_core_count, ..Usage::default() }))
     }
 
-    fn schedule_event(&mut self, at: Time, event: Event) -> EventKey {
+    fn schedule_event(&mut self, at: Time, event: Event) {
         self.event_count += 1;
         self.events.insert((at, self.event_count), event);
-        (at, self.event_count)
     }
 
     fn check_start(&mut self, sink: Sink) -> Result<()> {
@@ -209,7 +200,7 @@ impl Simulator {
             let disk = &mut self.machines[usize::from(node)].disk;
             disk.old_contents = disk.contents.clone();
             // The workers must learn when their faults start.
-            self.wake_workers(node, self.now);
+            self.wake_workers(node);
         }
         sink(Entry::Start { first_period })
     }
@@ -226,9 +217,7 @@ impl Simulator {
             }
             _ if machine.created_at.is_none() => return Ok(()),
             ProcessAction::Kill => {
-                let workers = machine.process.take().into_iter().flat_map(|process| process.workers);
-                workers.filter_map(|worker| worker.next_poll).for_each(|key| _ = self.events.remove(&key));
-                (machine.created_at, machine.is_paused) = (None, false);
+                (machine.created_at, machine.process, machine.is_paused) = (None, None, false);
                 machine.disk.abort_write(self.now);
                 ProcessChange::Killed
             }
@@ -241,7 +230,7 @@ impl Simulator {
             }
             ProcessAction::Resume => {
                 machine.is_paused = false;
-                self.wake_workers(node, self.now);
+                self.wake_workers(node);
                 ProcessChange::Resumed
             }
         };
@@ -266,23 +255,18 @@ impl Simulator {
             .and_then(|bytes| CheckpointFile::decode(bytes, &setup.cluster.id).ok())
             .unwrap_or_default();
         let mut checkpoints = saved.clone();
-        let effects = &mut Effects::default();
         let host = &mut VirtualHost {
             now: self.now,
             origin: origin(),
             scenario: &setup.scenario,
             sockets: &mut [],
             checkpoints: &mut checkpoints,
-            effects,
+            effects: Effects::default(),
         };
         let workers = assemble_workers(setup, &node, &origin, &injector, &saved, host);
         let busy_until = host.now;
-        let workers =
-            workers.into_iter().map(|worker| SimulatedWorker { worker, busy_until, next_poll: None }).collect();
-        let sockets =
-            setup.cluster.shards.iter().map(|shard| shard.get_peers(node_id).into_iter().map(Socket::new).collect());
-        machine.process = Some(Process { node, injector, workers, sockets: sockets.collect(), checkpoints });
-        self.wake_workers(node_id, self.now);
+        machine.process = Some(Process::new(&node, injector, workers, busy_until, checkpoints));
+        self.wake_workers(node_id);
         Ok(())
     }
 
@@ -305,87 +289,9 @@ impl Simulator {
         Ok(())
     }
 
-    fn find_worker(&mut self, node: NodeId, worker_index: usize) -> Option<&mut SimulatedWorker> {
-        self.machines[usize::from(node)].process.as_mut()?.workers.get_mut(worker_index)
-    }
-
-    /// Makes the worker poll at `at`, or as soon after as it is free, unless it will poll earlier.
-    fn wake_worker(&mut self, node: NodeId, worker_index: usize, at: Time) {
-        let Some(worker) = self.find_worker(node, worker_index) else { return };
-        let (at, replaced) = (at.max(worker.busy_until), worker.next_poll);
-        if replaced.is_none_or(|(scheduled_at, _)| at < scheduled_at) {
-            replaced.map(|key| self.events.remove(&key));
-            let key = self.schedule_event(at, Event::Poll { node, worker_index });
-            self.find_worker(node, worker_index).expect("found above").next_poll = Some(key);
+    fn wake_workers(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.machines[usize::from(node)].process {
+            process.wake_workers(self.now, &mut self.event_count);
         }
-    }
-
-    fn wake_workers(&mut self, node: NodeId, at: Time) {
-        let worker_count = self.machines[usize::from(node)].process.as_ref().map_or(0, |process| process.workers.len());
-        (0..worker_count).for_each(|worker_index| self.wake_worker(node, worker_index, at));
-    }
-
-    fn deliver_datagrams(&mut self, sender: NodeId, Transmission { shard, peer, datagrams, .. }: Transmission) {
-        let arrived_at = self.get_scenario_time();
-        let Some(process) = &mut self.machines[usize::from(peer)].process else { return };
-        if let Some(probe) = self.probe.as_mut().filter(|_| arrived_at >= 0) {
-            probe.deliveries.push(Delivery { sender, recipient: peer, arrived_at, datagrams: datagrams.clone() });
-        }
-        let socket = process.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == sender);
-        socket.expect("links are symmetric").push_datagrams(datagrams);
-        let lane_index = process.node.get_shards().position(|lane| lane.id == shard).expect("the node has the shard");
-        let worker_index = process.node.get_usual_worker(lane_index);
-        if process.workers[worker_index].busy_until <= self.now {
-            self.wake_worker(peer, worker_index, self.now);
-        } else {
-            self.wake_workers(peer, self.now);
-        }
-    }
-
-    fn poll_worker(&mut self, node: NodeId, worker_index: usize, effects: &mut Effects, sink: Sink) -> Result<()> {
-        let machine = &mut self.machines[usize::from(node)];
-        let Some(Process { workers, sockets, checkpoints, injector, .. }) = &mut machine.process else { return Ok(()) };
-        let worker = &mut workers[worker_index];
-        worker.next_poll = None;
-        if machine.is_paused {
-            return Ok(());
-        }
-        let (origin, scenario) = (self.origin.get().copied(), &self.setup.scenario);
-        let mut host = VirtualHost { now: self.now, origin, scenario, sockets, checkpoints, effects };
-        let poll = worker.worker.poll(&mut host);
-        worker.busy_until = host.now + POLL_COST;
-        if orchestration::get_scenario_time(origin, self.now) >= 0 {
-            self.busy_time += worker.busy_until - self.now;
-        }
-        let mut delayed = Vec::new();
-        while let Some(Delayed { due_at, shard, peer, datagrams }) = injector.delay_queue.pop_due(Time::MAX - 1) {
-            let parts = datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX);
-            delayed.extend(parts.map(|part| Transmission { sent_at: due_at, shard, peer, datagrams: part.into() }));
-        }
-        self.wake_worker(node, worker_index, if let Poll::Idle { wake_at, .. } = poll { wake_at } else { self.now });
-        if std::mem::take(&mut effects.wakes_workers) {
-            self.wake_workers(node, self.now);
-        }
-        for transmission in effects.transmissions.drain(..) {
-            let last_arrival = self.arrivals.entry((node, transmission.peer, transmission.shard)).or_default();
-            *last_arrival = (transmission.sent_at + self.random.i64(HOP_TIME)).max(*last_arrival);
-            let arrival = *last_arrival;
-            self.schedule_event(arrival, Event::Deliver { sender: node, transmission });
-        }
-        for transmission in delayed {
-            let arrival = transmission.sent_at + self.random.i64(HOP_TIME);
-            self.schedule_event(arrival, Event::Deliver { sender: node, transmission });
-        }
-        for (context, interval) in effects.steps.drain(..) {
-            if let Some(probe) = self.probe.as_mut().filter(|_| interval.start >= 0) {
-                probe.steps.push(ExecutedStep { node, worker_index, context, interval });
-            }
-        }
-        for (shard, bytes) in effects.blocks.drain(..) {
-            let entry = Entry::Block { node, shard, bytes: &bytes };
-            self.start_detector.observe_entry(&entry);
-            sink(entry)?;
-        }
-        Ok(())
     }
 }

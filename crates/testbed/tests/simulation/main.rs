@@ -11,4 +11,5 @@ mod random_faults;
 mod rejoin;
 mod scenario_file;
 mod storage;
+mod threads;
 mod timing;

@@ -16,10 +16,10 @@ impl ShardChecker {
     pub(super) fn check_actuator_record(
         &mut self,
         visit: &Visit,
-        record: Record,
+        record: &Record,
         statistics: &mut Statistics,
     ) -> Result<()> {
-        match record {
+        match *record {
             Record::Votes { replica, payload } => {
                 self.check_votes(visit, replica, SignedBatch::parse(payload)?, statistics)
             }

@@ -136,7 +136,12 @@ impl ShardChecker {
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, block.clock, time);
         for record in block {
-            self.check_record(&visit, record?, statistics)?;
+            // A record has over 100 bytes, so it is borrowed where it was decoded.
+            let record = record.as_ref().map_err(|&error| error)?;
+            if let Some(time_series) = &mut statistics.time_series {
+                time_series.note_record(node, time, record);
+            }
+            self.check_record(&visit, record, statistics)?;
         }
         if role < REPLICA_COUNT {
             self.end_replica_block(&visit, statistics);
@@ -145,10 +150,10 @@ impl ShardChecker {
     }
 
     #[inline]
-    fn check_record(&mut self, visit: &Visit, record: Record, statistics: &mut Statistics) -> Result<()> {
+    fn check_record(&mut self, visit: &Visit, record: &Record, statistics: &mut Statistics) -> Result<()> {
         match (record, visit.role) {
-            (Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
-            (Record::Dropped { peer, reason, count }, _) => {
+            (&Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
+            (&Record::Dropped { peer, reason, count }, _) => {
                 if self.reporter.periods.contains(&visit.period) {
                     *statistics.drop_counts.entry(reason).or_default() += u64::from(count);
                 }
@@ -161,7 +166,7 @@ impl ShardChecker {
             (Record::Frame { sample, .. }, SENSOR_ROLE) if statistics.probe.excludes_loop(sample.loop_id) => {}
             (Record::Frame { sample, .. }, SENSOR_ROLE) => {
                 let index = self.get_loop_index(sample.loop_id)?;
-                self.loops[index].history.frames.store_frame(&sample);
+                self.loops[index].history.frames.store_frame(sample);
             }
             (_, SENSOR_ROLE) => bail!("a sensor node cannot record {record:?}"),
             (_, ACTUATOR_ROLE) => self.check_actuator_record(visit, record, statistics)?,

@@ -19,11 +19,11 @@ impl ShardChecker {
     pub(super) fn check_replica_record(
         &mut self,
         visit: &Visit,
-        record: Record,
+        record: &Record,
         statistics: &mut Statistics,
     ) -> Result<()> {
-        match record {
-            Record::Decision(decision) => self.check_decision(visit, &decision, statistics)?,
+        match *record {
+            Record::Decision(ref decision) => self.check_decision(visit, decision, statistics)?,
             // A scenario lists its commands, which is better evidence than a replica's word.
             Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
             Record::Command(sample) => {

@@ -1,0 +1,158 @@
+//! Writes the recording on a thread of its own. 2,000 loops record 760 MB/s, and a write that waits for the disk or for
+//! free pages must not delay the checker, or the nodes would lose records.
+
+use anyhow::{Context, Result, anyhow};
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::{CHUNK_SIZE, RecordingWriter, encode_entry};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+
+const QUEUE_SIZE_MAX: usize = 256 << 20;
+/// Further buffers are freed, so that memory returns to its usual size after a backlog.
+const SPARE_BUFFER_COUNT_MAX: usize = 32;
+
+/// Why a recording lacks the last entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    OverBudget,
+    Backlog,
+}
+
+#[derive(Default)]
+struct QueueState {
+    /// The bytes that are sent and not written.
+    size: usize,
+    spare_buffers: Vec<Vec<u8>>,
+    stop_reason: Option<StopReason>,
+    has_failed: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    state: Mutex<QueueState>,
+    has_space: Condvar,
+}
+
+impl Queue {
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+pub struct Recorder {
+    /// Pushed entries that are not sent yet.
+    chunk: Vec<u8>,
+    sender: Sender<Vec<u8>>,
+    queue: Arc<Queue>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl Recorder {
+    pub fn start(writer: RecordingWriter) -> Result<Self> {
+        let ((sender, receiver), queue) = (channel(), Arc::<Queue>::default());
+        let shared_queue = queue.clone();
+        let thread = std::thread::Builder::new().name("recorder".into()).spawn(move || {
+            write_chunks(writer, receiver, &shared_queue).inspect_err(|_| {
+                shared_queue.lock_state().has_failed = true;
+                shared_queue.has_space.notify_one();
+            })
+        });
+        Ok(Self { chunk: Vec::new(), sender, queue, thread: Some(thread.context("cannot start the recorder thread")?) })
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.queue.lock_state().stop_reason.is_some()
+    }
+
+    /// Blocks while the queue is full.
+    pub fn push_entry(&mut self, entry: &Entry) -> Result<()> {
+        encode_entry(entry, &mut self.chunk);
+        if self.chunk.len() < CHUNK_SIZE {
+            return Ok(());
+        }
+        self.wait_for_space();
+        self.flush_entries()
+    }
+
+    fn wait_for_space(&self) {
+        let is_full =
+            |state: &mut QueueState| state.size >= QUEUE_SIZE_MAX && !state.has_failed && state.stop_reason.is_none();
+        drop(self.queue.has_space.wait_while(self.queue.lock_state(), is_full));
+    }
+
+    /// Sends the pushed entries. Fails if an earlier write has failed.
+    pub fn flush_entries(&mut self) -> Result<()> {
+        let chunk = std::mem::take(&mut self.chunk);
+        self.chunk = self.send_entries(chunk);
+        let has_failed = self.queue.lock_state().has_failed;
+        if has_failed { join_thread(self.thread.take()) } else { Ok(()) }
+    }
+
+    /// Queues encoded entries without blocking, and returns an empty buffer. A full queue ends the recording.
+    pub fn send_entries(&self, mut entries: Vec<u8>) -> Vec<u8> {
+        if entries.is_empty() {
+            return entries;
+        }
+        let mut state = self.queue.lock_state();
+        if state.size >= QUEUE_SIZE_MAX {
+            state.stop_reason.get_or_insert(StopReason::Backlog);
+        }
+        if state.stop_reason.is_some() {
+            entries.clear();
+            return entries;
+        }
+        state.size += entries.len();
+        // Sending fails only if the thread has stopped with an error, which joining returns.
+        _ = self.sender.send(entries);
+        state.spare_buffers.pop().unwrap_or_default()
+    }
+
+    /// Waits until all entries are written.
+    pub fn finish(mut self) -> Result<Option<StopReason>> {
+        self.wait_for_space();
+        self.flush_entries()?;
+        drop(self.sender);
+        join_thread(self.thread)?;
+        Ok(self.queue.lock_state().stop_reason)
+    }
+}
+
+fn join_thread(thread: Option<JoinHandle<Result<()>>>) -> Result<()> {
+    let thread = thread.context("the recorder thread has already failed")?;
+    thread.join().map_err(|_| anyhow!("the recorder thread panicked"))?
+}
+
+fn write_chunks(mut writer: RecordingWriter, receiver: Receiver<Vec<u8>>, queue: &Queue) -> Result<()> {
+    for mut entries in receiver {
+        writer.write_chunk(&entries)?;
+        let mut state = queue.lock_state();
+        state.size -= entries.len();
+        if writer.is_over_budget() {
+            state.stop_reason = Some(StopReason::OverBudget);
+        }
+        if state.spare_buffers.len() < SPARE_BUFFER_COUNT_MAX {
+            entries.clear();
+            state.spare_buffers.push(entries);
+        }
+        queue.has_space.notify_one();
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_queue_ends_the_recording_without_blocking() {
+        // No thread reads the queue, as if a write never returned.
+        let (sender, receiver) = channel();
+        let recorder = Recorder { chunk: Vec::new(), sender, queue: Arc::default(), thread: None };
+        for _ in 0..10 {
+            assert!(recorder.send_entries(vec![0; QUEUE_SIZE_MAX / 4]).is_empty());
+        }
+        assert_eq!(receiver.try_iter().count(), 4);
+        assert_eq!(recorder.queue.lock_state().stop_reason, Some(StopReason::Backlog));
+    }
+}

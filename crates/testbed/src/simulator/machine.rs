@@ -1,0 +1,201 @@
+//! One node's virtual machine. It handles its polls and its arriving datagrams without access to any other machine.
+
+use super::disk::VirtualDisk;
+use super::host::{Effects, Socket, VirtualHost};
+use super::{Delivery, EventKey, Transmission};
+use crate::faults::{Delayed, Injector};
+use crate::orchestration::get_scenario_time;
+use crate::scenario::Scenario;
+use quorumloop_engine::{Node, Poll, Worker};
+use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// Even a poll that finds nothing takes time, which also guarantees progress.
+const POLL_COST: Time = 200;
+
+struct SimulatedWorker {
+    worker: Box<dyn Worker>,
+    /// Until this time it is still doing its last poll.
+    busy_until: Time,
+    next_poll: Option<EventKey>,
+}
+
+impl SimulatedWorker {
+    /// Makes the worker poll at `at`, or as soon after as it is free, unless it will poll earlier.
+    fn schedule_poll(&mut self, at: Time, event_count: &mut u64) {
+        let at = at.max(self.busy_until);
+        if self.next_poll.is_none_or(|(scheduled_at, _)| at < scheduled_at) {
+            *event_count += 1;
+            self.next_poll = Some((at, *event_count));
+        }
+    }
+}
+
+pub struct Process {
+    injector: Arc<Injector>,
+    workers: Vec<SimulatedWorker>,
+    /// By shard id and link index.
+    sockets: Vec<Vec<Socket>>,
+    /// By shard id.
+    usual_workers: Vec<usize>,
+    pub checkpoints: CheckpointFile,
+}
+
+impl Process {
+    pub fn new(
+        node: &Node,
+        injector: Arc<Injector>,
+        workers: Vec<Box<dyn Worker>>,
+        busy_until: Time,
+        checkpoints: CheckpointFile,
+    ) -> Self {
+        let shard_count = node.cluster.shards.len();
+        let (mut sockets, mut usual_workers) = (vec![Vec::new(); shard_count], vec![0; shard_count]);
+        for (lane_index, shard) in node.get_shards().enumerate() {
+            sockets[usize::from(shard.id)] = shard.get_peers(node.get_id()).into_iter().map(Socket::new).collect();
+            usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
+        }
+        let workers = workers.into_iter().map(|worker| SimulatedWorker { worker, busy_until, next_poll: None });
+        Self { injector, workers: workers.collect(), sockets, usual_workers, checkpoints }
+    }
+
+    pub fn wake_workers(&mut self, at: Time, event_count: &mut u64) {
+        self.workers.iter_mut().for_each(|worker| worker.schedule_poll(at, event_count));
+    }
+
+    fn receive_transmission(&mut self, sender: NodeId, transmission: Transmission, now: Time, event_count: &mut u64) {
+        let shard_index = usize::from(transmission.shard);
+        let socket = self.sockets[shard_index].iter_mut().find(|socket| socket.peer == sender);
+        socket.expect("links are symmetric").push_datagrams(transmission.datagrams);
+        match &mut self.workers[self.usual_workers[shard_index]] {
+            worker if worker.busy_until <= now => worker.schedule_poll(now, event_count),
+            _ => self.wake_workers(now, event_count),
+        }
+    }
+
+    fn poll_worker(&mut self, worker_index: usize, now: Time, window: &Window, event_count: &mut u64) -> Effects {
+        let Self { injector, workers, sockets, checkpoints, .. } = self;
+        let (Window { scenario, origin, .. }, worker) = (*window, &mut workers[worker_index]);
+        let mut host = VirtualHost { now, origin, scenario, sockets, checkpoints, effects: Effects::default() };
+        let poll = worker.worker.poll(&mut host);
+        let mut effects = Effects { worker_index, ..host.effects };
+        worker.busy_until = host.now + POLL_COST;
+        if get_scenario_time(origin, now) >= 0 {
+            effects.busy_time = worker.busy_until - now;
+        }
+        while let Some(Delayed { due_at, shard, peer, datagrams }) = injector.delay_queue.pop_due(Time::MAX - 1) {
+            let parts = datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX);
+            let transmissions = parts.map(|part| Transmission { sent_at: due_at, shard, peer, datagrams: part.into() });
+            effects.delayed_transmissions.extend(transmissions);
+        }
+        worker.schedule_poll(if let Poll::Idle { wake_at, .. } = poll { wake_at } else { now }, event_count);
+        if effects.wakes_workers {
+            self.wake_workers(now, event_count);
+        }
+        effects
+    }
+}
+
+/// An interval of virtual time in which no machine can affect another.
+#[derive(Clone, Copy)]
+pub struct Window<'a> {
+    /// The events before this key belong to the window.
+    pub end: EventKey,
+    /// The events created before the window. Higher sequence numbers are provisional, and local to a machine.
+    pub event_count: u64,
+    pub scenario: &'a Scenario,
+    /// The monotonic time of time 0, once it is set.
+    pub origin: Option<Time>,
+    pub has_probe: bool,
+}
+
+/// An event whose effects have not been committed.
+struct HandledEvent {
+    key: EventKey,
+    /// The polls that it scheduled on its own machine.
+    poll_count: u64,
+    effects: Effects,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    /// When the current process was created; `None` if there is none.
+    pub created_at: Option<Time>,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    pub disk: VirtualDisk,
+    /// Datagrams on their way to this machine, with their sender.
+    pub arrivals: BTreeMap<EventKey, (NodeId, Transmission)>,
+    handled_events: VecDeque<HandledEvent>,
+    /// The final sequence number for each provisional one whose event is committed.
+    sequence_numbers: Vec<u64>,
+}
+
+impl Machine {
+    /// Returns the key of the next event and, for a poll, the worker's index.
+    pub fn find_next_event(&self) -> Option<(EventKey, Option<usize>)> {
+        let workers = self.process.as_ref().map_or(&[][..], |process| &process.workers).iter().enumerate();
+        let polls = workers.filter_map(|(index, worker)| Some((worker.next_poll?, Some(index))));
+        polls.chain(self.arrivals.keys().next().map(|&key| (key, None))).min()
+    }
+
+    /// Handles the events of `window`, and keeps their effects for [`Self::commit_event`].
+    pub fn run_window(&mut self, window: &Window) {
+        let mut event_count = window.event_count;
+        while let Some((key, worker_index)) = self.find_next_event().filter(|&(key, _)| key < window.end) {
+            let previous_count = event_count;
+            let effects = match worker_index {
+                Some(worker_index) => self.handle_poll(worker_index, key.0, window, &mut event_count),
+                None => self.handle_arrival(window, &mut event_count),
+            };
+            let poll_count = event_count - previous_count;
+            self.handled_events.extend(effects.map(|effects| HandledEvent { key, poll_count, effects }));
+        }
+    }
+
+    fn handle_poll(&mut self, index: usize, now: Time, window: &Window, event_count: &mut u64) -> Option<Effects> {
+        let process = self.process.as_mut()?;
+        process.workers[index].next_poll = None;
+        (!self.is_paused).then(|| process.poll_worker(index, now, window, event_count))
+    }
+
+    fn handle_arrival(&mut self, window: &Window, event_count: &mut u64) -> Option<Effects> {
+        let ((now, _), (sender, transmission)) = self.arrivals.pop_first()?;
+        let (process, arrived_at) = (self.process.as_mut()?, get_scenario_time(window.origin, now));
+        let delivery = (window.has_probe && arrived_at >= 0).then(|| Delivery {
+            sender,
+            recipient: transmission.peer,
+            arrived_at,
+            datagrams: transmission.datagrams.clone(),
+        });
+        process.receive_transmission(sender, transmission, now, event_count);
+        Some(Effects { delivery, ..Effects::default() })
+    }
+
+    /// Returns the final key of the oldest event that is not committed.
+    pub fn find_uncommitted_key(&self, window: &Window) -> Option<EventKey> {
+        self.handled_events.front().map(|event| resolve_key(event.key, &self.sequence_numbers, window))
+    }
+
+    /// Gives the polls that the oldest uncommitted event scheduled their final sequence numbers, and returns its
+    /// effects. The last commit of a window also renumbers the polls that are still pending.
+    pub fn commit_event(&mut self, window: &Window, event_count: &mut u64) -> Effects {
+        let HandledEvent { poll_count, effects, .. } =
+            self.handled_events.pop_front().expect("an event is uncommitted");
+        self.sequence_numbers.extend(*event_count + 1..=*event_count + poll_count);
+        *event_count += poll_count;
+        if self.handled_events.is_empty() {
+            for worker in self.process.iter_mut().flat_map(|process| &mut process.workers) {
+                worker.next_poll = worker.next_poll.map(|key| resolve_key(key, &self.sequence_numbers, window));
+            }
+            self.sequence_numbers.clear();
+        }
+        effects
+    }
+}
+
+fn resolve_key((time, number): EventKey, sequence_numbers: &[u64], window: &Window) -> EventKey {
+    (time, number.checked_sub(window.event_count + 1).map_or(number, |index| sequence_numbers[index as usize]))
+}

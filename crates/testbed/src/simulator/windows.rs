@@ -1,0 +1,89 @@
+//! Conservative parallel simulation. No datagram arrives within the shortest hop, so machines run that long without
+//! each other. Their effects are then committed in the order of one global event queue, which makes every random draw
+//! and every entry independent of the thread count.
+
+use super::host::Effects;
+use super::machine::Window;
+use super::{EventKey, ExecutedStep, HOP_TIME, Simulator, Sink, Transmission};
+use anyhow::Result;
+use quorumloop_files::entry::Entry;
+use quorumloop_wire::{NodeId, Time};
+use rayon::prelude::*;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Instant;
+
+impl Simulator {
+    /// Handles all polls and arrivals before `end`.
+    pub(super) fn run_machines(&mut self, end: EventKey, sink: Sink) -> Result<()> {
+        let (scenario, origin, has_probe) = (self.setup.scenario.clone(), self.get_origin(), self.probe.is_some());
+        while let Some((start_time, _)) = self.find_next_key().filter(|&key| key < end) {
+            let end = end.min((start_time + HOP_TIME.start(), 0));
+            let window = &Window { end, event_count: self.event_count, scenario: &scenario, origin, has_probe };
+            let (period, selector) = (scenario.timing.get_period(start_time), self.mode_selector.as_mut());
+            let is_parallel = selector.is_some_and(|selector| selector.select_parallel_mode(period, Instant::now));
+            self.run_window(window, is_parallel);
+            self.commit_window(window, sink)?;
+        }
+        Ok(())
+    }
+
+    fn find_next_key(&self) -> Option<EventKey> {
+        self.machines.iter().filter_map(|machine| Some(machine.find_next_event()?.0)).min()
+    }
+
+    fn run_window(&mut self, window: &Window, is_parallel: bool) {
+        let machines = self.machines.iter_mut();
+        let due_machines =
+            machines.filter(|machine| machine.find_next_event().is_some_and(|(key, _)| key < window.end));
+        if is_parallel {
+            Vec::from_iter(due_machines).into_par_iter().with_max_len(1).for_each(|machine| machine.run_window(window));
+        } else {
+            due_machines.for_each(|machine| machine.run_window(window));
+        }
+    }
+
+    fn commit_window(&mut self, window: &Window, sink: Sink) -> Result<()> {
+        let find_head = |simulator: &Self, node: NodeId| {
+            simulator.machines[usize::from(node)].find_uncommitted_key(window).map(|key| Reverse((key, node)))
+        };
+        let mut heads: BinaryHeap<_> =
+            (0..self.machines.len() as NodeId).filter_map(|node| find_head(self, node)).collect();
+        while let Some(Reverse((_, node))) = heads.pop() {
+            let effects = self.machines[usize::from(node)].commit_event(window, &mut self.event_count);
+            self.apply_effects(node, effects, sink)?;
+            heads.extend(find_head(self, node));
+        }
+        Ok(())
+    }
+
+    fn apply_effects(&mut self, node: NodeId, effects: Effects, sink: Sink) -> Result<()> {
+        self.busy_time += effects.busy_time;
+        for transmission in effects.transmissions {
+            let last_arrival = self.last_arrivals.entry((node, transmission.peer, transmission.shard)).or_default();
+            *last_arrival = (transmission.sent_at + self.random.i64(HOP_TIME)).max(*last_arrival);
+            let arrival = *last_arrival;
+            self.schedule_arrival(arrival, node, transmission);
+        }
+        for transmission in effects.delayed_transmissions {
+            let arrival = transmission.sent_at + self.random.i64(HOP_TIME);
+            self.schedule_arrival(arrival, node, transmission);
+        }
+        if let Some(probe) = &mut self.probe {
+            let (steps, worker_index) = (effects.steps.into_iter(), effects.worker_index);
+            let steps = steps.map(|(context, interval)| ExecutedStep { node, worker_index, context, interval });
+            probe.steps.extend(steps.filter(|step| step.interval.start >= 0));
+            probe.deliveries.extend(effects.delivery);
+        }
+        effects.blocks.iter().try_for_each(|(shard, bytes)| {
+            let entry = Entry::Block { node, shard: *shard, bytes };
+            self.start_detector.observe_entry(&entry);
+            sink(entry)
+        })
+    }
+
+    fn schedule_arrival(&mut self, at: Time, sender: NodeId, transmission: Transmission) {
+        self.event_count += 1;
+        self.machines[usize::from(transmission.peer)].arrivals.insert((at, self.event_count), (sender, transmission));
+    }
+}
