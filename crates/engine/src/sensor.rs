@@ -5,10 +5,10 @@ use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
-use quorumloop_protocol::{FRAME_PERIODS, allocate_vector};
-use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats,
-};
+use quorumloop_controller::Description;
+use quorumloop_protocol::FRAME_PERIODS;
+use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The sensors of one loop. It is called under the shard's lock, so it must return within microseconds.
@@ -20,23 +20,72 @@ pub trait SensorDevice: Send {
 
 struct Loop {
     device: Box<dyn SensorDevice>,
-    applied: Vec<f32>,
     /// The period of the actuator's last report.
     feedback_period: Period,
-    channels: Vec<f32>,
-    /// `channels` are the readings of the sampled period.
+    /// The loop's part of `channels` holds the readings of the sampled period.
     has_readings: bool,
 }
 
 struct SensorShard {
+    layout: Layout,
     loops: Vec<Loop>,
+    /// The setpoints of all loops, in loop order.
+    applied: Vec<f32>,
+    /// The channels of all loops, in loop order.
+    channels: Vec<f32>,
     sampled_period: Period,
+}
+
+/// What sampling needs of the controller's description, so that no period searches that.
+struct Layout {
+    setpoint_count: usize,
+    channel_count: usize,
+    /// Channel index and setpoint index.
+    feedback_channels: Vec<(usize, usize)>,
+    /// Of the sources that are on this node.
+    frames: Vec<FramePlan>,
+}
+
+struct FramePlan {
+    source: usize,
+    reading_count: usize,
+    /// The frame's channel indexes, as ranges that can be copied whole.
+    channel_ranges: Vec<Range<usize>>,
+}
+
+impl FramePlan {
+    fn new(source: usize, channel_indexes: &[usize]) -> Self {
+        let runs = channel_indexes.chunk_by(|index, next_index| index + 1 == *next_index);
+        let channel_ranges = runs.map(|run| run[0]..run[0] + run.len()).collect();
+        Self { source, reading_count: channel_indexes.len(), channel_ranges }
+    }
+
+    #[inline]
+    fn write_readings(&self, channels: &[f32], mut readings: &mut [[u8; size_of::<f32>()]]) {
+        for range in &self.channel_ranges {
+            let run = readings.split_off_mut(..range.len()).expect("the ranges add up to reading_count");
+            run.iter_mut().zip(&channels[range.clone()]).for_each(|(bytes, value)| *bytes = value.to_le_bytes());
+        }
+    }
+}
+
+impl Layout {
+    fn new(node: &Node, shard: &Shard) -> Self {
+        let Description { channels, setpoints, sources, .. } = node.cluster.program.get_description();
+        let sources = sources.iter().enumerate().filter(|(index, _)| shard.sources[*index] == node.get_id());
+        let feedback_channels =
+            channels.iter().enumerate().filter_map(|(index, channel)| Some((index, channel.feedback_setpoint?)));
+        Self {
+            setpoint_count: setpoints.len(),
+            channel_count: channels.len(),
+            feedback_channels: feedback_channels.collect(),
+            frames: sources.map(|(index, source)| FramePlan::new(index, &source.channel_indexes)).collect(),
+        }
+    }
 }
 
 struct SensorService {
     frames: DatagramBuffer,
-    readings: Vec<u8>,
-    encoded_sample: Vec<u8>,
 }
 
 pub fn create_sensor_workers(
@@ -46,23 +95,20 @@ pub fn create_sensor_workers(
 ) -> Vec<Box<dyn Worker>> {
     let (program, timing) = (&node.cluster.program, node.cluster.settings.timing);
     let create_lane = |shard: &Shard| {
-        let loops = shard.loops.clone().map(|loop_id| Loop {
-            device: create_device(loop_id),
-            applied: program.get_default_setpoints(),
-            feedback_period: 0,
-            channels: vec![0.0; program.get_description().channels.len()],
-            has_readings: false,
-        });
-        // The process before a restart may have sent other readings for the current period.
-        let state = SensorShard { loops: loops.collect(), sampled_period: timing.get_period(started_at) };
+        let create_loop = |loop_id| Loop { device: create_device(loop_id), feedback_period: 0, has_readings: false };
+        let layout = Layout::new(&node, shard);
+        let state = SensorShard {
+            loops: shard.loops.clone().map(create_loop).collect(),
+            applied: program.get_default_setpoints().repeat(shard.loops.len()),
+            channels: vec![0.0; layout.channel_count * shard.loops.len()],
+            layout,
+            // The process before a restart may have sent other readings for the current period.
+            sampled_period: timing.get_period(started_at),
+        };
         Lane::new(&node, shard, state, || Budget::new(1, timing.period_ns, 1))
     };
     let lanes = node.get_shards().map(create_lane).collect();
-    create_workers(node, lanes, |_| SensorService {
-        frames: DatagramBuffer::new(SHARD_SIZE_MAX),
-        readings: allocate_vector(FRAME_SIZE_MAX),
-        encoded_sample: allocate_vector(2 * FRAME_SIZE_MAX),
-    })
+    create_workers(node, lanes, |_| SensorService { frames: DatagramBuffer::new(SHARD_SIZE_MAX) })
 }
 
 impl SensorShard {
@@ -73,51 +119,46 @@ impl SensorShard {
         let reader = &mut Reader::new(datagram.payload);
         while !reader.is_empty() {
             let sample = Sample::decode(reader)?;
-            let state = &mut self.loops[lane.shard.find_loop_index(sample.loop_id).ok_or(DropReason::OutOfRange)?];
-            if sample.values.len() != size_of_val(&state.applied[..]) {
+            let loop_index = lane.shard.find_loop_index(sample.loop_id).ok_or(DropReason::OutOfRange)?;
+            let applied = &mut self.applied[loop_index * self.layout.setpoint_count..][..self.layout.setpoint_count];
+            if sample.values.len() != size_of_val(applied) {
                 return Err(DropReason::Malformed);
             }
-            state.applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value);
-            state.feedback_period = self.sampled_period;
+            applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value);
+            self.loops[loop_index].feedback_period = self.sampled_period;
         }
         Ok(())
     }
 
     fn sample_loops(&mut self, node: &Node, period: Period) {
-        let program = &node.cluster.program;
-        for state in &mut self.loops {
+        let applied = self.applied.chunks_exact_mut(self.layout.setpoint_count);
+        let channels = self.channels.chunks_exact_mut(self.layout.channel_count);
+        for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
             // A silent actuator applies nothing, and what it holds is unknown.
             let has_feedback = (self.sampled_period - state.feedback_period).abs() < FRAME_PERIODS;
             if !has_feedback {
-                program.write_safe_setpoints(&mut state.applied);
+                node.cluster.program.write_safe_setpoints(applied);
             }
-            state.has_readings = state.device.read_channels(period, &state.applied, &mut state.channels);
-            for (reading, channel) in state.channels.iter_mut().zip(&program.get_description().channels) {
-                if let Some(setpoint) = channel.feedback_setpoint {
-                    *reading = if has_feedback { state.applied[setpoint] } else { f32::NAN };
-                }
+            state.has_readings = state.device.read_channels(period, applied, channels);
+            for &(channel, setpoint) in &self.layout.feedback_channels {
+                channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
             }
         }
         self.sampled_period = period;
     }
-}
 
-impl SensorService {
-    /// Encodes the frames of this node's sources and passes each to `record`.
-    fn encode_frames(&mut self, node: &Node, shard: &Shard, state: &SensorShard, mut record: impl FnMut(Sample)) {
-        let sources = node.cluster.program.get_description().sources.iter().enumerate();
-        let sources = sources.filter(|(index, _)| shard.sources[*index] == node.get_id());
-        for (loop_id, sampled) in shard.loops.clone().zip(&state.loops).filter(|(_, sampled)| sampled.has_readings) {
-            for (source, description) in sources.clone() {
-                self.readings.resize(description.channel_indexes.len() * size_of::<f32>(), 0);
-                for (bytes, &channel) in self.readings.as_chunks_mut().0.iter_mut().zip(&description.channel_indexes) {
-                    *bytes = sampled.channels[channel].to_le_bytes();
+    /// Appends the frames of this node's sources to `buffer`, and passes each to `record`.
+    fn encode_frames(&self, shard: &Shard, buffer: &mut DatagramBuffer, mut record: impl FnMut(Sample)) {
+        let loops = shard.loops.clone().zip(self.channels.chunks_exact(self.layout.channel_count));
+        for (_, (loop_id, channels)) in self.loops.iter().zip(loops).filter(|(state, _)| state.has_readings) {
+            for plan in &self.layout.frames {
+                let key = (loop_id, self.sampled_period, plan.source);
+                let write_readings = |readings: &mut _| plan.write_readings(channels, readings);
+                if let Some(sample) =
+                    Sample::encode_in_buffer(buffer, Kind::Frames, key, plan.reading_count, write_readings)
+                {
+                    record(sample);
                 }
-                let sample = Sample { loop_id, period: state.sampled_period, source, values: &self.readings };
-                self.encoded_sample.clear();
-                sample.encode(&mut self.encoded_sample);
-                self.frames.push_message(Kind::Frames, &self.encoded_sample);
-                record(sample);
             }
         }
     }
@@ -155,13 +196,13 @@ impl Service for SensorService {
             state.sample_loops(node, period);
             host.note_work(Work::Messages(state.loops.len()));
             let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();
-            self.encode_frames(node, &lane.shard, &state, |sample| {
+            state.encode_frames(&lane.shard, &mut self.frames, |sample| {
                 block.push_record(&Record::Frame { sample, recipients })
             });
             // A repeat must reach the replicas before they declare the frames absent, at Δ.
             assignment.announce_work(pool, lane_index, clock.monotonic + timing.delay_bound_ns * 5 / 8);
         } else if is_repeat && period == state.sampled_period {
-            self.encode_frames(node, &lane.shard, &state, |_| ());
+            state.encode_frames(&lane.shard, &mut self.frames, |_| ());
         }
         lane.record_block(block, host);
         drop(state);

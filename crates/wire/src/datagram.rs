@@ -108,14 +108,27 @@ impl DatagramBuffer {
     /// Appends `message` to the last datagram if it fits, otherwise to a new one.
     #[inline]
     pub fn push_message(&mut self, kind: Kind, message: &[u8]) {
-        let offset = self.datagrams.len().saturating_sub(1) * DATAGRAM_SIZE_MAX + HEADER_SIZE;
-        match self.datagrams.last_mut() {
-            Some((last_kind, size)) if *last_kind == kind && *size + message.len() <= PAYLOAD_SIZE_MAX => {
-                self.bytes[offset + *size..][..message.len()].copy_from_slice(message);
-                *size += message.len();
-            }
-            _ => self.push_datagram(kind, message),
+        if let Some(bytes) = self.reserve_message(kind, message.len()) {
+            bytes.copy_from_slice(message);
         }
+    }
+
+    /// As [`Self::push_message`], but returns the message's bytes for the caller to overwrite, unless the buffer is full.
+    #[inline]
+    pub(crate) fn reserve_message(&mut self, kind: Kind, message_size: usize) -> Option<&mut [u8]> {
+        let fits = |&(last_kind, size): &(Kind, usize)| last_kind == kind && size + message_size <= PAYLOAD_SIZE_MAX;
+        if !self.datagrams.last().is_some_and(fits) {
+            if self.datagrams.len() * DATAGRAM_SIZE_MAX == self.bytes.len() {
+                self.overflow_count += 1;
+                return None;
+            }
+            assert!(message_size <= PAYLOAD_SIZE_MAX, "message_size={message_size} exceeds one datagram");
+            self.datagrams.push((kind, 0));
+        }
+        let offset = (self.datagrams.len() - 1) * DATAGRAM_SIZE_MAX + HEADER_SIZE;
+        let (_, size) = self.datagrams.last_mut()?;
+        *size += message_size;
+        Some(&mut self.bytes[offset + *size - message_size..][..message_size])
     }
 
     pub fn push_datagram(&mut self, kind: Kind, payload: &[u8]) {

@@ -1,8 +1,7 @@
 //! Readings from a sensor, and setpoints that an actuator reports back.
 
-use crate::codec::write_sized_bytes;
 use crate::value::read_readings;
-use crate::{DecodeError, LoopId, Period, Reader, SOURCE_COUNT_MAX};
+use crate::{DatagramBuffer, DecodeError, Kind, LoopId, Period, Reader, SOURCE_COUNT_MAX};
 
 /// One frame in a [`Kind::Frames`](crate::Kind) datagram, or the setpoints in force in a
 /// [`Kind::Feedback`](crate::Kind) datagram, where `source` is 0.
@@ -16,12 +15,30 @@ pub struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
+    /// Bytes before the values.
+    const HEADER_SIZE: usize = 15;
+
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.extend(self.loop_id.to_le_bytes());
-        output.extend(self.period.to_le_bytes());
-        output.push(self.source as u8);
-        write_sized_bytes(self.values, output);
+        output.extend_from_slice(&encode_header(self.loop_id, self.period, self.source, self.values.len()));
+        output.extend_from_slice(self.values);
+    }
+
+    /// Encodes a sample of `value_count` values directly into `buffer`, where `write_values` writes them. Returns
+    /// `None` if the buffer is full.
+    #[inline]
+    pub fn encode_in_buffer(
+        buffer: &'a mut DatagramBuffer,
+        kind: Kind,
+        (loop_id, period, source): (LoopId, Period, usize),
+        value_count: usize,
+        write_values: impl FnOnce(&mut [[u8; size_of::<f32>()]]),
+    ) -> Option<Self> {
+        let message = buffer.reserve_message(kind, Self::HEADER_SIZE + value_count * size_of::<f32>())?;
+        let (header, values) = message.split_first_chunk_mut()?;
+        *header = encode_header(loop_id, period, source, values.len());
+        write_values(values.as_chunks_mut().0);
+        Some(Self { loop_id, period, source, values })
     }
 
     #[inline]
@@ -33,4 +50,14 @@ impl<'a> Sample<'a> {
             values: read_readings(reader)?,
         })
     }
+}
+
+#[inline]
+fn encode_header(loop_id: LoopId, period: Period, source: usize, values_size: usize) -> [u8; Sample::HEADER_SIZE] {
+    let mut header = [0; _];
+    header[..4].copy_from_slice(&loop_id.to_le_bytes());
+    header[4..12].copy_from_slice(&period.to_le_bytes());
+    header[12] = source as u8;
+    header[13..].copy_from_slice(&(values_size as u16).to_le_bytes());
+    header
 }

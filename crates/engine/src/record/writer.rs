@@ -41,7 +41,8 @@ impl BlockWriter {
         self
     }
 
-    #[inline]
+    /// Inlining leaves only the arm of the caller's record.
+    #[inline(always)]
     pub fn push_record(&mut self, record: &Record) {
         match *record {
             Record::Frame { sample, recipients } => {
