@@ -64,7 +64,6 @@ struct ActuatorService {
     last_link_index: usize,
     feedback: DatagramBuffer,
     setpoint_bytes: Vec<u8>,
-    encoded_sample: Vec<u8>,
 }
 
 pub fn create_actuator_workers(
@@ -97,7 +96,6 @@ pub fn create_actuator_workers(
         last_link_index: 0,
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
-        encoded_sample: allocate_vector(2 * FRAME_SIZE_MAX),
     })
 }
 
@@ -169,11 +167,15 @@ impl ActuatorService {
         }
     }
 
-    /// Applies or signals whatever is due for one loop. The clock is read anew before each action.
+    /// Applies or signals whatever is due for one loop. Each application is checked against a clock reading of its
+    /// own, because the previous device call may have blocked. An old reading can only postpone the signal of a miss.
     fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
         let mut applied_period = None;
         loop {
-            let clock = visit.host.read_clock();
+            if state.actuator.has_quorum() {
+                visit.latest_clock = visit.host.read_clock();
+            }
+            let clock = visit.latest_clock;
             let period = match state.actuator.poll_action(clock) {
                 None => return applied_period,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
@@ -193,7 +195,7 @@ impl ActuatorService {
                 }
             };
             applied_period = Some(period);
-            if !state.actuator.has_enough_votes() {
+            if !state.actuator.has_quorum() {
                 return applied_period;
             }
         }
@@ -214,17 +216,17 @@ impl ActuatorService {
             held.reset_latch();
         }
         self.push_feedback(loop_id, last_period, held.get_values());
+        self.setpoint_bytes.clear();
+        encode_floats(held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
         visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
     }
 
-    /// Leaves the encoded `setpoints` in `setpoint_bytes`.
+    #[inline]
     fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
-        self.setpoint_bytes.clear();
-        encode_floats(setpoints, &mut self.setpoint_bytes);
-        self.encoded_sample.clear();
-        Sample { loop_id, period, source: 0, values: &self.setpoint_bytes }.encode(&mut self.encoded_sample);
-        self.feedback.push_message(Kind::Feedback, &self.encoded_sample);
+        Sample::encode_in_buffer(&mut self.feedback, Kind::Feedback, (loop_id, period, 0), setpoints.len(), |values| {
+            values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes())
+        });
     }
 }
 
@@ -236,9 +238,10 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
     (hash as Period).rem_euclid(WITNESS_PERIODS) == period % WITNESS_PERIODS
 }
 
-/// The clock reading, record block and host of one visit, while it holds the lane's lock.
+/// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
     clock: Clock,
+    latest_clock: Clock,
     block: &'a mut BlockWriter,
     host: &'a mut dyn Host,
 }
@@ -298,14 +301,14 @@ impl Service for ActuatorService {
         if is_witness_period(node, clock) {
             self.record_surplus_votes(lane, inbox, block);
         }
-        let visit = &mut Visit { clock, block, host };
+        let visit = &mut Visit { clock, latest_clock: clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
             if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         }
         for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
-            if (is_due || state.actuator.has_enough_votes())
+            if (is_due || state.actuator.has_quorum())
                 && let Some(period) = self.poll_loop(loop_id, state, visit)
             {
                 self.shared[lane_index].applied_periods[loop_index].store(period, Relaxed);

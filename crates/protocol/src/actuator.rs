@@ -66,10 +66,10 @@ impl Actuator {
         Ok(())
     }
 
-    /// True if enough votes for one period are stored that [`Self::poll_action`] may apply.
+    /// If this is false, [`Self::poll_action`] applies nothing, so its clock reading need not be fresh.
     #[inline]
-    pub fn has_enough_votes(&self) -> bool {
-        self.tallies.iter().any(|tally| tally.period >= self.open_period && tally.has_enough_votes())
+    pub fn has_quorum(&self) -> bool {
+        self.tallies.iter().any(|tally| tally.period > self.applied_period && tally.has_quorum())
     }
 
     /// The caller must carry out the action at once: `clock` is what shows that it is in time.

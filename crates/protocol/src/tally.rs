@@ -1,6 +1,5 @@
 //! The votes that an actuator holds for one period, and the quorums among them.
 
-use crate::quorum::find_matching;
 use crate::{EARLY_VOTE_QUORUM, Rejection, Settings, allocate_bytes};
 use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotIndex};
 
@@ -23,18 +22,26 @@ impl<Position: Copy> FirstVotes<Position> {
         Self { positions: [None; _], setpoints }
     }
 
+    /// Returns false if `replica` has voted before.
     #[inline]
-    fn store_vote(&mut self, replica: usize, position: Position, setpoints: &[u8]) {
-        if self.positions[replica].is_none() {
+    fn store_vote(&mut self, replica: usize, position: Position, setpoints: &[u8]) -> bool {
+        let is_first = self.positions[replica].is_none();
+        if is_first {
             self.positions[replica] = Some(position);
             self.setpoints[replica * setpoints.len()..][..setpoints.len()].copy_from_slice(setpoints);
         }
+        is_first
+    }
+
+    #[inline]
+    fn find_vote(&self, replica: usize) -> Option<(Position, &[u8])> {
+        let size = self.setpoints.len() / REPLICA_COUNT;
+        Some((self.positions[replica]?, &self.setpoints[replica * size..][..size]))
     }
 
     #[inline]
     fn get_votes(&self) -> [Option<(Position, &[u8])>; REPLICA_COUNT] {
-        let size = self.setpoints.len() / REPLICA_COUNT;
-        std::array::from_fn(|replica| Some((self.positions[replica]?, &self.setpoints[replica * size..][..size])))
+        std::array::from_fn(|replica| self.find_vote(replica))
     }
 }
 
@@ -42,6 +49,9 @@ impl<Position: Copy> FirstVotes<Position> {
 pub struct Tally {
     pub period: Period,
     final_quorum: usize,
+    /// The replicas whose final votes form a quorum, or none.
+    final_voters: ReplicaSet,
+    has_quorum: bool,
     final_votes: FirstVotes<Epoch>,
     /// Present if [`Settings::early_votes`] is set.
     early_votes: Option<Box<FirstVotes<(Epoch, SlotIndex)>>>,
@@ -52,6 +62,8 @@ impl Tally {
         Self {
             period: 0,
             final_quorum: settings.get_vote_quorum(),
+            final_voters: ReplicaSet::EMPTY,
+            has_quorum: false,
             final_votes: FirstVotes::new(settings),
             early_votes: settings.early_votes.then(|| Box::new(FirstVotes::new(settings))),
         }
@@ -69,34 +81,41 @@ impl Tally {
     pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement) {
         if self.period != vote.period {
             (self.period, self.final_votes.positions) = (vote.period, [None; _]);
+            (self.final_voters, self.has_quorum) = (ReplicaSet::EMPTY, false);
             self.early_votes.iter_mut().for_each(|votes| votes.positions = [None; _]);
         }
         match (vote.early_slot, &mut self.early_votes) {
-            (None, _) => self.final_votes.store_vote(replica, vote.epoch, vote.setpoints),
-            (Some(slot), Some(votes)) => votes.store_vote(replica, (vote.epoch, slot), vote.setpoints),
+            (None, _) => self.store_final_vote(replica, vote),
+            (Some(slot), Some(votes)) => _ = votes.store_vote(replica, (vote.epoch, slot), vote.setpoints),
             (Some(_), None) => {}
+        }
+        self.has_quorum = !self.final_voters.is_empty() || self.find_early_quorum().is_some();
+    }
+
+    /// Only the new vote can complete a quorum, so it is the only one that is compared with the others.
+    #[inline]
+    fn store_final_vote(&mut self, replica: usize, vote: &OutputStatement) {
+        if self.final_votes.store_vote(replica, vote.epoch, vote.setpoints) {
+            let voters = ReplicaSet::from_predicate(|other| {
+                other == replica || self.final_votes.find_vote(other) == Some((vote.epoch, vote.setpoints))
+            });
+            if voters.len() >= self.final_quorum {
+                self.final_voters = voters;
+            }
         }
     }
 
-    /// True if so many replicas have voted that [`Self::find_quorum`] may succeed.
+    /// True if [`Self::find_quorum`] succeeds.
     #[inline]
-    pub fn has_enough_votes(&self) -> bool {
-        let epochs = &self.final_votes.positions;
-        epochs.iter().flatten().count() >= self.final_quorum
-            || self.early_votes.as_ref().is_some_and(|votes| {
-                let voters = ReplicaSet::from_predicate(|i| epochs[i].is_some() || votes.positions[i].is_some());
-                voters.len() >= EARLY_VOTE_QUORUM
-            })
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
     }
 
     #[inline]
     pub fn find_quorum(&self) -> Option<Quorum<'_>> {
-        let votes = self.final_votes.get_votes();
-        let Some(&(epoch, setpoints)) = find_matching(&votes, self.final_quorum) else {
-            return self.find_early_quorum();
-        };
-        let voters = ReplicaSet::from_predicate(|replica| votes[replica] == Some((epoch, setpoints)));
-        Some(Quorum { epoch, setpoints, voters })
+        let Some(voter) = self.final_voters.iter().next() else { return self.find_early_quorum() };
+        let (epoch, setpoints) = self.final_votes.find_vote(voter)?;
+        Some(Quorum { epoch, setpoints, voters: self.final_voters })
     }
 
     /// Two of the voters are correct. Either one of them has decided, or both have committed in ballot 0 of one slot,
