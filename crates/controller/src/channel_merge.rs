@@ -8,6 +8,9 @@ use crate::{Description, SOURCE_COUNT_MAX};
 /// Bytes of state per channel: its value and its age.
 pub(crate) const CHANNEL_STATE_SIZE: usize = size_of::<F32>() + size_of::<U16>();
 
+/// The `f32` in a vector register that every 64-bit processor has.
+const VECTOR_LENGTH: usize = 4;
+
 /// The channels' part of a loop's state: all values, then all ages.
 pub(crate) struct HeldChannels<'a> {
     pub values: &'a mut [F32],
@@ -112,13 +115,33 @@ fn find_suppliers(description: &Description, channel_index: usize) -> Vec<(usize
         .collect()
 }
 
-/// Selects with bit masks, which compile to vector instructions; the compiler turns an `if` into a conditional store.
+/// Stores [`VECTOR_LENGTH`] readings at a time. The last vector overlaps the one before, so no remainder is left.
+#[inline]
 fn store_valid_readings(readings: &[F32], values: &mut [F32], ages: &mut [U16]) {
+    let Some(last_start) = readings.len().checked_sub(VECTOR_LENGTH) else {
+        return store_each_valid_reading(readings, values, ages);
+    };
+    let mut store_vector = |start: usize| {
+        let range = start..start + VECTOR_LENGTH;
+        let (readings, values, ages) = (&readings[range.clone()], &mut values[range.clone()], &mut ages[range]);
+        let vector: [f32; VECTOR_LENGTH] = std::array::from_fn(|index| readings[index].get());
+        if vector.iter().fold(true, |are_finite, reading| are_finite & reading.is_finite()) {
+            values.copy_from_slice(&vector.map(|reading| F32::new(clear_zero_sign(reading))));
+            ages.fill(U16::ZERO);
+        } else {
+            store_each_valid_reading(readings, values, ages);
+        }
+    };
+    (0..last_start.div_ceil(VECTOR_LENGTH)).for_each(|index| store_vector(index * VECTOR_LENGTH));
+    store_vector(last_start);
+}
+
+#[inline]
+fn store_each_valid_reading(readings: &[F32], values: &mut [F32], ages: &mut [U16]) {
     for ((reading, value), age) in readings.iter().zip(values).zip(ages) {
-        let keep_mask = u32::from(reading.get().is_finite()).wrapping_sub(1);
-        let bits = (value.get().to_bits() & keep_mask) | (clear_zero_sign(reading.get()).to_bits() & !keep_mask);
-        value.set(f32::from_bits(bits));
-        age.set(age.get() & keep_mask as u16);
+        if reading.get().is_finite() {
+            (*value, *age) = (F32::new(clear_zero_sign(reading.get())), U16::ZERO);
+        }
     }
 }
 
