@@ -5,6 +5,7 @@ use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::roots::RootCache;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
+use crate::vote_demand::VoteDemand;
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
 };
@@ -15,7 +16,7 @@ use quorumloop_wire::{
     SignedBatch, Time, decode_floats, encode_floats,
 };
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
@@ -49,8 +50,7 @@ struct Loop {
 
 /// What workers use of a lane without taking its lock.
 struct SharedLane {
-    /// By loop: the last period that was applied. Votes up to it are not verified.
-    applied_periods: Box<[AtomicI64]>,
+    demand: VoteDemand,
     /// By replica index, in signature verifications.
     early_budgets: [Budget; REPLICA_COUNT],
 }
@@ -62,6 +62,8 @@ struct ActuatorService {
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
     last_link_index: usize,
+    /// By lane index: the links on which the last poll left votes that no loop needs.
+    surplus_links: Vec<LinkSet>,
     feedback: DatagramBuffer,
     setpoint_bytes: Vec<u8>,
 }
@@ -84,7 +86,7 @@ pub fn create_actuator_workers(
     };
     let lanes = node.get_shards().map(create_lane).collect();
     let create_shared_lane = |shard: &Shard| SharedLane {
-        applied_periods: shard.loops.clone().map(|_| 0.into()).collect(),
+        demand: VoteDemand::new(shard.loops.len()),
         early_budgets: std::array::from_fn(|_| create_budget(EARLY_ROOT_RATE, EARLY_ROOT_BURST)),
     };
     let shared: Arc<[_]> = node.get_shards().map(create_shared_lane).collect();
@@ -94,6 +96,7 @@ pub fn create_actuator_workers(
         tree: MerkleTree::default(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
+        surplus_links: vec![0; shared.len()],
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
     })
@@ -109,7 +112,80 @@ impl ActuatorService {
         links & links.wrapping_neg()
     }
 
-    /// Returns false, without verifying it, if each vote of the batch is for a period that is applied or has ended.
+    fn select_surplus_links(&self, lane: &Lane<Vec<Loop>>, lane_index: usize, links: LinkSet) -> LinkSet {
+        if links == 0 {
+            return 0;
+        }
+        let demand = &self.shared[lane_index].demand;
+        let is_surplus = |role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica));
+        let bits = lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_surplus(link.role)) << index);
+        links & bits.sum::<LinkSet>()
+    }
+
+    /// Fills the inbox from one of `links`. Returns false if none had anything to read.
+    fn receive_votes(
+        &mut self,
+        context: &mut WorkerContext<Vec<Loop>>,
+        lane_index: usize,
+        mut links: LinkSet,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> bool {
+        let WorkerContext { pool, inbox, .. } = context;
+        while links != 0 {
+            let link = self.select_link(links);
+            links &= !link;
+            if inbox.receive_datagrams(&pool.node, &pool.lanes[lane_index], link, now, host) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Handles the inbox and the lane's timer.
+    fn visit_lane(
+        &mut self,
+        context: &mut WorkerContext<Vec<Loop>>,
+        lane_index: usize,
+        now: Time,
+        host: &mut dyn Host,
+    ) {
+        self.verify_batches(context, lane_index, host);
+
+        let WorkerContext { pool, inbox, sender, block, .. } = context;
+        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
+        let Some((mut loops, clock)) = lane.lock_state(now, host) else { return };
+        block.start_block(clock);
+        inbox.record_late_hops(node, lane, clock, block);
+        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);
+        if is_witness_period(node, clock) {
+            self.record_surplus_votes(lane, inbox, block);
+        }
+        let visit = &mut Visit { clock, latest_clock: clock, block, host };
+        for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
+            if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
+                lane.count_drops(&lane.links[datagram.link_index], reason, 1);
+            }
+        }
+        if is_due || !self.verified.is_empty() {
+            for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
+                if is_due || state.actuator.has_quorum() {
+                    self.poll_loop(loop_id, state, visit);
+                    self.shared[lane_index].demand.publish_loop(loop_index, &state.actuator);
+                }
+            }
+            self.shared[lane_index].demand.publish_needed_replicas(node.cluster.settings.timing.get_period(clock.now));
+        }
+        if is_due {
+            let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
+            lane.wake_at.store(wake_times.min().expect("a shard has a loop"), Relaxed);
+        }
+        lane.record_block(block, host);
+        drop(loops);
+        sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
+    }
+
+    /// Returns false, without verifying it, if no vote of the batch is needed.
     fn verify_batch(
         &mut self,
         pool: &WorkerPool<Vec<Loop>>,
@@ -120,18 +196,17 @@ impl ActuatorService {
     ) -> Result<bool, DropReason> {
         let (node, lane, shared) = (&pool.node, &pool.lanes[lane_index], &self.shared[lane_index]);
         let link = &lane.links[datagram.link_index];
-        let budget = match (datagram.kind, link.role) {
-            (Kind::Outputs, Role::Replica(_)) => &link.verify_budget,
-            (Kind::EarlyOutputs, Role::Replica(index)) if node.cluster.settings.early_votes => {
-                &shared.early_budgets[index]
-            }
+        let Role::Replica(replica) = link.role else { return Err(DropReason::Malformed) };
+        let budget = match datagram.kind {
+            Kind::Outputs => &link.verify_budget,
+            Kind::EarlyOutputs if node.cluster.settings.early_votes => &shared.early_budgets[replica],
             _ => return Err(DropReason::Malformed),
         };
         let batch = SignedBatch::parse(datagram.payload)?;
         for statement in batch.get_statements() {
             let vote = OutputStatement::parse(statement)?;
             let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-            if vote.period >= period && vote.period > shared.applied_periods[loop_index].load(Relaxed) {
+            if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
                 let root = batch.compute_root(&mut self.tree)?;
                 return self.roots.verify_root(node, link.peer, &root, Some(budget), host).map(|()| true);
             }
@@ -169,34 +244,30 @@ impl ActuatorService {
 
     /// Applies or signals whatever is due for one loop. Each application is checked against a clock reading of its
     /// own, because the previous device call may have blocked. An old reading can only postpone the signal of a miss.
-    fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) -> Option<Period> {
-        let mut applied_period = None;
+    #[inline]
+    fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) {
         loop {
             if state.actuator.has_quorum() {
                 visit.latest_clock = visit.host.read_clock();
             }
-            let clock = visit.latest_clock;
-            let period = match state.actuator.poll_action(clock) {
-                None => return applied_period,
+            match state.actuator.poll_action(visit.latest_clock) {
+                None => return,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
                     if !state.held.apply_setpoints(decode_floats(setpoints)) {
                         self.signal_miss(loop_id, state, period, 1, visit);
                         continue;
                     }
                     state.device.apply_setpoints(period, state.held.get_values());
-                    let delay = clock.monotonic - visit.clock.monotonic;
+                    let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
                     self.push_feedback(loop_id, period, state.held.get_values());
-                    period
+                    if !state.actuator.has_quorum() {
+                        return;
+                    }
                 }
                 Some(Action::SignalMiss { first_period, period_count }) => {
-                    self.signal_miss(loop_id, state, first_period, period_count, visit);
-                    continue;
+                    self.signal_miss(loop_id, state, first_period, period_count, visit)
                 }
-            };
-            applied_period = Some(period);
-            if !state.actuator.has_quorum() {
-                return applied_period;
             }
         }
     }
@@ -277,50 +348,35 @@ impl Service for ActuatorService {
         host: &mut dyn Host,
     ) -> bool {
         let lane = &context.pool.lanes[lane_index];
-        let mut links = host.poll_links(lane.shard.id);
-        let mut has_read = false;
-        while !has_read && links != 0 {
-            let link = self.select_link(links);
-            links &= !link;
-            has_read = context.inbox.receive_datagrams(&context.pool.node, lane, link, now, host);
-        }
-        if !has_read {
-            if !lane.is_due(now) {
+        let links = host.poll_links(lane.shard.id);
+        self.surplus_links[lane_index] = self.select_surplus_links(lane, lane_index, links);
+        if !self.receive_votes(context, lane_index, links & !self.surplus_links[lane_index], now, host) {
+            if !context.pool.lanes[lane_index].is_due(now) {
                 return false;
             }
             context.inbox.clear();
         }
-        self.verify_batches(context, lane_index, host);
-
-        let WorkerContext { pool, inbox, sender, block, .. } = context;
-        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let Some((mut loops, clock)) = lane.lock_state(now, host) else { return true };
-        block.start_block(clock);
-        inbox.record_late_hops(node, lane, clock, block);
-        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);
-        if is_witness_period(node, clock) {
-            self.record_surplus_votes(lane, inbox, block);
-        }
-        let visit = &mut Visit { clock, latest_clock: clock, block, host };
-        for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
-            if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
-                lane.count_drops(&lane.links[datagram.link_index], reason, 1);
-            }
-        }
-        for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
-            if (is_due || state.actuator.has_quorum())
-                && let Some(period) = self.poll_loop(loop_id, state, visit)
-            {
-                self.shared[lane_index].applied_periods[loop_index].store(period, Relaxed);
-            }
-        }
-        if is_due {
-            let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
-            lane.wake_at.store(wake_times.min().expect("a shard has a loop"), Relaxed);
-        }
-        lane.record_block(block, host);
-        drop(loops);
-        sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
+        self.visit_lane(context, lane_index, now, host);
         true
+    }
+
+    /// Surplus votes wait until no lane has needed ones.
+    fn serve_background(
+        &mut self,
+        context: &mut WorkerContext<Vec<Loop>>,
+        now: Time,
+        host: &mut dyn Host,
+    ) -> Result<(), Time> {
+        for lane_index in 0..self.surplus_links.len() {
+            let links = std::mem::take(&mut self.surplus_links[lane_index]);
+            if links != 0
+                && !context.pool.lanes[lane_index].is_locked()
+                && self.receive_votes(context, lane_index, links, now, host)
+            {
+                self.visit_lane(context, lane_index, now, host);
+                return Ok(());
+            }
+        }
+        Err(Time::MAX)
     }
 }

@@ -17,6 +17,7 @@ mod replica;
 mod roots;
 mod schedule;
 mod sensor;
+mod vote_demand;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};

@@ -6,6 +6,8 @@ use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 
 /// Misses after which the actuator believes a backward clock step.
 const DISTRUST_PERIODS: Period = 128;
+/// Periods for which a replica is suspected after it has contradicted an applied quorum.
+pub const ACTUATOR_SUSPICION_PERIODS: Period = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action<'a> {
@@ -30,6 +32,9 @@ pub struct Actuator {
     /// The clock offset under which setpoints arrived in time. A backward step would extend deadlines, so the
     /// actuator keeps this offset until it has cost [`DISTRUST_PERIODS`] misses.
     trusted_offset: Time,
+    /// At most one replica.
+    suspects: ReplicaSet,
+    suspected_until: Period,
     /// For the current period and the next, which a replica whose clock is ahead may already send.
     tallies: [Tally; 2],
 }
@@ -45,6 +50,8 @@ impl Actuator {
             miss_count: 0,
             polled_at: clock.monotonic,
             trusted_offset: clock.get_offset(),
+            suspects: ReplicaSet::EMPTY,
+            suspected_until: 0,
             tallies: std::array::from_fn(|_| Tally::new(settings)),
         }
     }
@@ -84,6 +91,7 @@ impl Actuator {
             // Periods that a forward clock step jumps over took no time, so they are not misses.
             let first_period = self.open_period.max(period - 1 - elapsed / self.timing.period_ns);
             (self.open_period, self.miss_count) = (period, self.miss_count + period - first_period);
+            self.suspects = ReplicaSet::EMPTY;
             return Some(Action::SignalMiss { first_period, period_count: period - first_period });
         }
         if period < self.open_period - DISTRUST_PERIODS {
@@ -96,6 +104,12 @@ impl Actuator {
         }
         let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
         (self.open_period, self.applied_period) = (period + 1, period);
+        if let Some(replica) = tally.find_dissenter(voters) {
+            self.suspects = ReplicaSet::from_replica(replica);
+            self.suspected_until = period + ACTUATOR_SUSPICION_PERIODS;
+        } else if period >= self.suspected_until {
+            self.suspects = ReplicaSet::EMPTY;
+        }
         // An offset that leaves only part of each period lets some quorums through, and must still be given up.
         if clock.get_offset() >= self.trusted_offset {
             self.miss_count = 0;
@@ -104,6 +118,19 @@ impl Actuator {
             self.trusted_offset = clock.get_offset();
         }
         Some(Action::Apply { epoch, period, setpoints, voters })
+    }
+
+    #[inline]
+    pub fn get_applied_period(&self) -> Period {
+        self.applied_period
+    }
+
+    /// Returns the replica, if any, whose votes the caller need not verify, because it has recently signed against an
+    /// applied quorum. Even if it is correct again and another is faulty, 2 correct replicas remain. A miss ends the
+    /// suspicion, so it costs at most one period when more replicas have failed.
+    #[inline]
+    pub fn get_suspects(&self) -> ReplicaSet {
+        self.suspects
     }
 
     /// Returns the monotonic time of the next tick.

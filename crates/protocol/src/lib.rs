@@ -28,7 +28,7 @@ mod unanimous;
 mod votes;
 mod window;
 
-pub use actuator::{Action, Actuator};
+pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
 pub use candidates::Priority;
 pub use effects::{Effects, Event, Execution, Milestones, Rejection, RestartCause};
 pub use executor::StepJob;

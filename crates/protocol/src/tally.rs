@@ -118,6 +118,12 @@ impl Tally {
         Some(Quorum { epoch, setpoints, voters: self.final_voters })
     }
 
+    /// Returns a replica whose final vote differs from the quorum of `voters`.
+    #[inline]
+    pub fn find_dissenter(&self, voters: ReplicaSet) -> Option<usize> {
+        ReplicaSet::ALL.remove_replicas(voters).iter().find(|&replica| self.final_votes.positions[replica].is_some())
+    }
+
     /// Two of the voters are correct. Either one of them has decided, or both have committed in ballot 0 of one slot,
     /// which can then decide no other value. Commits in different slots would bind neither slot.
     #[inline]

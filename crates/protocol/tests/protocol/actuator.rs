@@ -1,8 +1,8 @@
 //! The actuator's promises, under duplicates, clock steps and restarts.
 
 use crate::fixture::{TIMING, create_clock, create_settings};
-use quorumloop_protocol::{Action, Actuator, Clock, Rejection};
-use quorumloop_wire::{OutputStatement, Period, Time};
+use quorumloop_protocol::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator, Clock, Rejection};
+use quorumloop_wire::{OutputStatement, Period, ReplicaSet, Time};
 use std::ops::RangeInclusive;
 
 const START: Period = 10_000_000;
@@ -45,6 +45,25 @@ impl Device {
 
     fn deliver_quorums(&mut self, periods: RangeInclusive<Period>, hop_count: i64) {
         periods.for_each(|period| self.deliver_votes(period, hop_count, &[(0, b"true"), (1, b"true")]));
+    }
+}
+
+#[test]
+fn only_the_latest_dissenter_is_suspected_and_only_until_a_miss_or_the_expiry() {
+    let mut device = Device::start_at(START, 0);
+    let mut deliver_votes = |period, votes: &[(usize, &[u8; 4])]| {
+        device.deliver_votes(period, 4, votes);
+        device.actuator.get_suspects()
+    };
+    let create_votes = |liar| [(liar, b"fake"), (0, b"true"), (1, b"true")];
+    assert_eq!(deliver_votes(START + 1, &[(3, b"true"), (0, b"true"), (1, b"true")]), ReplicaSet::EMPTY);
+    assert_eq!(deliver_votes(START + 2, &create_votes(3)), ReplicaSet::from_replica(3));
+    assert_eq!(deliver_votes(START + 3, &create_votes(2)), ReplicaSet::from_replica(2));
+    assert_eq!(deliver_votes(START + 5, &[]), ReplicaSet::EMPTY);
+    assert_eq!(deliver_votes(START + 5, &create_votes(2)), ReplicaSet::from_replica(2));
+    for age in 1..=ACTUATOR_SUSPICION_PERIODS {
+        let suspects = deliver_votes(START + 5 + age, &[(0, b"true"), (1, b"true")]);
+        assert_eq!(suspects.is_empty(), age == ACTUATOR_SUSPICION_PERIODS, "age={age}");
     }
 }
 

@@ -75,6 +75,34 @@ fn false_outputs_are_masked_even_under_other_replicas_names() {
 }
 
 #[test]
+fn a_caught_liar_costs_no_verification_and_is_still_recorded() {
+    let slow_links = "kind = 'link', from = ['replica0', 'replica2', 'replica3'], to = ['actuators'], delay_us = 100";
+    let run = simulate_lies(&["kind = 'false_output', node = 'replica1'", slow_links]);
+    let (mut verified_periods, mut recorded_periods) = (BTreeSet::new(), BTreeSet::new());
+    for (period, record) in run.get_records(ACTUATOR_NODE) {
+        match record {
+            Record::Votes { replica: 1, .. } => _ = verified_periods.insert(period),
+            Record::SurplusVotes { replica: 1, .. } => _ = recorded_periods.insert(period),
+            _ => {}
+        }
+    }
+    assert!(
+        verified_periods == [0].into() && recorded_periods.len() >= 11,
+        "{verified_periods:?} {recorded_periods:?}"
+    );
+}
+
+#[test]
+fn a_former_liar_that_is_still_suspected_does_not_stop_another_fault_from_being_masked() {
+    simulate_lies(&[
+        "kind = 'false_output', node = 'replica1', duration_ms = 20",
+        "kind = 'link', from = ['replica0', 'replica2', 'replica3'], to = ['actuators'], delay_us = 100",
+        "kind = 'false_output', node = 'replica2', at_ms = 60, duration_ms = 20",
+        "kind = 'crash', node = 'replica0', at_ms = 120",
+    ]);
+}
+
+#[test]
 fn withholding_is_masked() {
     let run = simulate_lies(&["kind = 'withhold', node = 'replica2'"]);
     assert_eq!(get_votes(&run, 2), []);
