@@ -279,6 +279,22 @@ impl Replica {
         votes
     }
 
+    /// Repeats this replica's votes in `slot`, the last decided or the open one, if they are in the fast path.
+    pub(super) fn resend_unanimous_votes(&self, slot: SlotIndex, send: &mut impl FnMut(Body)) {
+        let (FastPath { open_votes, decided_votes, value, .. }, entry) = (&self.fast_path, self.log.get_newest_entry());
+        let (votes, value, input) = if slot == self.window.head.slot {
+            (decided_votes.unwrap_or_default(), &entry.value, entry.input.get_input())
+        } else {
+            (*open_votes, value, self.local_frames.get_input(value.period))
+        };
+        if votes.observers.contains(self.index) {
+            send(Body::Observation(input));
+        }
+        if votes.committers.contains(self.index) {
+            send(Body::Commit(0, *value));
+        }
+    }
+
     /// Rule D.
     #[inline]
     fn decide_unanimous_value(&mut self) {

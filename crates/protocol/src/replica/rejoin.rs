@@ -60,7 +60,6 @@ impl Replica {
     /// Replies to the last `FETCH` of `peer`. The caller decides when, so that replies never delay a deadline.
     pub fn answer_request(&mut self, peer: usize, effects: &mut impl Effects) {
         let Some(request) = self.retransmission.take_request(peer) else { return };
-        self.leave_fast_path();
         self.checkpoints.repeat_signature(self.period);
         let (recipient, certified) = (ReplicaSet::from_replica(peer), self.checkpoints.certified.id);
         if let Some(certificate) = self.checkpoints.find_certificate().filter(|_| certified > request.certified) {
@@ -81,10 +80,12 @@ impl Replica {
     fn resend_votes(&self, peer: usize, slots: Range<SlotIndex>, effects: &mut impl Effects) {
         let head_slot = self.window.head.slot;
         for (index, slot) in [(head_slot, self.window.previous.as_ref()), (head_slot + 1, self.window.slots.front())] {
-            if let Some(slot) = slot.filter(|_| slots.contains(&index)) {
-                slot.resend_votes(self.index, peer, &mut |body| {
+            if slots.contains(&index) {
+                let send = &mut |body: Body| {
                     effects.send_message(ReplicaSet::from_replica(peer), &self.create_message(index, body));
-                });
+                };
+                self.resend_unanimous_votes(index, send);
+                slot.inspect(|slot| slot.resend_votes(self.index, peer, send));
             }
         }
     }
