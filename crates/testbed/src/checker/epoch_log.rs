@@ -255,6 +255,10 @@ impl EpochLog {
             setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { self.setpoint_bytes.clone() },
             reexecution,
         });
+        // A reproduced slot is needed again only to reach a later one whose records came out of order.
+        if reexecution == Reexecution::Reproduced && !context.findings.has_gaps() {
+            frames.release_frames(period);
+        }
         frames.note_decided_period(period);
     }
 }

@@ -6,11 +6,14 @@ use std::collections::VecDeque;
 
 /// Periods for which frames outlast their slot, so that re-execution can resume from a slightly older checkpoint.
 const RETENTION_PERIODS: Period = 48;
+/// The oldest periods are no longer in the cache, so several are discarded at once.
+const DISCARD_INTERVAL_PERIODS: Period = 16;
 
 struct PeriodFrames {
     period: Period,
-    /// For each frame: its source, its size and its readings.
+    /// For each frame: its source, its size, its truncated digest and its readings.
     bytes: Vec<u8>,
+    is_released: bool,
 }
 
 pub struct FrameStore {
@@ -22,11 +25,19 @@ pub struct FrameStore {
     discarded_period: Period,
     /// The last period whose frames were dropped because the store was full.
     evicted_period: Period,
+    next_discard_period: Period,
 }
 
 impl FrameStore {
     pub fn new(capacity: usize) -> Self {
-        Self { periods: VecDeque::new(), capacity, spare_buffer: Vec::new(), discarded_period: 0, evicted_period: 0 }
+        Self {
+            periods: VecDeque::new(),
+            capacity,
+            spare_buffer: Vec::new(),
+            discarded_period: 0,
+            evicted_period: 0,
+            next_discard_period: 0,
+        }
     }
 
     #[inline]
@@ -34,15 +45,17 @@ impl FrameStore {
         super::epoch_log::search_sequence(&self.periods, period, |frames| frames.period)
     }
 
+    /// `digest` is that of `sample`.
     #[inline]
-    pub fn store_frame(&mut self, sample: &Sample) {
+    pub fn store_frame(&mut self, sample: &Sample, digest: &Digest) {
         let index = self.search_period(sample.period).unwrap_or_else(|index| {
             let bytes = std::mem::take(&mut self.spare_buffer);
-            self.periods.insert(index, PeriodFrames { period: sample.period, bytes });
+            self.periods.insert(index, PeriodFrames { period: sample.period, bytes, is_released: false });
             index
         });
         let bytes = &mut self.periods[index].bytes;
         bytes.extend([sample.source as u8, sample.values.len() as u8]);
+        bytes.extend(truncate_digest(digest).to_le_bytes());
         bytes.extend_from_slice(sample.values);
         if self.periods.len() > self.capacity {
             // After a long outage, the open slot gets a period from its start or from its end.
@@ -53,8 +66,10 @@ impl FrameStore {
     }
 
     fn recycle_buffer(&mut self, mut bytes: Vec<u8>) {
-        bytes.clear();
-        self.spare_buffer = bytes;
+        if self.spare_buffer.capacity() == 0 {
+            bytes.clear();
+            self.spare_buffer = bytes;
+        }
     }
 
     /// `digest` is from [`truncate_digest`].
@@ -63,9 +78,9 @@ impl FrameStore {
         let reader = &mut Reader::new(&self.periods[self.search_period(period).ok()?].bytes);
         loop {
             let [frame_source, size] = reader.read_array().ok()?.map(usize::from);
-            let readings = reader.read_bytes(size).ok()?;
-            if frame_source == source && truncate_digest(&Digest::compute_for_frame(period, source, readings)) == digest
-            {
+            let (frame_digest, readings) =
+                (u64::from_le_bytes(reader.read_array().ok()?), reader.read_bytes(size).ok()?);
+            if (frame_source, frame_digest) == (source, digest) {
                 return Some(readings);
             }
         }
@@ -73,11 +88,28 @@ impl FrameStore {
 
     /// True if the sensors may have sent frames for `period` that the store no longer has.
     pub fn may_have_dropped(&self, period: Period) -> bool {
-        self.search_period(period).is_err() && period <= self.discarded_period.max(self.evicted_period)
+        match self.search_period(period) {
+            Ok(index) => self.periods[index].is_released,
+            Err(_) => period <= self.discarded_period.max(self.evicted_period),
+        }
+    }
+
+    /// Drops the frames of `period`, so that the next period reuses their buffer while it is in the cache.
+    #[inline]
+    pub fn release_frames(&mut self, period: Period) {
+        if let Ok(index) = self.search_period(period) {
+            self.periods[index].is_released = true;
+            let bytes = std::mem::take(&mut self.periods[index].bytes);
+            self.recycle_buffer(bytes);
+        }
     }
 
     #[inline]
     pub fn note_decided_period(&mut self, period: Period) {
+        if period < self.next_discard_period {
+            return;
+        }
+        self.next_discard_period = period + DISCARD_INTERVAL_PERIODS;
         while let Some(oldest) = self.periods.pop_front_if(|frames| frames.period < period - RETENTION_PERIODS) {
             self.discarded_period = oldest.period;
             self.recycle_buffer(oldest.bytes);

@@ -5,7 +5,7 @@ use super::faults::{Condition, FaultCursor};
 use super::findings::Context;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
 use super::timeline::{PeriodFacts, select_loop};
-use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow};
+use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
 use super::{ACTUATOR_ROLE, LoopMask, Miss, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
@@ -65,6 +65,14 @@ impl Liveness {
     pub fn note_early_period(&mut self, true_period: Period, period: Period) {
         let Range { start, end } = self.consumed_periods;
         self.consumed_periods = if start < end { start } else { true_period }..end.max(period + 1);
+    }
+
+    /// Adds the evidence of periods before time 0. Call it before the first period is checked.
+    pub fn note_earlier_evidence(&mut self, periods: impl IntoIterator<Item = (Period, TimingEvidence)>) {
+        let recent_periods = self.first_period - ASYNCHRONY_PERIODS..self.first_period;
+        for (period, evidence) in periods.into_iter().filter(|(period, _)| recent_periods.contains(period)) {
+            self.evidence.push_period(period, evidence);
+        }
     }
 
     fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, is_down: [bool; ROLE_COUNT]) {

@@ -14,9 +14,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// A longer batch loads a shard's state into the cache less often. It must stay far below the capacity of a ring.
-const BATCH_PERIODS: Period = 10;
+const BATCH_PERIODS: Period = 20;
 /// Shards are this far apart in the recording, which must be less than the margin of a truncated one.
-const BATCH_DURATION_MAX: Time = 20_000_000;
+const BATCH_DURATION_MAX: Time = 40_000_000;
 
 /// One node's ring for one shard, with its next block.
 struct Cursor {

@@ -91,6 +91,25 @@ fn a_late_hop_explains_its_own_periods_and_the_next_24() {
 }
 
 #[test]
+fn a_late_hop_before_time_0_explains_the_next_24_periods_only_on_a_real_machine() {
+    let trace = plant_miss(&Trace::simulate(300, &[]));
+    let delay_start = |trace: Trace, driver| {
+        let entries = trace.get_entries().into_iter().map(|entry| match entry {
+            Entry::Start { first_period } => Entry::Start { first_period: first_period + MISSED_PERIOD },
+            _ => entry,
+        });
+        trace.replace_entries(entries).edit_manifest(|manifest| {
+            manifest.driver = driver;
+            manifest.scenario = format_scenario(100, 1, &[]);
+        })
+    };
+    let [recent, old] = [24, 25].map(|age| plant_late_hop(&trace, MISSED_PERIOD - age, 1, 201_000));
+    assert_eq!(get_causes(&delay_start(recent.clone(), Driver::Run).expect_clean()), [MissCause::LateHop]);
+    delay_start(recent, Driver::Simulate).expect_violations(&[Check::UnexplainedMiss]);
+    delay_start(old, Driver::Run).expect_violations(&[Check::UnexplainedMiss]);
+}
+
+#[test]
 fn a_late_hop_from_the_faulty_replica_explains_nothing() {
     let trace = plant_miss(&Trace::simulate(140, &["at_ms = 10, kind = 'withhold', node = 'replica1'"]));
     plant_late_hop(&trace, MISSED_PERIOD, 1, 201_000).expect_violations(&[Check::UnexplainedMiss]);

@@ -3,6 +3,7 @@
 mod actuator_records;
 mod nodes;
 mod replica_records;
+mod sensor_records;
 
 use super::actuation::Actuation;
 use super::faults::{affects_sensors, find_role};
@@ -12,12 +13,15 @@ use super::liveness::Liveness;
 use super::replica::ReplicaState;
 use super::signatures::SignatureVerifier;
 use super::timeline::Timeline;
+use super::timing_evidence::TimingEvidence;
 use super::{ACTUATOR_ROLE, Coverage, LoopMask, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_true_time};
 use crate::manifest::Setup;
 use anyhow::{Context as _, Result, bail};
 use nodes::NodeState;
 use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
+use sensor_records::FrameBatch;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Deadlines are checked this many periods late. Evidence of a stall is recorded only when the stall ends.
@@ -71,6 +75,8 @@ pub struct ShardChecker {
     generation_started_at: Period,
     /// The last periods without any entry, if they were many: the whole machine was suspended.
     suspended_periods: Range<Period>,
+    /// The last delays of a real machine before time 0. They explain the first misses.
+    earlier_evidence: BTreeMap<Period, TimingEvidence>,
     /// Loops with an output in the current block that needs a `Rejoined` record.
     outputs_before_rejoin: LoopMask,
 }
@@ -98,6 +104,7 @@ impl ShardChecker {
             liveness: None,
             generation_started_at: 0,
             suspended_periods: 0..0,
+            earlier_evidence: BTreeMap::new(),
             outputs_before_rejoin: 0,
         })
     }
@@ -135,14 +142,21 @@ impl ShardChecker {
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, block.clock, time);
+        let mut frames = FrameBatch::new();
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.
             let record = record.as_ref().map_err(|&error| error)?;
             if let Some(time_series) = &mut statistics.time_series {
                 time_series.note_record(node, time, record);
             }
-            self.check_record(&visit, record, statistics)?;
+            match record {
+                Record::Frame { sample, .. } if role == SENSOR_ROLE => {
+                    self.queue_frame(sample, &mut frames, statistics)?
+                }
+                _ => self.check_record(&visit, record, statistics)?,
+            }
         }
+        self.store_frames(&mut frames)?;
         if role < REPLICA_COUNT {
             self.end_replica_block(&visit, statistics);
         }
@@ -162,11 +176,6 @@ impl ShardChecker {
             (Record::Heard { .. } | Record::SurplusVotes { .. }, _) => {}
             (Record::Repeated, _) => {
                 statistics.repeat_count += u64::from(self.reporter.periods.contains(&visit.period))
-            }
-            (Record::Frame { sample, .. }, SENSOR_ROLE) if statistics.probe.excludes_loop(sample.loop_id) => {}
-            (Record::Frame { sample, .. }, SENSOR_ROLE) => {
-                let index = self.get_loop_index(sample.loop_id)?;
-                self.loops[index].history.frames.store_frame(sample);
             }
             (_, SENSOR_ROLE) => bail!("a sensor node cannot record {record:?}"),
             (_, ACTUATOR_ROLE) => self.check_actuator_record(visit, record, statistics)?,
@@ -197,6 +206,9 @@ impl ShardChecker {
         while let Some((period, mut facts)) = self.timeline.take_period(end_period) {
             self.add_open_stops(period, &mut facts);
             let liveness = self.liveness.as_mut().expect("the timeline has periods only after the start");
+            if period == self.reporter.periods.start {
+                liveness.note_earlier_evidence(std::mem::take(&mut self.earlier_evidence));
+            }
             let Reporter { setup, periods, findings } = &mut self.reporter;
             let (cluster, periods) = (&*setup.cluster, periods.clone());
             let context =

@@ -3,7 +3,7 @@
 use super::{ShardChecker, Visit};
 use crate::checker::faults::{FaultCursor, find_role, get_loop_mask, is_lie, select_replicas};
 use crate::checker::timeline::PeriodFacts;
-use crate::checker::timing_evidence::Delay;
+use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::checker::{ACTUATOR_ROLE, LoopMask, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
 use crate::manifest::Driver;
 use crate::scenario::{Fault, FaultKind, Scenario};
@@ -82,7 +82,13 @@ impl ShardChecker {
     }
 
     pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
-        let involved = select_replicas(roles);
+        let (involved, last_period) = (select_replicas(roles), *periods.end());
+        if !self.is_simulated() && (self.liveness.is_none() || last_period < self.reporter.periods.start) {
+            self.earlier_evidence.entry(last_period).or_default().add_delay(delay, involved);
+            if self.earlier_evidence.len() > ASYNCHRONY_PERIODS as usize {
+                self.earlier_evidence.pop_first();
+            }
+        }
         self.timeline.update_periods(periods, |facts| {
             facts.timing_evidence.add_delay(delay, involved);
             involved

@@ -8,7 +8,7 @@ use crate::checker::{LoopMask, Statistics};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, Record, RestartCause};
-use quorumloop_wire::{Certificate, LoopId};
+use quorumloop_wire::{Certificate, Digest, LoopId};
 
 fn get_loop_indexes(mask: LoopMask) -> impl Iterator<Item = usize> {
     (0..(LoopMask::BITS - mask.leading_zeros()) as usize).filter(move |index| mask >> index & 1 == 1)
@@ -27,8 +27,7 @@ impl ShardChecker {
             // A scenario lists its commands, which is better evidence than a replica's word.
             Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
             Record::Command(sample) => {
-                let index = self.get_loop_index(sample.loop_id)?;
-                self.loops[index].history.frames.store_frame(&sample);
+                self.store_frame(&sample, &Digest::compute_for_frame(sample.period, sample.source, sample.values))?
             }
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
             Record::Certified { certificate } => self.resume_execution(certificate, statistics)?,
