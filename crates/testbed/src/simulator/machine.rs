@@ -77,7 +77,7 @@ impl Process {
 
     fn poll_worker(&mut self, worker_index: usize, now: Time, window: &Window, event_count: &mut u64) -> Effects {
         let Self { injector, workers, sockets, checkpoints, .. } = self;
-        let (Window { scenario, origin, .. }, worker) = (*window, &mut workers[worker_index]);
+        let (scenario, origin, worker) = (&window.scenario, window.origin, &mut workers[worker_index]);
         let mut host = VirtualHost { now, origin, scenario, sockets, checkpoints, effects: Effects::default() };
         let poll = worker.worker.poll(&mut host);
         let mut effects = Effects { worker_index, ..host.effects };
@@ -99,13 +99,13 @@ impl Process {
 }
 
 /// An interval of virtual time in which no machine can affect another.
-#[derive(Clone, Copy)]
-pub struct Window<'a> {
+#[derive(Clone)]
+pub struct Window {
     /// The events before this key belong to the window.
     pub end: EventKey,
     /// The events created before the window. Higher sequence numbers are provisional, and local to a machine.
     pub event_count: u64,
-    pub scenario: &'a Scenario,
+    pub scenario: Arc<Scenario>,
     /// The monotonic time of time 0, once it is set.
     pub origin: Option<Time>,
     pub has_probe: bool,
@@ -139,6 +139,10 @@ impl Machine {
         let workers = self.process.as_ref().map_or(&[][..], |process| &process.workers).iter().enumerate();
         let polls = workers.filter_map(|(index, worker)| Some((worker.next_poll?, Some(index))));
         polls.chain(self.arrivals.keys().next().map(|&key| (key, None))).min()
+    }
+
+    pub fn has_event_in(&self, window: &Window) -> bool {
+        self.find_next_event().is_some_and(|(key, _)| key < window.end)
     }
 
     /// Handles the events of `window`, and keeps their effects for [`Self::commit_event`].

@@ -6,6 +6,7 @@ mod host;
 mod machine;
 mod mode_selector;
 mod probe;
+mod threads;
 mod windows;
 
 pub use probe::{Delivery, ExecutedStep, Probe};
@@ -17,7 +18,7 @@ use crate::monitor::Monitor;
 use crate::orchestration::{self, Origin, ProcessAction, StartDetector};
 use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fastrand::Rng;
 use host::{Effects, VirtualHost};
 use machine::{Machine, Process};
@@ -31,6 +32,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
+use threads::MachineThreads;
 
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
 const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
@@ -77,8 +79,7 @@ pub struct Simulator {
     /// The workers' total busy time from time 0.
     busy_time: Time,
     probe: Option<Probe>,
-    /// Present if machines may run on the threads of the current thread pool.
-    mode_selector: Option<ModeSelector>,
+    threads: Option<(MachineThreads, ModeSelector)>,
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Entry) -> Result<()>;
@@ -107,7 +108,7 @@ impl Simulator {
             origin: Arc::default(),
             busy_time: 0,
             probe: None,
-            mode_selector: None,
+            threads: None,
         })
     }
 
@@ -131,18 +132,12 @@ impl Simulator {
     }
 
     /// As [`Self::run_to_end`], with the same entries, on up to `thread_count` threads and at most one per node.
-    pub fn run_in_parallel(
-        mut self,
-        thread_count: usize,
-        mut sink: impl FnMut(Entry) -> Result<()> + Send,
-    ) -> Result<()> {
-        if thread_count < 2 {
-            return self.handle_events(&mut sink);
+    pub fn run_in_parallel(mut self, thread_count: usize, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+        if thread_count > 1 {
+            let selector = ModeSelector::new(Instant::now(), self.setup.scenario.timing.get_period(self.now));
+            self.threads = Some((MachineThreads::start(thread_count.min(self.machines.len()))?, selector));
         }
-        self.mode_selector = Some(ModeSelector::new(Instant::now(), self.setup.scenario.timing.get_period(self.now)));
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.min(self.machines.len()));
-        let pool = builder.thread_name(|_| "simulator".into()).build().context("cannot start the simulator threads")?;
-        pool.install(|| self.handle_events(&mut sink))
+        self.handle_events(&mut sink)
     }
 
     fn get_origin(&self) -> Option<Time> {

@@ -5,7 +5,7 @@ use quorumloop_wire::Period;
 use std::time::{Duration, Instant};
 
 /// A measurement covers whole periods, and at least this much real time.
-const MEASUREMENT_DURATION: Duration = Duration::from_millis(20);
+const MEASUREMENT_DURATION: Duration = Duration::from_millis(50);
 /// The faster mode runs for this many times as long as the trial of the slower one took.
 const TRIAL_INTERVAL_FACTOR: u32 = 16;
 

@@ -7,8 +7,7 @@ use super::machine::Window;
 use super::{EventKey, ExecutedStep, HOP_TIME, Simulator, Sink, Transmission};
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
-use quorumloop_wire::{NodeId, Time};
-use rayon::prelude::*;
+use quorumloop_wire::{NodeId, Period, Time};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Instant;
@@ -17,13 +16,11 @@ impl Simulator {
     /// Handles all polls and arrivals before `end`.
     pub(super) fn run_machines(&mut self, end: EventKey, sink: Sink) -> Result<()> {
         let (scenario, origin, has_probe) = (self.setup.scenario.clone(), self.get_origin(), self.probe.is_some());
+        let mut window = Window { end, event_count: 0, scenario, origin, has_probe };
         while let Some((start_time, _)) = self.find_next_key().filter(|&key| key < end) {
-            let end = end.min((start_time + HOP_TIME.start(), 0));
-            let window = &Window { end, event_count: self.event_count, scenario: &scenario, origin, has_probe };
-            let (period, selector) = (scenario.timing.get_period(start_time), self.mode_selector.as_mut());
-            let is_parallel = selector.is_some_and(|selector| selector.select_parallel_mode(period, Instant::now));
-            self.run_window(window, is_parallel);
-            self.commit_window(window, sink)?;
+            (window.end, window.event_count) = (end.min((start_time + HOP_TIME.start(), 0)), self.event_count);
+            self.run_window(&window, window.scenario.timing.get_period(start_time));
+            self.commit_window(&window, sink)?;
         }
         Ok(())
     }
@@ -32,15 +29,13 @@ impl Simulator {
         self.machines.iter().filter_map(|machine| Some(machine.find_next_event()?.0)).min()
     }
 
-    fn run_window(&mut self, window: &Window, is_parallel: bool) {
-        let machines = self.machines.iter_mut();
-        let due_machines =
-            machines.filter(|machine| machine.find_next_event().is_some_and(|(key, _)| key < window.end));
-        if is_parallel {
-            Vec::from_iter(due_machines).into_par_iter().with_max_len(1).for_each(|machine| machine.run_window(window));
-        } else {
-            due_machines.for_each(|machine| machine.run_window(window));
+    fn run_window(&mut self, window: &Window, period: Period) {
+        if let Some((threads, selector)) = &mut self.threads
+            && selector.select_parallel_mode(period, Instant::now)
+        {
+            return threads.run_window(&mut self.machines, window);
         }
+        self.machines.iter_mut().for_each(|machine| machine.run_window(window));
     }
 
     fn commit_window(&mut self, window: &Window, sink: Sink) -> Result<()> {
