@@ -39,6 +39,8 @@ root by root with the actuators' own verifier. The price is that an invalid sign
 and as `vote_signature` only, not also as `vote_quorum`. Recording runs of equal durations in the histograms at once
 made no measurable difference.
 
+[checker-throughput.md](checker-throughput.md) continues this for 2,000 loops.
+
 ## What random scenarios showed
 
 7,000 simulated scenarios with 1 to 6 faults, and 180 real runs with all nodes and the checker on one core.

@@ -2,7 +2,7 @@
 
 `droop`, no fault, 500 Hz, release build, 8 workers per replica at 2,000 loops. One run each, on 8 cores of a 32-vCPU AMD
 EPYC virtual machine with a load average of 15 to 30, so differences under a third are noise. Wall time and peak resident
-size, before the two changes below. `simulate` includes the checker and both reports. `replay` has `--period` and `--csv`.
+size, before the changes below. `simulate` includes the checker and both reports. `replay` has `--period` and `--csv`.
 
 | Loops | Length | Recording | `simulate` | `check` | `export` | `export --loops 0` | `replay` |
 |---|---|---|---|---|---|---|---|
@@ -16,7 +16,7 @@ size, before the two changes below. `simulate` includes the checker and both rep
 Memory grows at most with the loop count, and time with the length. Time also grows at most with the loop count, within
 noise, except in `simulate`.
 
-## `simulate`: not fixed
+## `simulate`
 
 A loop-period costs 33 to 44 us at 200 loops and 61 to 69 us at 2,000. The profiles at both sizes have the same shape, and
 are flat: `apply_rules` 16%, `memmove` 10%, `advance_lane` 8 to 11%. So no algorithm is superlinear. The likely cause is
@@ -24,8 +24,27 @@ cache misses, since one thread visits 8,000 replicas of about 280 kB each. No ha
 
 - Huge pages for the heap (`glibc.malloc.hugetlb=1`): no gain at 200 loops in three pairs of runs. At 2,000 loops, one pair
   had 24% less user time and the same wall time. Not adopted.
-- Not built: polls of different nodes that are less than the shortest hop of 20 us apart are independent, so they could
-  run on other threads without changing any result. That, or a smaller replica, is what would close the gap.
+
+Shards are not independent in a simulation: those of a node share its workers, which take over each other's lanes. Nodes
+are, for the shortest hop of 20 us. So each node runs such a window by itself, and the effects are committed in the order
+of the former global queue. Recordings of 20, 200 and 2,000 loops were byte for byte those from before.
+
+`droop` with a liar, wall time with start-up and the checker, at a load average of 8 to 14.
+
+| Threads | Scenario | One core | Several |
+|---|---|---|---|
+| A work-stealing pool | 200 loops, 2 s | 4.0 s | 4.4 to 5.7 s |
+| One polling thread per node | 200 loops, 2 s | 3.6 to 4.0 s | 2.9 to 3.6 s |
+| The same | 2,000 loops, 0.4 s | 15.6 s | 10.3 s |
+| The same | 800 loops on 16 replica nodes, 0.5 s | 7.8 s | 3.6 s |
+
+The pool's threads slept between windows, and waking them cost as much as the window. At a load average of 65 it was up to 5
+times slower than one core, so the simulator now times both modes as it goes and uses the faster. The gain stays small
+with 4 replica nodes, because most windows have only one or two busy nodes: the other threads polled for 85% of their time.
+A longer window needs a longer shortest hop, and parallel shards need workers that do not share lanes. Both would change the
+model.
+
+Delivering a datagram searched the node's lanes, and now uses a table. The cost per loop still rises with the loop count.
 
 ## `export` and `replay`
 
