@@ -25,6 +25,8 @@ pub struct Inbox {
     bytes: Box<[u8]>,
     used_size: usize,
     datagrams: Vec<(usize, Kind, Range<usize>)>,
+    /// Per link: the datagrams read, including those that were dropped.
+    read_counts: [usize; LINK_COUNT_MAX],
     /// Per link: the earliest cause of its datagrams.
     caused_at: [Time; LINK_COUNT_MAX],
     /// The monotonic time at which the poll that read them began.
@@ -41,6 +43,7 @@ impl Inbox {
             bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
             used_size: 0,
             datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
+            read_counts: [0; _],
             caused_at: [Time::MAX; _],
             polled_at: 0,
             unfinished_links: 0,
@@ -51,6 +54,7 @@ impl Inbox {
     #[inline]
     pub fn clear(&mut self) {
         (self.used_size, self.unfinished_links, self.caused_at) = (0, 0, [Time::MAX; _]);
+        self.read_counts = [0; _];
         self.datagrams.clear();
     }
 
@@ -72,20 +76,24 @@ impl Inbox {
         self.clear();
         self.polled_at = now;
         let is_backlog = now - lane.visited_at.load(Relaxed) > SLOT_WINDOW * node.cluster.settings.timing.period_ns;
-        let mut has_read = false;
-        for (link_index, link) in lane.links.iter().enumerate().filter(|(index, _)| links >> index & 1 == 1) {
+        let mut read_links: LinkSet = 0;
+        for (link_index, link) in select_links(lane, links) {
             let ready_at = link.receive_budget.get_ready_time();
             if is_backlog {
                 self.discard_backlog(lane, link, host);
             } else if now < ready_at {
                 self.throttled_until = Some(self.throttled_until.map_or(ready_at, |time| time.min(ready_at)));
             } else {
-                let count = self.read_link(node, lane, link_index, host);
-                link.receive_budget.spend_tokens(count, now);
-                has_read |= count > 0;
+                read_links |= LinkSet::from(self.read_link(node, lane, link_index, host)) << link_index;
             }
         }
-        has_read
+        // One read nearly always empties a link. A poll confirms that for all of them, and costs less than one more read.
+        if read_links != 0 {
+            for (link_index, _) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
+                while self.read_link(node, lane, link_index, host) {}
+            }
+        }
+        read_links != 0
     }
 
     /// After a long pause a checkpoint is both newer and cheaper than what the sockets hold.
@@ -98,27 +106,26 @@ impl Inbox {
         lane.count_drops(link, DropReason::Backlog, counts.sum());
     }
 
-    /// Returns the number of datagrams read.
-    fn read_link<State>(&mut self, node: &Node, lane: &Lane<State>, link_index: usize, host: &mut dyn Host) -> usize {
-        let link = &lane.links[link_index];
-        let mut count = 0;
-        while count < VISIT_DATAGRAM_COUNT && self.bytes.len() - self.used_size >= RECEIVE_SIZE_MAX {
-            let buffer = &mut self.bytes[self.used_size..][..RECEIVE_SIZE_MAX];
-            let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, buffer) else { return count };
-            let (start, end) = (self.used_size, self.used_size + reception.size);
-            self.used_size = end;
-            let segment_size = reception.segment_size.max(1);
-            count += reception.size.div_ceil(segment_size).max(1);
-            for offset in (start..end).step_by(segment_size) {
-                if let Err(reason) =
-                    self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size))
-                {
-                    lane.count_drops(link, reason, 1);
-                }
+    /// Reads once. Returns false if the link is empty, or has had its share of the visit.
+    fn read_link<State>(&mut self, node: &Node, lane: &Lane<State>, link_index: usize, host: &mut dyn Host) -> bool {
+        let (link, start) = (&lane.links[link_index], self.used_size);
+        if self.read_counts[link_index] >= VISIT_DATAGRAM_COUNT || self.bytes.len() - start < RECEIVE_SIZE_MAX {
+            self.unfinished_links |= 1 << link_index;
+            return false;
+        }
+        let buffer = &mut self.bytes[start..][..RECEIVE_SIZE_MAX];
+        let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, buffer) else { return false };
+        let (end, segment_size) = (start + reception.size, reception.segment_size.max(1));
+        let datagram_count = reception.size.div_ceil(segment_size).max(1);
+        self.used_size = end;
+        self.read_counts[link_index] += datagram_count;
+        link.receive_budget.spend_tokens(datagram_count, self.polled_at);
+        for offset in (start..end).step_by(segment_size) {
+            if let Err(reason) = self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size)) {
+                lane.count_drops(link, reason, 1);
             }
         }
-        self.unfinished_links |= 1 << link_index;
-        count
+        true
     }
 
     #[inline]
@@ -167,6 +174,10 @@ impl Inbox {
             }
         }
     }
+}
+
+fn select_links<State>(lane: &Lane<State>, links: LinkSet) -> impl Iterator<Item = (usize, &Link)> {
+    lane.links.iter().enumerate().filter(move |(index, _)| links >> index & 1 == 1)
 }
 
 fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<(), DropReason> {
