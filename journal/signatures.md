@@ -16,7 +16,7 @@ A general Ed25519 verifier does 253 doublings per signature. An actuator sees on
 | p50, 200 loops, liar | 592, 620, 577 us | 528, 555, 496 us |
 | Last stage, p50 | 200, 222, 206 us | 165, 168, 153 us |
 
-The cost is 660 kB and about a millisecond per key, in actuator nodes only. The risk is two verifiers that disagree. A
+The cost is 660 kB and about a millisecond per key, in actuator nodes. The risk is two verifiers that disagree. A
 test compares them on keys and commitments with small-order components and on non-canonical scalars, and the checker
 verifies every run's votes again with other code.
 
@@ -28,6 +28,10 @@ The 64 additions are independent, and `curve25519-dalek` uses vectors only insid
 in one process on a loaded machine), and an actuator does two or three in a row. The price is 200 lines of our own curve
 arithmetic, on public inputs only. Tests compare it with the library's on every table entry and at the bounds of the
 limbs. CPUs without AVX-512 keep the former path.
+
+Replicas verify 3 roots per shard every 16 periods, 48 us each without a table. A replica now builds the table of a peer
+with which it shares 8 shards or more. By these figures that saves a worker with 4 shards 29 us per period; it was not
+measured by itself. With fewer shards the verification falls in idle time, and the tables would only delay a rejoin.
 
 Signing takes 9 to 12 us and is unchanged. Computing its nonce and commitment ahead of time would remove nearly all of
 that from the path. It was not built: the nonce would no longer follow from the message, so a restored snapshot of a

@@ -78,6 +78,7 @@ pub fn create_replica_workers<'a>(
     load_certificate: impl Fn(LoopId) -> Option<&'a [u8]>,
 ) -> Vec<Box<dyn Worker>> {
     let period_ns = node.cluster.settings.timing.period_ns;
+    signatures::precompute_peer_keys(&node);
     let mut verifier = Verifier::new(&node.cluster.settings);
     let clock = host.read_clock();
     let create_lane = |shard: &Shard| {

@@ -16,6 +16,20 @@ const SIGNATURE_COUNT_MAX: usize = 2 * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
 /// Signed batches verified per link and visit. They precede the visit's votes, and a peer can sign any number.
 const VISIT_ROOT_COUNT_MAX: u8 = 2;
+/// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
+const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
+
+/// Shortens the verification of the peers' checkpoints, which on a fully loaded worker delays another shard's votes.
+pub fn precompute_peer_keys(node: &Node) {
+    let mut peers: Vec<_> = node.get_shards().flat_map(|shard| &shard.replicas).copied().collect();
+    peers.retain(|&peer| peer != node.get_id());
+    peers.sort_unstable();
+    for repetitions in peers.chunk_by(|left, right| left == right) {
+        if repetitions.len() >= PRECOMPUTED_SHARD_COUNT_MIN {
+            node.keyring.get_verifying_key(repetitions[0]).precompute_multiples();
+        }
+    }
+}
 
 pub struct Signature {
     pub loop_index: usize,
