@@ -1,0 +1,37 @@
+# The start-up time of a replica
+
+## Problem
+
+A replica allocates and touches all its memory before it votes: 80 MiB and 15,500 page faults for 200 loops, 665 MiB for
+2,000. That takes most of the 50 periods in which it must rejoin.
+
+## Where the memory goes
+
+Per `inverter` loop, in a shard of 50 on one worker, counted by an allocator that records its callers:
+
+| Part | kB | Share |
+|---|---|---|
+| The window's 33 slots | 100 | 32% |
+| Their frame stores | 58 | 18% |
+| 3 recovery states | 61 | 19% |
+| The log of 64 slots | 27 | 8% |
+| The worker's outbox, inbox, record block and verifier | 35 | 11% |
+| The rest | 34 | 11% |
+
+The worker's buffers do not grow with the number of shards. Steady operation uses few of the slots and no recovery
+state, so pools per shard, or a compact form for distant slots, are the way to a large gain.
+
+## Tried and not kept
+
+| Option | Measured on a loaded virtual machine | Without | With |
+|---|---|---|---|
+| Huge pages for the heap (`MADV_HUGEPAGE`) | CPU time of the starting thread, 200 loops, 12 starts | 55 to 70 ms | 212 to 283 ms |
+| | The same for 2,000 loops | 431 to 548 ms | 1,761 to 2,467 ms |
+| 1 thread that maps the heap ahead of the allocator (`MADV_POPULATE_WRITE`) | Median time to the workers' start, 200 loops, 32 starts | 43 ms | 34 ms |
+| 3 such threads | | 43 ms | 37 ms |
+
+I expected huge pages to remove the problem. All their time went into clearing pages. The likely cause is that this
+virtual machine reports large free blocks to its host, which must then supply each page again. They may win on other
+machines, but a fourfold loss on one rules them out as a default.
+
+Mapping ahead gains a fifth, for 70 lines that depend on how glibc grows its heap. Allocating less would gain more.
