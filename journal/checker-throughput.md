@@ -54,3 +54,7 @@ recording, so this cause is inferred.
 
 Only `miss_histogram_ms` grew with the duration, by up to 10 entries a second. Its intervals now widen in scenarios of over
 2,000 s. The recording already had a budget.
+
+A real run of 40 loops for 16 minutes had 853 random faults. At low priority on the loaded machine it missed 17% of its
+deadlines, with stalls of up to 12 s, and had no violation and no lost block. The launcher had 50.7 MiB after 17 s, 51.9
+from 190 to 480 s, and 53.9 from 670 s to the end. No node grew by 1 MiB, and the directory stayed at its budget.
