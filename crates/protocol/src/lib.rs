@@ -5,6 +5,7 @@
 //! Rule letters (D, K, O, C, S, R, V) refer to `docs/protocol.md`.
 
 mod actuator;
+mod ballots;
 mod candidates;
 mod checkpoints;
 mod choice;

@@ -7,15 +7,8 @@ use crate::{Context, Slot};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Ballot, Body, Field, History, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX,
-    STATUS_SIZE_MAX, Status, Time, Value,
+    STATUS_SIZE_MAX, Status, Value,
 };
-
-/// Ballot `b` starts this many hops after `T(b)`: the time that ballot 0 needs.
-const START_HOP_COUNT: i64 = 3;
-/// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
-const LONG_BALLOT_INTERVAL: Period = 32;
-const LONG_BALLOT_PERIODS: Period = 16;
-const LONG_TIMEOUT_PERIODS: Period = 5;
 
 /// The first status, or report of none, of the highest ballot received on one path.
 #[derive(Clone, Debug, Default)]
@@ -52,8 +45,8 @@ pub struct Recovery {
     pub ballot: Ballot,
     relay_ballot: Ballot,
     vector_ballot: Ballot,
-    /// While rule V has found no value: the number of statuses with which it last tried.
-    tried_status_count: Option<usize>,
+    /// While rule V has found no value: the origins of the statuses with which it last tried.
+    tried_origins: Option<ReplicaSet>,
     /// The result of rule V, until its readings are here and it is prepared.
     pub chosen: Option<Value>,
     pub prepares: [Option<(Ballot, Value)>; REPLICA_COUNT],
@@ -99,7 +92,7 @@ fn get_third_parties(first: usize, second: usize) -> impl Iterator<Item = usize>
 impl Recovery {
     fn clear(&mut self) {
         (self.ballot, self.relay_ballot, self.vector_ballot, self.chosen) = (0, 0, 0, None);
-        self.tried_status_count = None;
+        self.tried_origins = None;
         self.prepares.fill(None);
         self.prepared.clear();
         self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(StoredStatus::clear);
@@ -114,6 +107,11 @@ impl Recovery {
             Body::Relay { ballot, origin, status } => self.relays[sender][origin].store_status(ballot, status),
             _ => {}
         }
+    }
+
+    /// True if a status of `ballot` is stored.
+    pub fn has_status(&self, ballot: Ballot) -> bool {
+        self.statuses.iter().any(|stored| stored.ballot == ballot)
     }
 
     /// Returns a value that `count_min` replicas prepared in the current ballot.
@@ -158,15 +156,43 @@ impl Recovery {
         })
     }
 
+    fn choose_from_vector(&mut self, context: &Context, previous_period: Period, has_timed_out: bool) {
+        let Some(vector) = self.build_vector(context, has_timed_out) else { return };
+        self.chosen = choose_value(&vector, previous_period, context.voters);
+        (self.vector_ballot, self.tried_origins) = (self.ballot, self.chosen.is_none().then_some(ReplicaSet::EMPTY));
+    }
+
+    /// Chooses `value`, which 3 replicas observed, if rule V has chosen nothing and this is the ballot of its period.
+    ///
+    /// No other value was committed in ballot 0, and 2 correct observers took part in no ballot in between. Call only
+    /// after V's timeout: a timely vector may yield another value, and all replicas must then choose that.
+    fn choose_observed_value(&mut self, value: &Value) {
+        let has_chosen = self.vector_ballot == self.ballot && self.tried_origins.is_none();
+        if !has_chosen && value.period == self.ballot {
+            (self.chosen, self.vector_ballot, self.tried_origins) = (Some(*value), self.ballot, None);
+        }
+    }
+
+    /// The status that `origin` sent to replica `index`, unless a relay contradicts it and the other has not arrived or
+    /// does so too. A contradiction takes a faulty replica, so the others are correct and their relays will arrive.
+    fn find_undisputed_status(&self, index: usize, origin: usize) -> Option<Status<'_>> {
+        let status = self.statuses[origin].find_status(self.ballot)?;
+        let relays = get_third_parties(index, origin).map(|sender| &self.relays[sender][origin]);
+        let mut relays = relays.filter(|relay| relay.ballot == self.ballot && origin != index).peekable();
+        let is_undisputed = relays.peek().is_none()
+            || relays.any(|relay| relay.find_status(self.ballot).is_none_or(|copy| copy == status));
+        is_undisputed.then_some(status)
+    }
+
     /// A vector yields no value only if a correct replica was late. The statuses received directly are just as safe a
     /// basis, and with the late one they usually save the period. Otherwise the slot would wait for the next ballot.
-    fn retry_choice(&mut self, previous_period: Period, voters: ReplicaSet) {
-        let Some(tried_count) = self.tried_status_count else { return };
-        let statuses = self.statuses.each_ref().map(|stored| stored.find_status(self.ballot));
-        let status_count = statuses.iter().flatten().count();
-        if status_count > tried_count {
-            self.chosen = choose_value(&statuses, previous_period, voters);
-            self.tried_status_count = self.chosen.is_none().then_some(status_count);
+    fn retry_choice(&mut self, context: &Context, previous_period: Period) {
+        let Some(tried_origins) = self.tried_origins else { return };
+        let statuses = std::array::from_fn(|origin| self.find_undisputed_status(context.index, origin));
+        let origins = ReplicaSet::from_predicate(|origin| statuses[origin].is_some());
+        if origins != tried_origins {
+            self.chosen = choose_value(&statuses, previous_period, context.voters);
+            self.tried_origins = self.chosen.is_none().then_some(origins);
         }
     }
 
@@ -208,34 +234,15 @@ impl Recovery {
     }
 }
 
-/// Nothing is gained by waiting for a replica that is known to be faulty.
+/// Nothing is gained by waiting for a replica that is known to be faulty, or for the only one that is not a voter. With
+/// fewer voters, the others take part in degraded mode.
 fn is_round_complete(senders: ReplicaSet, context: &Context, has_timed_out: bool) -> bool {
-    let has_all_others =
-        ReplicaSet::ALL.iter().all(|replica| senders.contains(replica) || context.suspects.contains(replica));
-    senders.len() >= REPLICA_COUNT - 1 && (has_all_others || has_timed_out)
+    let participants = if context.voters.has_quorum() { context.voters } else { ReplicaSet::ALL };
+    let awaited = participants.remove_replicas(context.suspects).remove_replicas(senders);
+    senders.len() >= REPLICA_COUNT - 1 && (awaited.is_empty() || has_timed_out)
 }
 
 impl Slot {
-    fn is_long_ballot(&self, ballot: Ballot) -> bool {
-        ballot % LONG_BALLOT_INTERVAL == 0 && ballot >= self.previous_period + LONG_BALLOT_INTERVAL
-    }
-
-    /// Ballots follow the clock, so replicas enter the same one without exchanging messages.
-    fn get_running_ballot(&self, context: &Context) -> Ballot {
-        let has_started = context.now >= context.timing.get_hop_time(context.period, START_HOP_COUNT);
-        let period = context.period - Period::from(!has_started);
-        let aligned_period = period - period % LONG_BALLOT_PERIODS;
-        if self.is_long_ballot(aligned_period) { aligned_period } else { period }
-    }
-
-    /// Absolute, so that a faulty replica cannot make one replica's timer expire before another's.
-    fn get_round_deadline(&self, context: &Context, round: i64) -> Time {
-        let (timing, ballot) = (context.timing, self.get_ballot());
-        let timeout =
-            if self.is_long_ballot(ballot) { LONG_TIMEOUT_PERIODS * timing.period_ns } else { timing.delay_bound_ns };
-        timing.get_hop_time(ballot, START_HOP_COUNT) + round * timeout
-    }
-
     /// Applies the first of S, R and V that is enabled.
     #[inline]
     pub(crate) fn advance_recovery(
@@ -253,16 +260,18 @@ impl Slot {
         }
         let has_timed_out = [1, 2].map(|round| context.now >= self.get_round_deadline(context, round));
         let Some(recovery) = &mut self.recovery else { return false };
-        if recovery.relay_ballot != recovery.ballot {
-            return recovery.send_relays(context, has_timed_out[0], send);
+        if recovery.relay_ballot != recovery.ballot && recovery.send_relays(context, has_timed_out[0], send) {
+            return true;
         }
-        if recovery.vector_ballot != recovery.ballot {
-            let Some(vector) = recovery.build_vector(context, has_timed_out[1]) else { return false };
-            recovery.chosen = choose_value(&vector, self.previous_period, context.voters);
-            (recovery.vector_ballot, recovery.tried_status_count) =
-                (recovery.ballot, recovery.chosen.is_none().then_some(0));
+        if recovery.relay_ballot == recovery.ballot && recovery.vector_ballot != recovery.ballot {
+            recovery.choose_from_vector(context, self.previous_period, has_timed_out[1]);
         }
-        recovery.retry_choice(self.previous_period, context.voters);
+        if has_timed_out[1]
+            && let Some(value) = self.votes.find_value(self.votes.tallies.observed_by_quorum)
+        {
+            recovery.choose_observed_value(value);
+        }
+        recovery.retry_choice(context, self.previous_period);
         let has_prepared = recovery.send_prepare(context, &self.frames, send);
         self.has_new_prepare |= has_prepared;
         has_prepared
@@ -289,7 +298,7 @@ impl Slot {
             history.encode(&mut pool.status_buffer);
             Status::from_trusted_bytes(&pool.status_buffer)
         });
-        (recovery.ballot, recovery.chosen, recovery.tried_status_count) = (ballot, None, None);
+        (recovery.ballot, recovery.chosen, recovery.tried_origins) = (ballot, None, None);
         recovery.statuses[context.index].store_status(ballot, Some(status));
         send(context.get_peers(), Body::Status(ballot, status));
         true

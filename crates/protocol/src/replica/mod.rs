@@ -7,7 +7,7 @@ mod rejoin;
 
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
-use crate::log::Log;
+use crate::log::{Entry, Log};
 use crate::membership::Membership;
 use crate::readings::ReadingsPolicy;
 use crate::retransmission::{Request, Retransmission};
@@ -339,7 +339,11 @@ impl Replica {
         let joinable_period = self.period + 1 + Period::from(is_late);
         let slot = self.window.get_open_slot();
         let period = slot.find_decision().expect("the slot is decided").period;
-        self.window.advance_head(period, if slot.is_contested { joinable_period } else { 0 });
+        // One late decision is usually a stall. A faulty replica gains only from a series of them.
+        let is_timely =
+            |entry: &Entry| self.settings.timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
+        let must_be_joinable = slot.is_contested && !self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
+        self.window.advance_head(period, if must_be_joinable { joinable_period } else { 0 });
 
         let (is_voted, milestones) = (self.is_voting(), self.take_milestones());
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");

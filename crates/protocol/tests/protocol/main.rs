@@ -2,6 +2,7 @@
 
 mod actuator;
 mod agreement;
+mod ballots;
 mod cluster;
 mod early_votes;
 mod fixture;

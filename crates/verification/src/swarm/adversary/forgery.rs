@@ -88,12 +88,13 @@ impl Forger<'_> {
         (self.index + 1 + self.random.draw_index(3)) % 4
     }
 
-    /// The running ballot, or the long ballot that the recipient is still in.
+    /// The running ballot, or the early or long ballot that the recipient is in.
     fn get_ballot(&self) -> Ballot {
         let local_time = self.view.now + self.schedule.clock_offsets[self.recipient] + 1;
         let period = self.schedule.settings.timing.get_period(local_time - 3 * HOP);
         let status = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.status.as_ref());
-        status.map(|status| status.0).filter(|ballot| ballot % 32 == 0 && period < ballot + 16).unwrap_or(period)
+        let is_running = |&ballot: &Ballot| ballot > period || (ballot % 32 == 0 && period < ballot + 16);
+        status.map(|status| status.0).filter(is_running).unwrap_or(period)
     }
 
     fn draw_ballot(&mut self) -> Ballot {

@@ -1,0 +1,140 @@
+//! When a recovery ballot starts, whom its rounds wait for, and what it prepares after a late hop.
+
+use crate::fixture::{EPOCH, Node, create_input};
+use quorumloop_protocol::STALL_PERIODS;
+use quorumloop_wire::{Ballot, Body, History, Period, Status, Value};
+
+const BALLOT: Ballot = EPOCH + 1;
+
+fn get_value(period: Period, readings: &[u8; 4]) -> Value {
+    create_input(period, readings).compute_value()
+}
+
+fn encode_status(readings: &[u8; 4]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    History { observation: get_value(BALLOT, readings), ..History::default() }.encode(&mut bytes);
+    bytes
+}
+
+/// Replica 0 observes "true" in slot 1, and then receives the observations of `peers`.
+fn start_with_observations(peers: &[(usize, &[u8; 4])]) -> Node {
+    let mut node = Node::start_voting(0);
+    node.replica.store_frame(BALLOT, 0, b"true").unwrap();
+    node.apply_rules();
+    for &(peer, readings) in peers {
+        node.receive_message(&[peer], 1, Body::Observation(create_input(BALLOT, readings)));
+    }
+    node.apply_rules();
+    node
+}
+
+fn advance_time(node: &mut Node, period: Period, hop_count: i64) {
+    node.set_time(period, hop_count);
+    node.apply_rules();
+}
+
+fn has_started(node: &Node, ballot: Ballot) -> bool {
+    node.has_sent(1, |body| matches!(body, Body::Status(sent, _) if sent == ballot))
+}
+
+fn get_prepares(node: &Node) -> Vec<Value> {
+    let bodies = node.get_sent_messages().map(|message| message.body);
+    bodies.filter_map(|body| if let Body::Prepare(1.., value) = body { Some(value) } else { None }).collect()
+}
+
+#[test]
+fn a_ballot_starts_once_no_value_can_have_three_observations() {
+    assert!(has_started(&start_with_observations(&[(1, b"left"), (2, b"rite")]), BALLOT));
+    assert!(has_started(&start_with_observations(&[(1, b"true"), (2, b"rite"), (3, b"rite")]), BALLOT));
+}
+
+#[test]
+fn one_differing_observation_does_not_start_a_ballot_before_three_hops() {
+    for peers in [&[(3, b"fake")][..], &[(1, b"true"), (3, b"fake")]] {
+        let mut node = start_with_observations(peers);
+        node.receive_message(&[3], 1, Body::Status(BALLOT, Status::UNKNOWN));
+        for hop_count in 0..=3 {
+            advance_time(&mut node, BALLOT, hop_count);
+            assert_eq!(has_started(&node, BALLOT), hop_count == 3, "peers={peers:?}, hop_count={hop_count}");
+        }
+    }
+}
+
+#[test]
+fn a_later_ballot_starts_at_its_tick() {
+    let mut node = start_with_observations(&[(3, b"fake")]);
+    advance_time(&mut node, BALLOT + 1, 0);
+    assert!(has_started(&node, BALLOT + 1));
+}
+
+#[test]
+fn a_replica_that_missed_the_first_round_only_follows_a_peer() {
+    let mut node = start_with_observations(&[(3, b"fake")]);
+    advance_time(&mut node, BALLOT, 4);
+    assert!(!has_started(&node, BALLOT));
+    node.receive_message(&[1], 1, Body::Status(BALLOT, Status::UNKNOWN));
+    node.apply_rules();
+    assert!(has_started(&node, BALLOT));
+}
+
+#[test]
+fn a_round_does_not_wait_for_a_replica_that_is_not_a_voter() {
+    // The second ballot follows the end of a long one.
+    for (age, is_voter) in [(1, true), (STALL_PERIODS + 16, false)] {
+        let (mut node, ballot) = (start_with_observations(&[(1, b"left")]), BALLOT + age);
+        node.set_time(ballot, 0);
+        node.receive_message(&[1, 2], 1, Body::Status(ballot, Status::UNKNOWN));
+        node.apply_rules();
+        assert!(has_started(&node, ballot), "age={age}");
+        assert_eq!(node.has_sent(1, |body| matches!(body, Body::Relay { .. })), !is_voter, "age={age}");
+    }
+}
+
+/// Before V's timeout, the third observation may be a faulty replica's that the other replicas did not get. In a later
+/// ballot, another value may have been decided.
+#[test]
+fn a_late_quorum_of_observations_is_prepared_only_after_the_timeout_of_its_own_ballot() {
+    for (ballot, hop_count, is_prepared) in [(BALLOT, 4, false), (BALLOT, 5, true), (BALLOT + 1, 5, false)] {
+        let mut node = start_with_observations(&[(1, b"true"), (3, b"fake")]);
+        advance_time(&mut node, ballot, 3);
+        node.receive_message(&[2], 1, Body::Observation(create_input(BALLOT, b"true")));
+        advance_time(&mut node, ballot, hop_count);
+        let expected = Vec::from_iter(is_prepared.then(|| get_value(BALLOT, b"true")));
+        assert_eq!(get_prepares(&node), expected, "ballot={ballot}, hop_count={hop_count}");
+    }
+}
+
+/// Replica 3 confirms each replica's own frame to it, and replica 2 is late. With replica 3's status, each would merge
+/// another value.
+#[test]
+fn the_retry_omits_a_status_that_the_relays_contradict() {
+    let mut node = start_with_observations(&[(1, b"left"), (3, b"fake")]);
+    let statuses = [b"true", b"left", b"rite"].map(encode_status);
+    let [own, left, rite] = statuses.each_ref().map(|bytes| Status::parse(bytes).unwrap());
+    node.receive_message(&[1], 1, Body::Status(BALLOT, left));
+    node.receive_message(&[3], 1, Body::Status(BALLOT, own));
+    for (sender, origin, status) in [(1, 2, None), (1, 3, Some(left)), (3, 1, None), (3, 2, None)] {
+        node.receive_message(&[sender], 1, Body::Relay { ballot: BALLOT, origin, status });
+    }
+    advance_time(&mut node, BALLOT, 5);
+    assert_eq!(get_prepares(&node), []);
+    node.receive_message(&[2], 1, Body::Status(BALLOT, rite));
+    node.apply_rules();
+    assert_eq!(get_prepares(&node), [Value::create_empty(BALLOT)]);
+}
+
+/// Slot 2 is contested and decided a period late, after a slot 1 that was timely or late.
+#[test]
+fn only_the_second_late_decision_in_a_row_skips_a_period() {
+    for (lateness, is_skipped) in [(0, false), (1, true)] {
+        let mut node = Node::start_voting(0);
+        node.set_late_time(EPOCH + 1, 7, lateness);
+        node.receive_decision(1, EPOCH + 1);
+        node.apply_rules();
+        node.set_time(EPOCH + 3, 1);
+        node.receive_message(&[1], 2, Body::Contested);
+        node.receive_decision(2, EPOCH + 2);
+        node.apply_rules();
+        assert_eq!(node.has_voted(3), !is_skipped, "lateness={lateness}");
+    }
+}
