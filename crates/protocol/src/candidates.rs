@@ -49,7 +49,8 @@ pub fn select_candidates(slot: &Slot, index: usize, is_wide: bool, mut schedule:
             schedule(value, priority);
         }
     }
-    if let Some(observation) = observation {
+    // The alternatives only anticipate the result of rule V.
+    if let Some(observation) = observation.filter(|_| own_prepare.is_none()) {
         select_alternatives(slot, observation, is_wide, schedule);
     }
 }

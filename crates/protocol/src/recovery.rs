@@ -118,7 +118,8 @@ impl Recovery {
     pub fn find_prepared_value(&self, count_min: usize) -> Option<&Value> {
         let prepares =
             self.prepares.each_ref().map(|prepare| prepare.as_ref().filter(|prepare| prepare.0 == self.ballot));
-        find_matching(&prepares, count_min).map(|(_, value)| value)
+        let has_enough = prepares.iter().flatten().count() >= count_min;
+        has_enough.then(|| find_matching(&prepares, count_min).map(|(_, value)| value))?
     }
 
     /// Rule R.
