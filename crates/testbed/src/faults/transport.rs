@@ -155,7 +155,8 @@ impl Transport {
         }
     }
 
-    /// Answers each `FETCH` with forgeries before any correct replica can answer.
+    /// Answers each `FETCH` with forgeries before any correct replica can answer. A `STATUS` gets them too, because a
+    /// timely recovery ballot needs no `FETCH`.
     pub fn answer_fetches<'a>(
         &mut self,
         injector: &Injector,
@@ -171,7 +172,9 @@ impl Transport {
             .filter_map(|datagram| parse_datagram(datagram).ok())
             .filter(|&(_, kind, _)| kind == Kind::Messages);
         for message in payloads.flat_map(|(_, _, payload)| decode_messages(payload)) {
-            if matches!(message.body, Body::Fetch(_)) && active.has_kind(message.loop_id, &FaultKind::FalseCheckpoint) {
+            if matches!(message.body, Body::Fetch(_) | Body::Status(..))
+                && active.has_kind(message.loop_id, &FaultKind::FalseCheckpoint)
+            {
                 parts.forger.answer_fetch(&message, &mut outgoing);
             }
         }
