@@ -28,7 +28,7 @@ happens many times a second. With a crashed replica nothing is contested, and th
 
 The last two help only against a liar that contradicts a quorum, as `equivocate` does. One that sends nothing but
 different observations leaves no proof, because a faulty source could explain them, and gets only the retry. The
-benchmark has no such liar.
+benchmark had no such liar then.
 
 Rejected: suspecting a peer that merely keeps dissenting. It may be correct and have a bad sensor link, and ignoring it
 would miss a deadline when another replica then crashes. Also rejected: stretching the timers to an eighth of the period,
@@ -39,7 +39,8 @@ With a recovery ballot on every loop and hops beyond Δ, a loop that once loses 
 `DECIDED` arrived after the once-per-period review, and also reviewed each slot as it left the window. The result was
 identical. The export showed the real cause: one failed ballot outlasts the 4 periods of suspicion, a stalled loop
 yields no new proof, and the liar then spoils most ballots for as long as hops exceed Δ. Suspecting it again in every
-other ballot of a stalled slot should fix that without blocking a repaired replica. It is not built.
+other ballot of a stalled slot should fix that without blocking a repaired replica. It is not built;
+[recovery-ballots.md](recovery-ballots.md) has the fix that was.
 
 ## A test that failed
 
