@@ -3,7 +3,7 @@
 use crate::CommandMailbox;
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Program, RideThrough};
-use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
+use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
     SOURCE_COUNT_MAX, SecretKey, ShardId,
@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
 /// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
 pub const DEFAULT_SHARD_SIZE: usize = 64;
+/// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that makes
+/// observations differ must not cause them for long.
+const LARGE_SHARD_READINGS_PERIODS: u32 = 2;
 pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
 /// Consecutive loops on the same nodes. They share datagrams, signatures and, within a node, a lock.
@@ -93,6 +96,9 @@ pub struct Cluster {
     pub fingerprint: Fingerprint,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
+    /// Replicas send short votes, which nearly halves their time per loop; see `journal/short-votes.md`. Every replica
+    /// since version 0.2.0 understands them, so only a configuration from before that leaves them off.
+    pub short_votes: bool,
 }
 
 impl Cluster {
@@ -129,18 +135,19 @@ impl Cluster {
                 return Err(ClusterError::InvalidShard(shard.id));
             }
         }
+        let has_large_shard = shards.iter().any(|shard| shard.loops.len() > DEFAULT_SHARD_SIZE);
         let settings = Settings {
             timing,
             mode,
             candidate_limit,
             early_votes: false,
-            readings_periods: quorumloop_protocol::READINGS_PERIODS,
+            readings_periods: if has_large_shard { LARGE_SHARD_READINGS_PERIODS } else { READINGS_PERIODS },
             frame_layout: FrameLayout::new(&program.get_frame_sizes(), description.sources.len()),
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),
         };
         let fingerprint = compute_fingerprint(&program, timing, &shards);
-        Ok(Self { id, program, settings, shards, public_keys, fingerprint, ride_through: None })
+        Ok(Self { id, program, settings, shards, public_keys, fingerprint, ride_through: None, short_votes: true })
     }
 
     /// Sets [`Settings::early_votes`]. Nodes that differ in it stay safe, so it is not part of the fingerprint.
@@ -148,6 +155,11 @@ impl Cluster {
     pub fn with_early_votes(mut self, early_votes: bool) -> Self {
         self.settings.early_votes = early_votes;
         self
+    }
+
+    #[must_use]
+    pub fn with_short_votes(self, short_votes: bool) -> Self {
+        Self { short_votes, ..self }
     }
 
     #[must_use]

@@ -2,8 +2,9 @@
 
 use crate::memory::allocate_interleaved;
 use crate::{Rejection, allocate_bytes};
-use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, Value};
+use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, ShortValue, Value};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 /// The size of each source's frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,15 +28,6 @@ impl FrameLayout {
 
     pub fn get_total_size(&self) -> usize {
         self.offsets[SOURCE_COUNT_MAX].into()
-    }
-
-    /// True if `value` has a frame of every sensor.
-    pub fn is_complete(&self, value: &Value) -> bool {
-        value
-            .frames
-            .iter()
-            .enumerate()
-            .all(|(source, digest)| self.required_sources >> source & 1 == 0 || !digest.is_absent())
     }
 
     #[inline]
@@ -103,6 +95,15 @@ impl InputBuffer {
 pub struct LocalValue {
     pub input: InputBuffer,
     pub value: Value,
+    /// Computed on first use.
+    short_value: OnceLock<ShortValue>,
+}
+
+impl LocalValue {
+    #[inline]
+    pub fn get_short_value(&self) -> &ShortValue {
+        self.short_value.get_or_init(|| ShortValue::compute(&self.value))
+    }
 }
 
 /// The local values of recent periods.
@@ -118,7 +119,13 @@ impl LocalFrames {
     }
 
     pub(crate) fn create_for_loops(layout: FrameLayout, loop_count: usize) -> Vec<Self> {
-        let create_value = || Box::new(LocalValue { input: InputBuffer::new(layout), value: Value::default() });
+        let create_value = || {
+            Box::new(LocalValue {
+                input: InputBuffer::new(layout),
+                value: Value::default(),
+                short_value: OnceLock::new(),
+            })
+        };
         let loops = allocate_interleaved(loop_count, Self::CAPACITY, create_value);
         loops.into_iter().map(|values| Self(values.try_into().expect("there are CAPACITY values"))).collect()
     }
@@ -130,13 +137,13 @@ impl LocalFrames {
 
     #[inline]
     pub(crate) fn store_hashed_frame(&mut self, period: Period, source: usize, readings: &[u8], digest: &Digest) {
-        let LocalValue { input, value } = &mut *self.0[period as usize % Self::CAPACITY];
+        let LocalValue { input, value, short_value } = &mut *self.0[period as usize % Self::CAPACITY];
         if input.period != period {
             (input.period, input.sources, *value) = (period, 0, Value::create_empty(period));
         }
         if !input.has_frame(source) {
             input.set_frame(source, readings);
-            value.frames[source] = *digest;
+            (value.frames[source], *short_value) = (*digest, OnceLock::new());
         }
     }
 
@@ -168,10 +175,28 @@ impl LocalFrames {
         self.find_local_value(period).map_or(Value::create_empty(period), |local| local.value)
     }
 
+    /// Returns the local value of `period` if it has a frame of every sensor.
+    #[inline]
+    pub(crate) fn find_complete_value(&self, period: Period) -> Option<&LocalValue> {
+        self.find_local_value(period).filter(|local| !local.input.sources & local.input.layout.required_sources == 0)
+    }
+
     #[inline]
     pub fn is_complete(&self, period: Period) -> bool {
-        self.find_local_value(period)
-            .is_some_and(|local| !local.input.sources & local.input.layout.required_sources == 0)
+        self.find_complete_value(period).is_some()
+    }
+
+    /// Returns the complete local value that `short_value` names.
+    #[inline]
+    pub(crate) fn expand_value(&self, short_value: &ShortValue) -> Option<&Value> {
+        let local = self.find_complete_value(short_value.period)?;
+        (local.get_short_value() == short_value).then_some(&local.value)
+    }
+
+    /// The inverse of [`Self::expand_value`].
+    #[inline]
+    pub(crate) fn shorten_value(&self, value: &Value) -> Option<&ShortValue> {
+        self.find_complete_value(value.period).filter(|local| local.value == *value).map(LocalValue::get_short_value)
     }
 }
 

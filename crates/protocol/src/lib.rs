@@ -21,6 +21,7 @@ mod recovery;
 mod replica;
 mod retransmission;
 mod settings;
+mod short_votes;
 mod slot;
 mod suspicion;
 mod tally;

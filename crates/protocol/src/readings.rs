@@ -4,22 +4,38 @@
 //! adopt the observation at once if it had the readings, so a peer whose observation recently differed gets them.
 
 use crate::Slot;
-use quorumloop_wire::{Body, Input, REPLICA_COUNT, ReplicaSet, Value};
+use quorumloop_wire::{Body, Input, REPLICA_COUNT, ReplicaSet, ShortValue, Value};
 
-/// Sends `value` to `digest_recipients`, and its readings to the other `peers`.
-#[inline]
-pub fn send_observation<'a>(
-    peers: ReplicaSet,
-    digest_recipients: ReplicaSet,
-    value: &Value,
-    get_input: impl FnOnce() -> Input<'a>,
-    send: &mut impl FnMut(ReplicaSet, Body),
-) {
-    if digest_recipients != peers {
-        send(peers.remove_replicas(digest_recipients), Body::Observation(get_input()));
-    }
-    if !digest_recipients.is_empty() {
-        send(digest_recipients, Body::Prepare(0, *value));
+/// The form in which a replica sent its observation.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ObservationForm {
+    /// The peers that did not get the readings.
+    pub digest_recipients: ReplicaSet,
+    pub is_short: bool,
+}
+
+impl ObservationForm {
+    /// Sends the readings of `value` to `readings_recipients`, and the shortest form to the other `peers`.
+    #[inline]
+    pub fn send_observation<'a>(
+        peers: ReplicaSet,
+        readings_recipients: ReplicaSet,
+        value: &Value,
+        find_short_value: impl FnOnce() -> Option<&'a ShortValue>,
+        get_input: impl FnOnce() -> Input<'a>,
+        send: &mut impl FnMut(ReplicaSet, Body),
+    ) -> Self {
+        let digest_recipients = peers.remove_replicas(readings_recipients);
+        if digest_recipients != peers {
+            send(peers.remove_replicas(digest_recipients), Body::Observation(get_input()));
+        } else if let Some(&short_value) = find_short_value() {
+            send(peers, Body::ShortObservation(short_value));
+            return Self { digest_recipients, is_short: true };
+        }
+        if !digest_recipients.is_empty() {
+            send(digest_recipients, Body::Prepare(0, *value));
+        }
+        Self { digest_recipients, is_short: false }
     }
 }
 

@@ -1,8 +1,9 @@
 //! Agreement on one slot: stored votes and the rules of ballot 0 (D, K, O, C).
 
 use crate::frames::FrameTable;
-use crate::readings::send_observation;
+use crate::readings::ObservationForm;
 use crate::recovery::{Recovery, RecoveryPool};
+use crate::short_votes::PendingVotes;
 use crate::unanimous::UnanimousVotes;
 use crate::votes::{Tallies, ValueId, Votes, count_votes};
 use crate::{FRAME_PERIODS, FrameLayout, LocalFrames, Timing};
@@ -23,6 +24,7 @@ pub struct Context<'a> {
     pub suspects: ReplicaSet,
     /// The peers that get the observation with its readings.
     pub readings_recipients: ReplicaSet,
+    pub sends_short_votes: bool,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,
     /// False while execution lags.
@@ -58,8 +60,8 @@ pub struct Slot {
     /// A prepare was stored since the candidates were last selected.
     pub(crate) has_new_prepare: bool,
     is_empty: bool,
-    /// The peers that got this replica's observation without its readings.
-    digest_recipients: ReplicaSet,
+    observation_form: ObservationForm,
+    pub(crate) pending_votes: PendingVotes,
     pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
 }
@@ -74,7 +76,8 @@ impl Slot {
             has_sent_contested: false,
             has_new_prepare: false,
             is_empty: true,
-            digest_recipients: ReplicaSet::EMPTY,
+            observation_form: ObservationForm::default(),
+            pending_votes: PendingVotes::default(),
             votes: Votes::default(),
             frames: FrameTable::new(layout),
         }
@@ -83,7 +86,8 @@ impl Slot {
     #[inline]
     pub(crate) fn clear(&mut self, pool: &mut RecoveryPool) {
         (self.is_contested, self.has_sent_contested, self.has_new_prepare, self.is_empty) = (false, false, false, true);
-        (self.votes.tallies, self.digest_recipients) = Default::default();
+        (self.votes.tallies, self.observation_form) = Default::default();
+        self.pending_votes.clear();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
     }
@@ -110,6 +114,8 @@ impl Slot {
                 self.store_observation(sender, id);
             }
             Body::Prepare(0, _) => {}
+            Body::ShortObservation(value) => self.store_short_observation(sender, value),
+            Body::ShortCommit => self.store_short_commit(sender),
             Body::Commit(ballot, value) if self.votes.accepts_commit(sender, *ballot) => {
                 let id = self.votes.intern_value(value);
                 self.votes.store_commit(sender, *ballot, id);
@@ -136,15 +142,9 @@ impl Slot {
         }
     }
 
-    /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`, if they are here.
-    pub(crate) fn restore_votes(
-        &mut self,
-        votes: UnanimousVotes,
-        value: &Value,
-        input: Option<&Input>,
-        other_value: &Value,
-    ) {
-        input.inspect(|input| self.frames.store_hashed_input(value, input));
+    /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`.
+    pub(crate) fn restore_votes(&mut self, votes: UnanimousVotes, value: &Value, input: &Input, other_value: &Value) {
+        self.frames.store_hashed_input(value, input);
         let id = self.votes.intern_value(value);
         votes.observers.iter().for_each(|sender| self.store_observation(sender, id));
         votes.committers.iter().for_each(|sender| self.votes.store_commit(sender, 0, id));
@@ -152,12 +152,15 @@ impl Slot {
             let other_id = self.votes.intern_value(other_value);
             self.votes.store_commit(sender, 0, other_id);
         }
-        (self.digest_recipients, self.is_empty) = (votes.digest_recipients, false);
+        (self.observation_form, self.is_empty) = (votes.observation_form, false);
     }
 
     #[inline]
-    fn store_observation(&mut self, sender: usize, id: ValueId) {
+    pub(crate) fn store_observation(&mut self, sender: usize, id: ValueId) {
         self.votes.store_observation(sender, id);
+        if self.pending_votes.take_votes(sender) {
+            self.store_short_commit(sender);
+        }
         self.is_contested |= self.votes.tallies.has_conflict;
         (self.has_new_prepare, self.is_empty) = (true, false);
     }
@@ -289,8 +292,11 @@ impl Slot {
         let Some((id, input)) = id.and_then(|id| Some((id, self.frames.find_input(self.votes.get_value(id))?))) else {
             return false;
         };
-        self.digest_recipients = context.get_peers().remove_replicas(context.readings_recipients);
-        send_observation(context.get_peers(), self.digest_recipients, self.votes.get_value(id), || input, send);
+        let (value, may_shorten) = (self.votes.get_value(id), context.sends_short_votes && !self.is_contested);
+        let find_short_value = || may_shorten.then(|| context.local_frames.shorten_value(value))?;
+        let (peers, recipients) = (context.get_peers(), context.readings_recipients);
+        self.observation_form =
+            ObservationForm::send_observation(peers, recipients, value, find_short_value, || input, send);
         self.store_observation(context.index, id);
         true
     }
@@ -299,7 +305,8 @@ impl Slot {
     #[inline]
     pub(crate) fn find_differing_observers(&self, index: usize) -> ReplicaSet {
         let observations = self.votes.tallies.observations;
-        ReplicaSet::from_predicate(|i| observations[i].is_some() && observations[i] != observations[index])
+        let differs = |i: usize| observations[i].is_some() && observations[i] != observations[index];
+        ReplicaSet::from_predicate(|i| differs(i) || self.pending_votes.differing_observers.contains(i))
     }
 
     /// Repeats the observation, with its readings, for each peer that turns out to have observed something else.
@@ -313,11 +320,11 @@ impl Slot {
         }
         let Tallies { observations, decision, .. } = &self.votes.tallies;
         let is_running = decision.is_none() && self.get_ballot() == 0;
-        let lacks_readings =
-            |peer: usize| observations[peer].map_or(!is_running, |id| Some(id) != observations[context.index]);
-        let remaining_recipients = self.digest_recipients.remove_replicas(ReplicaSet::from_predicate(lacks_readings));
-        let recipients =
-            std::mem::replace(&mut self.digest_recipients, remaining_recipients).remove_replicas(remaining_recipients);
+        let differing_observers = self.find_differing_observers(context.index);
+        let lacks_readings = |peer| differing_observers.contains(peer) || (!is_running && observations[peer].is_none());
+        let digest_recipients = self.observation_form.digest_recipients;
+        let recipients = ReplicaSet::from_predicate(|peer| digest_recipients.contains(peer) && lacks_readings(peer));
+        self.observation_form.digest_recipients = digest_recipients.remove_replicas(recipients);
         let observation = self.find_observation(context.index).filter(|_| !recipients.is_empty());
         let input = observation.and_then(|value| self.frames.find_input(value));
         input.map(|input| send(recipients, Body::Observation(input))).is_some()
@@ -363,7 +370,12 @@ impl Slot {
         };
         let Some(id) = id else { return false };
         self.votes.store_commit(context.index, ballot, id);
-        send(context.get_peers(), Body::Commit(ballot, *self.votes.get_value(id)));
+        // Without a conflict, the ballot is 0 and the value is this replica's observation.
+        let is_short = self.observation_form.is_short && !self.is_contested;
+        send(
+            context.get_peers(),
+            if is_short { Body::ShortCommit } else { Body::Commit(ballot, *self.votes.get_value(id)) },
+        );
         true
     }
 

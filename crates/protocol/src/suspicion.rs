@@ -48,7 +48,7 @@ impl Suspicion {
         self.suspects.contains(sender)
             && match body {
                 Body::Observation(input) => *input != local_frames.get_input(input.period) && !is_contested(),
-                Body::Prepare(0, _) => !is_contested(),
+                Body::Prepare(0, _) | Body::ShortObservation(_) => !is_contested(),
                 Body::Contested | Body::Status(..) | Body::Relay { .. } => true,
                 _ => false,
             }

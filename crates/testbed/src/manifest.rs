@@ -225,6 +225,7 @@ impl Setup {
             manifest.nodes.iter().map(PublicKey::from).collect(),
         )?
         .with_early_votes(scenario.early_votes)
+        .with_short_votes(scenario.short_votes)
         .with_ride_through(scenario.ride_through);
         Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
     }

@@ -196,6 +196,8 @@ impl ReplicaFuzzer {
             &[Body::Observation(input)],
             &[Body::Prepare(ballot, value)],
             &[Body::Commit(0, value)],
+            &[Body::ShortObservation(quorumloop_wire::ShortValue::compute(&value))],
+            &[Body::ShortCommit],
             &[Body::Commit(ballot, value)],
             &[Body::Decided(value)],
             &[Body::Logged(input)],

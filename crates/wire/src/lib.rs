@@ -33,7 +33,7 @@ pub use message::{Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message};
 pub use replica_set::ReplicaSet;
 pub use sample::Sample;
 pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
-pub use value::{Frames, Input, Value};
+pub use value::{Frames, Input, ShortValue, Value};
 pub use verifying_key::VerifyingKey;
 
 /// Nanoseconds on the shared clock or on the monotonic clock.

@@ -2,8 +2,8 @@
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    Ballot, CheckpointId, DecodeError, Epoch, Input, LoopId, REPLICA_COUNT, Reader, ReplicaSet, SlotIndex, Status,
-    Value,
+    Ballot, CheckpointId, DecodeError, Digest, Epoch, Input, LoopId, REPLICA_COUNT, Reader, ReplicaSet, ShortValue,
+    SlotIndex, Status, Value,
 };
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
@@ -27,6 +27,10 @@ pub enum Body<'a> {
     /// `PREPARE` of any ballot, with the frames named by digest.
     Prepare(Ballot, Value),
     Commit(Ballot, Value),
+    /// `PREPARE` of ballot 0, for peers that are expected to hold the same frames.
+    ShortObservation(ShortValue),
+    /// `COMMIT` of ballot 0 for the sender's observation.
+    ShortCommit,
     Decided(Value),
     /// `DECIDED` with the readings, in reply to a `FETCH`.
     Logged(Input<'a>),
@@ -71,7 +75,7 @@ impl<'a> Message<'a> {
         Self::decode_with(reader, |message| *message)
     }
 
-    /// Passes the next message to `consume`. Inlined, that is specialized for votes, which then are never copied.
+    /// Passes the next message to `consume`. Inlined, that is specialized for short votes, which then are never copied.
     #[inline(always)]
     pub fn decode_with<T>(reader: &mut Reader<'a>, consume: impl FnOnce(&Self) -> T) -> Result<T, DecodeError> {
         let header = &mut Reader::new(reader.read_bytes(HEADER_SIZE)?);
@@ -79,8 +83,11 @@ impl<'a> Message<'a> {
         let (epoch, slot) = (header.read_number("epoch")?, header.read_number("slot")?);
         let create_message = |body| Self { loop_id, voters, epoch, slot, body };
         Ok(match body_type {
-            2 => consume(&create_message(Body::Prepare(reader.read_number("ballot")?, Value::decode(reader)?))),
-            3 => consume(&create_message(Body::Commit(reader.read_number("ballot")?, Value::decode(reader)?))),
+            12 => {
+                let value = ShortValue { period: reader.read_number("period")?, digest: Digest(reader.read_array()?) };
+                consume(&create_message(Body::ShortObservation(value)))
+            }
+            13 => consume(&create_message(Body::ShortCommit)),
             _ => consume(&create_message(Body::decode(body_type, reader)?)),
         })
     }
@@ -100,6 +107,8 @@ impl<'a> Body<'a> {
             Self::Fetch(_) => 9,
             Self::Readings(_) => 10,
             Self::Checkpoint(_) => 11,
+            Self::ShortObservation(_) => 12,
+            Self::ShortCommit => 13,
         }
     }
 
@@ -119,7 +128,11 @@ impl<'a> Body<'a> {
         match self {
             Self::Observation(input) | Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Prepare(_, value) | Self::Commit(_, value) | Self::Decided(value) => value.encode(output),
-            Self::Contested => {}
+            Self::ShortObservation(value) => {
+                output.extend_from_slice(&value.period.to_le_bytes());
+                output.extend_from_slice(&value.digest.0);
+            }
+            Self::Contested | Self::ShortCommit => {}
             Self::Status(_, status) => write_sized_bytes(status.as_bytes(), output),
             Self::Relay { origin, status, .. } => {
                 output.push(*origin as u8);
@@ -134,11 +147,13 @@ impl<'a> Body<'a> {
         }
     }
 
-    /// Decodes the types other than `PREPARE` with digests and `COMMIT`.
-    #[inline(never)]
+    /// Decodes the types other than short votes.
+    #[inline]
     fn decode(body_type: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match body_type {
             1 => Self::Observation(Input::decode(reader)?),
+            2 => Self::Prepare(reader.read_number("ballot")?, Value::decode(reader)?),
+            3 => Self::Commit(reader.read_number("ballot")?, Value::decode(reader)?),
             4 => Self::Decided(Value::decode(reader)?),
             5 => Self::Logged(Input::decode(reader)?),
             6 => Self::Contested,

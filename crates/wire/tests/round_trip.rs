@@ -55,6 +55,7 @@ proptest! {
         let part = CheckpointPart { index: voter_bits, total_size: loop_id as u16, bytes: &[9; CHECKPOINT_PART_SIZE] };
         let bodies = [
             Body::Observation(input), Body::Logged(input), Body::Readings(input), Body::Contested,
+            Body::ShortObservation(quorumloop_wire::ShortValue::compute(&value)), Body::ShortCommit,
             Body::Prepare(ballot, value), Body::Commit(ballot, value), Body::Commit(0, value), Body::Decided(value),
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),
             Body::Relay { ballot, origin, status: Some(status) }, Body::Relay { ballot, origin, status: None },

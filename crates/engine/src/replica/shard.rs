@@ -62,8 +62,9 @@ impl ReplicaShard {
         let (settings, program) = (&node.cluster.settings, &node.cluster.program);
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
         let write_state = |loop_id, state: &mut [u8]| program.write_initial_state(loop_id, state);
-        let replicas =
+        let mut replicas =
             Replica::create_for_loops(settings, shard.loops.clone(), index, shard.id.into(), write_state, clock);
+        replicas.iter_mut().for_each(|replica| replica.set_short_votes(node.cluster.short_votes));
         let reply_rate = get_datagram_rate(node, shard) / 3;
         Self {
             replicas,

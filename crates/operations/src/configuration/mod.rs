@@ -157,7 +157,10 @@ impl Configuration {
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
-        let cluster = cluster.with_early_votes(table.early_votes).with_ride_through(ride_through.transpose()?);
+        let cluster = cluster
+            .with_early_votes(table.early_votes)
+            .with_short_votes(table.short_votes)
+            .with_ride_through(ride_through.transpose()?);
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),

@@ -84,6 +84,7 @@ impl Replica {
                 needs_agreement: true,
                 needs_execution: false,
                 speculates_widely: true,
+                sends_short_votes: false,
                 origin: Default::default(),
                 has_rejoined: false,
                 alarm_at: 0,

@@ -5,16 +5,17 @@
 //! and without the fast path, and requires the same messages at the same times. See `journal/fast-path.md`.
 
 use super::Replica;
+use crate::readings::ObservationForm;
 use crate::unanimous::UnanimousVotes;
 use crate::{Effects, Slot};
-use quorumloop_wire::{Body, Input, Message, Period, ReplicaSet, SlotIndex, Value};
+use quorumloop_wire::{Body, Input, Message, Period, ReplicaSet, ShortValue, SlotIndex, Value};
 
 /// Where the open slot's value came from.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Origin {
     #[default]
     None,
-    /// A peer's vote, which arrived before the frames.
+    /// A peer's short observation, which arrived before the frames. Only the short value is known.
     Peer,
     /// The local frames, which are therefore its readings.
     Local,
@@ -34,6 +35,8 @@ pub struct FastPath {
     decided_votes: Option<UnanimousVotes>,
     /// The period of the slot before that one.
     previous_period: Period,
+    /// That of [`Origin::Peer`].
+    short_value: ShortValue,
     value: Value,
     /// By slot index modulo 2: the value of [`UnanimousVotes::other_committer`].
     other_values: [Value; 2],
@@ -80,8 +83,14 @@ impl Replica {
 
     /// Call when no rule is enabled.
     pub(super) fn enter_fast_path(&mut self) {
-        self.fast_path.is_active =
-            !self.fast_path.is_disabled && self.is_voting() && self.window.slots.len() == 1 && self.is_window_idle();
+        // A late frame could still expand a short observation of the last decided slot.
+        let has_pending_votes =
+            self.window.previous.as_ref().is_some_and(|slot| !slot.pending_votes.observers.is_empty());
+        self.fast_path.is_active = !self.fast_path.is_disabled
+            && self.is_voting()
+            && self.window.slots.len() == 1
+            && self.is_window_idle()
+            && !has_pending_votes;
     }
 
     #[inline]
@@ -99,15 +108,23 @@ impl Replica {
         if let Some(votes) = fast_path.decided_votes {
             let (value, input) = (&log.get_newest_entry().value, log.get_newest_entry().input.get_input());
             window.restore_previous_slot(fast_path.previous_period, |slot: &mut Slot| {
-                slot.restore_votes(votes, value, Some(&input), get_other_value(head_slot));
+                slot.restore_votes(votes, value, &input, get_other_value(head_slot));
                 slot.votes.tallies.decision = slot.votes.tallies.decided;
             });
         }
         window.open_slot(0);
-        if fast_path.origin != Origin::None {
-            let input = fast_path.find_readings_period().map(|period| local_frames.get_input(period));
-            let other_value = get_other_value(head_slot + 1);
-            window.slots[0].restore_votes(fast_path.open_votes, &fast_path.value, input.as_ref(), other_value);
+        let (slot, votes) = (&mut window.slots[0], fast_path.open_votes);
+        match fast_path.origin {
+            Origin::None => {}
+            Origin::Peer => {
+                let mut store = |sender, body| slot.store_message(sender, &body, &mut window.recovery_pool);
+                votes.observers.iter().for_each(|sender| store(sender, Body::ShortObservation(fast_path.short_value)));
+                votes.committers.iter().for_each(|sender| store(sender, Body::ShortCommit));
+            }
+            Origin::Local => {
+                let input = local_frames.get_input(fast_path.value.period);
+                slot.restore_votes(votes, &fast_path.value, &input, get_other_value(head_slot + 1));
+            }
         }
         fast_path.clear();
         self.needs_agreement = true;
@@ -122,13 +139,18 @@ impl Replica {
             return false;
         }
         let is_match = match &message.body {
+            Body::ShortCommit => true,
+            Body::ShortObservation(short_value) if is_decided => {
+                self.local_frames.expand_value(short_value) == Some(&self.log.get_newest_entry().value)
+            }
+            Body::ShortObservation(short_value) => self.match_short_value(short_value),
             Body::Prepare(0, value) | Body::Commit(0, value) if is_decided => {
                 *value == self.log.get_newest_entry().value
             }
-            Body::Prepare(0, value) | Body::Commit(0, value) if self.select_value(value) => {
+            Body::Observation(input) if is_decided => *input == self.log.get_newest_entry().input.get_input(),
+            Body::Prepare(0, value) | Body::Commit(0, value) if self.select_local_value() => {
                 *value == self.fast_path.value
             }
-            Body::Observation(input) if is_decided => *input == self.log.get_newest_entry().input.get_input(),
             Body::Observation(input) if self.select_local_value() => {
                 *input == self.local_frames.get_input(self.fast_path.value.period)
             }
@@ -136,9 +158,11 @@ impl Replica {
         };
         let FastPath { open_votes, decided_votes, other_values, .. } = &mut self.fast_path;
         let votes = decided_votes.as_mut().filter(|_| is_decided).unwrap_or(open_votes);
+        let stored_other_value = &mut other_values[message.slot as usize % 2];
         let is_stored = match &message.body {
-            Body::Commit(_, value) => {
-                votes.store_commit(sender, (!is_match).then_some(value), &mut other_values[message.slot as usize % 2])
+            Body::Commit(_, value) => votes.store_commit(sender, (!is_match).then_some(value), stored_other_value),
+            Body::ShortCommit => {
+                votes.observers.contains(sender) && votes.store_commit(sender, None, stored_other_value)
             }
             _ if is_match => {
                 votes.observers = votes.observers.add_replica(sender);
@@ -152,34 +176,30 @@ impl Replica {
         is_stored
     }
 
-    /// Gives the open slot a value if it has none: the local one, or else `peer_value`. Returns false if neither fits.
+    /// Returns true if `short_value` names the open slot's value, or if the slot had none and now takes it.
     #[inline(always)]
-    fn select_value(&mut self, peer_value: &Value) -> bool {
-        if self.fast_path.origin != Origin::None || self.select_local_value() {
-            return true;
+    fn match_short_value(&mut self, short_value: &ShortValue) -> bool {
+        if self.select_local_value() {
+            return self.local_frames.get_local_value(self.fast_path.value.period).get_short_value() == short_value;
         }
-        // No rule can use such a value before the local frames are complete or their cutoff has passed.
-        let is_complete = peer_value.period == self.period
-            && self.period > self.window.head_period
-            && self.settings.frame_layout.is_complete(peer_value);
-        if is_complete {
-            (self.fast_path.origin, self.fast_path.value) = (Origin::Peer, *peer_value);
+        // No rule can use it before the local frames are complete or their cutoff has passed.
+        let is_current = short_value.period == self.period && self.period > self.window.head_period;
+        if self.fast_path.origin == Origin::None && is_current {
+            (self.fast_path.origin, self.fast_path.short_value) = (Origin::Peer, *short_value);
         }
-        is_complete
+        self.fast_path.origin == Origin::Peer && self.fast_path.short_value == *short_value
     }
 
     /// Returns true if the open slot's value is, or now becomes, the complete local one.
-    #[inline]
+    #[inline(always)]
     fn select_local_value(&mut self) -> bool {
         let fast_path = &mut self.fast_path;
         if fast_path.origin != Origin::Local
             && self.period > self.window.head_period
-            && self.local_frames.is_complete(self.period)
+            && let Some(local) = self.local_frames.find_complete_value(self.period)
+            && (fast_path.origin == Origin::None || fast_path.short_value == *local.get_short_value())
         {
-            let value = self.local_frames.get_local_value(self.period).value;
-            if fast_path.origin == Origin::None || fast_path.value == value {
-                (fast_path.origin, fast_path.value) = (Origin::Local, value);
-            }
+            (fast_path.origin, fast_path.value) = (Origin::Local, local.value);
         }
         fast_path.origin == Origin::Local
     }
@@ -210,11 +230,15 @@ impl Replica {
     /// Rule O.4 for complete frames. Leaves the fast path if another part of rule O may be enabled.
     #[inline]
     fn is_observation_due(&mut self) -> bool {
-        let (timing, period, has_value) = (self.settings.timing, self.period, self.fast_path.origin != Origin::None);
-        if !has_value && period <= self.window.head_period {
+        let (timing, period) = (self.settings.timing, self.period);
+        if self.fast_path.origin == Origin::None && period <= self.window.head_period {
             return false;
         }
-        let is_current = !has_value || self.fast_path.value.period == period;
+        let is_current = match self.fast_path.origin {
+            Origin::None => true,
+            Origin::Peer => self.fast_path.short_value.period == period,
+            Origin::Local => self.fast_path.value.period == period,
+        };
         if is_current && !self.local_frames.is_complete(period) && self.clock.now < timing.get_hop_time(period, 1) {
             return false;
         }
@@ -258,7 +282,7 @@ impl Replica {
     /// Rules O and C. Returns `votes` with this replica's new ones.
     #[inline]
     fn send_due_votes<'a>(
-        &self,
+        &'a self,
         mut votes: UnanimousVotes,
         slot: SlotIndex,
         value: &Value,
@@ -269,12 +293,14 @@ impl Replica {
         let mut send = |recipients, body: Body| effects.send_message(recipients, &self.create_message(slot, body));
         if !votes.observers.contains(self.index) {
             votes.observers = votes.observers.add_replica(self.index);
-            votes.digest_recipients = peers.remove_replicas(self.readings_policy.get_recipients());
-            crate::readings::send_observation(peers, votes.digest_recipients, value, get_input, &mut send);
+            let find_short_value = || self.sends_short_votes.then(|| self.local_frames.shorten_value(value))?;
+            let recipients = self.readings_policy.get_recipients();
+            votes.observation_form =
+                ObservationForm::send_observation(peers, recipients, value, find_short_value, get_input, &mut send);
         }
         if votes.is_commit_due(self.index) {
             votes.committers = votes.committers.add_replica(self.index);
-            send(peers, Body::Commit(0, *value));
+            send(peers, if votes.observation_form.is_short { Body::ShortCommit } else { Body::Commit(0, *value) });
         }
         votes
     }

@@ -87,6 +87,7 @@ pub struct Replica {
     /// A finished step may yield an output.
     needs_execution: bool,
     speculates_widely: bool,
+    sends_short_votes: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     has_rejoined: bool,
@@ -135,6 +136,11 @@ impl Replica {
     #[inline]
     pub fn take_background_notice(&mut self) -> bool {
         std::mem::take(&mut self.has_new_background_work)
+    }
+
+    /// Lets the replica send short votes. It understands them in any case, but version 0.1.0 does not.
+    pub fn set_short_votes(&mut self, sends_short_votes: bool) {
+        self.sends_short_votes = sends_short_votes;
     }
 
     /// The last decided slot and its period.
@@ -222,6 +228,12 @@ impl Replica {
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
+            // The local value may be gone by the time that the slot opens.
+            Body::ShortObservation(short_value) => {
+                if let Some(&value) = self.local_frames.expand_value(short_value) {
+                    return self.store_other_message(sender, &Message { body: Body::Prepare(0, value), ..*message });
+                }
+            }
             Body::Observation(input) | Body::Logged(input) | Body::Readings(input) => {
                 self.settings.frame_layout.check_frames(&input.frames)?;
             }
@@ -294,11 +306,15 @@ impl Replica {
             fence: self.fence,
             voters,
             readings_recipients: self.readings_policy.get_recipients(),
+            sends_short_votes: self.sends_short_votes,
             suspects: self.suspicion.suspects,
             is_degraded: self.membership.is_degraded(voters),
             can_propose: self.can_propose(),
             local_frames: &self.local_frames,
         };
+        if self.window.expand_short_observations(&context) {
+            return true;
+        }
         let is_decided = match self.settings.mode {
             ExecutionMode::Unreplicated => self.window.slots[0].decide_local_value(&context),
             _ if execution_lag < Log::CAPACITY => self.window.slots[0].decide_value(&context),
@@ -321,10 +337,12 @@ impl Replica {
             slot.apply_next_rule(&context, recovery_pool, &mut |recipients, body| send(head.slot, recipients, body))
         }) || slots[0].apply_next_rule(&context, recovery_pool, &mut |recipients, body| {
             match body {
-                Body::Observation(_) | Body::Prepare(0, _) if milestones.observed_at == 0 => {
+                Body::Observation(_) | Body::Prepare(0, _) | Body::ShortObservation(_)
+                    if milestones.observed_at == 0 =>
+                {
                     milestones.observed_at = context.now
                 }
-                Body::Commit(..) => milestones.committed_at = context.now,
+                Body::Commit(..) | Body::ShortCommit => milestones.committed_at = context.now,
                 Body::Status(..) => milestones.needed_recovery = true,
                 _ => {}
             }

@@ -48,6 +48,7 @@ fn relabel_message<'a>(old: Message<'a>, current: &Message, outgoing: &mut Outgo
     match &mut body {
         Body::Observation(input) | Body::Logged(input) => input.period = outgoing.period,
         Body::Prepare(_, value) | Body::Commit(_, value) | Body::Decided(value) => value.period = outgoing.period,
+        Body::ShortObservation(value) => value.period = outgoing.period,
         _ => {}
     }
     let loop_id = outgoing.random.u32(outgoing.shard.loops.clone());

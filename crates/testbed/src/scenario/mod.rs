@@ -37,6 +37,7 @@ pub struct Scenario {
     pub mode: ExecutionMode,
     pub candidate_limit: usize,
     pub early_votes: bool,
+    pub short_votes: bool,
     pub replica_node_count: usize,
     /// Per replica node.
     pub worker_count: Option<usize>,

@@ -59,6 +59,7 @@ fn create_context(index: usize, now: Time, local_frames: &LocalFrames) -> Contex
         fence: 0,
         voters,
         readings_recipients: ReplicaSet::ALL,
+        sends_short_votes: false,
         suspects: ReplicaSet::EMPTY,
         is_degraded: false,
         can_propose: true,

@@ -15,7 +15,7 @@ pub const PROOF: [u8; 66] = [1; _];
 /// Groups of packets that faults and attacks treat alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// With readings or with digests.
+    /// In any form.
     Observation,
     /// Of a recovery ballot.
     Prepare,
@@ -39,9 +39,9 @@ impl Class {
 
     fn from_body(body: &Body) -> Self {
         match body {
-            Body::Observation(_) | Body::Prepare(0, _) => Self::Observation,
+            Body::Observation(_) | Body::Prepare(0, _) | Body::ShortObservation(_) => Self::Observation,
             Body::Prepare(..) => Self::Prepare,
-            Body::Commit(..) => Self::Commit,
+            Body::Commit(..) | Body::ShortCommit => Self::Commit,
             Body::Decided(_) | Body::Logged(_) => Self::Decided,
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
@@ -94,11 +94,12 @@ impl Packet {
     }
 }
 
-/// Returns the value of an observation in either form.
+/// Returns the value of an observation in any form.
 pub fn find_observation(body: &Body) -> Option<Value> {
     match body {
         Body::Observation(input) => Some(input.compute_value()),
         Body::Prepare(0, value) => Some(*value),
+        Body::ShortObservation(value) => Proposal::from_short_value(value).map(Proposal::to_value),
         _ => None,
     }
 }
@@ -127,6 +128,7 @@ impl fmt::Debug for Packet {
             Body::Readings(input) => write!(formatter, "Readings({:?})", Proposal::from_input(input)),
             Body::Prepare(ballot, value) => write!(formatter, "Prepare({ballot}, {:?})", Proposal::from_value(value)),
             Body::Commit(ballot, value) => write!(formatter, "Commit({ballot}, {:?})", Proposal::from_value(value)),
+            Body::ShortObservation(value) => write!(formatter, "Short({:?})", Proposal::from_short_value(value)),
             Body::Decided(value) => write!(formatter, "Decided({:?})", Proposal::from_value(value)),
             Body::Checkpoint(part) => write!(formatter, "Checkpoint(part={})", part.index),
             _ => body.fmt(formatter),

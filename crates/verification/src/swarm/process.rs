@@ -181,6 +181,7 @@ impl<'a> Process<'a> {
         if !schedule.uses_fast_path {
             replica.disable_fast_path();
         }
+        replica.set_short_votes(schedule.short_votes);
         replica.set_speculation(random.draw_chance(70));
         if let Some(disk_index) = disk_index {
             replica.store_certificate(&disk[disk_index]).expect("a saved certificate is valid");

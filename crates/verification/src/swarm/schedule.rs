@@ -47,6 +47,7 @@ pub struct Schedule<'a> {
     pub early_seed: u64,
     pub settings: Settings,
     pub uses_fast_path: bool,
+    pub short_votes: bool,
     pub source_count: usize,
     /// The sources that a period waits for. The last source may instead be the operator's command.
     pub sensor_count: usize,
@@ -111,6 +112,7 @@ impl<'a> Schedule<'a> {
             early_seed: early_random.draw_seed(),
             settings,
             uses_fast_path: true,
+            short_votes: seed % 4 != 0,
             source_count,
             sensor_count,
             checkpoint_phase: random.draw_number(0..=15),

@@ -10,7 +10,7 @@ use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
     Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, NUMBER_MAX,
-    Period, ReplicaSet, SOURCE_COUNT_MAX, Status,
+    Period, ReplicaSet, SOURCE_COUNT_MAX, ShortValue, Status,
 };
 
 /// Forges packets about one slot for one recipient.
@@ -36,6 +36,7 @@ impl Forger<'_> {
         let body = match class {
             Class::Observation => return self.forge_observation(proposal),
             Class::Prepare => Body::Prepare(self.draw_ballot(), proposal.to_value()),
+            Class::Commit if self.draw_short_form() => Body::ShortCommit,
             Class::Commit => {
                 let ballots = [0, self.draw_ballot()];
                 let own_commit = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.commit);
@@ -77,7 +78,13 @@ impl Forger<'_> {
             _ => {}
         }
         let push = self.random.draw_chance(60).then(|| Body::Observation(pushed.to_input()));
-        [Body::Prepare(0, value)].into_iter().chain(push).map(|body| self.create_packet(body)).collect()
+        let is_short = self.draw_short_form();
+        let vote = if is_short { Body::ShortObservation(ShortValue::compute(&value)) } else { Body::Prepare(0, value) };
+        [vote].into_iter().chain(push).map(|body| self.create_packet(body)).collect()
+    }
+
+    fn draw_short_form(&mut self) -> bool {
+        self.schedule.short_votes && self.random.draw_chance(50)
     }
 
     fn get_period(&self) -> Period {

@@ -47,6 +47,8 @@ impl Knowledge {
         match &message.body {
             Body::Observation(input) => votes.observation = Some(Proposal::from_input(input)),
             Body::Prepare(0, value) => votes.observation = Some(Proposal::from_value(value)),
+            Body::ShortObservation(value) => votes.observation = Proposal::from_short_value(value),
+            Body::ShortCommit => votes.commit = votes.observation.map(|proposal| (0, proposal)),
             Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
             Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
             Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),
