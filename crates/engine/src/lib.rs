@@ -25,5 +25,5 @@ pub use commands::{CommandMailbox, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing, allocate_vector};
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
-pub use replica::create_replica_workers;
+pub use replica::{LoopSet, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};

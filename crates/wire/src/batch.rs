@@ -7,7 +7,8 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 
-pub const BATCH_SIZE_MAX: usize = 128;
+/// The largest leaf count that a [`Proof`] can encode.
+pub const BATCH_SIZE_MAX: usize = u8::MAX as usize;
 const SIGNATURE_SIZE: usize = 64;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;

@@ -4,7 +4,7 @@ use crate::SHARD_SIZE_MAX;
 use std::ops::BitOrAssign;
 
 const WORD_SIZE: usize = u64::BITS as usize;
-const WORD_COUNT: usize = SHARD_SIZE_MAX / WORD_SIZE;
+const WORD_COUNT: usize = SHARD_SIZE_MAX.div_ceil(WORD_SIZE);
 
 /// Words rather than one wide integer, so that changing one member takes no wide shift.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub struct LoopSet([u64; WORD_COUNT]);
 
 impl LoopSet {
     pub const EMPTY: Self = Self([0; _]);
+    /// Contains every index, also those beyond the last loop of a shard.
+    pub const ALL: Self = Self([u64::MAX; _]);
 
     #[inline]
     pub fn add_member(&mut self, index: usize) {
@@ -32,6 +34,11 @@ impl LoopSet {
     #[inline]
     pub fn is_empty(self) -> bool {
         self == Self::EMPTY
+    }
+
+    #[inline]
+    pub fn get_member_count(self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
     }
 
     #[inline]

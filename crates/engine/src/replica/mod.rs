@@ -13,7 +13,7 @@ use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
-pub(crate) use loop_set::LoopSet;
+pub use loop_set::LoopSet;
 use outbox::Outbox;
 pub(crate) use outbox::VisitEffects;
 use quorumloop_protocol::Priority;

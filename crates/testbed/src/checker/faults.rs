@@ -1,8 +1,8 @@
 //! What the scenario's faults mean for one shard and one loop.
 
-use super::{ACTUATOR_ROLE, LoopMask, ROLE_COUNT, RoleIndex, SENSOR_ROLE};
+use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, SENSOR_ROLE};
 use crate::scenario::{Fault, FaultKind, Link, SENSOR_NODE, Scenario};
-use quorumloop_engine::{Role, Shard};
+use quorumloop_engine::{LoopSet, Role, Shard};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 
@@ -19,8 +19,12 @@ pub fn select_replicas(roles: impl IntoIterator<Item = RoleIndex>) -> ReplicaSet
     roles.into_iter().filter(|&role| role < REPLICA_COUNT).collect()
 }
 
-pub fn get_loop_mask(shard: &Shard, fault: &Fault) -> LoopMask {
-    shard.loops.clone().rev().fold(0, |mask, loop_id| mask << 1 | LoopMask::from(fault.loops.contains(loop_id)))
+pub fn get_faulty_loops(shard: &Shard, fault: &Fault) -> LoopSet {
+    let mut loops = LoopSet::EMPTY;
+    for (index, loop_id) in shard.loops.clone().enumerate() {
+        loops.set_member(index, fault.loops.contains(loop_id));
+    }
+    loops
 }
 
 pub fn is_lie(kind: &FaultKind) -> bool {

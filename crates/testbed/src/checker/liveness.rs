@@ -6,7 +6,7 @@ use super::findings::Context;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
-use super::{ACTUATOR_ROLE, LoopMask, Miss, ROLE_COUNT, SENSOR_ROLE};
+use super::{ACTUATOR_ROLE, Miss, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
 use crate::scenario::Scenario;
@@ -107,11 +107,10 @@ impl Liveness {
         }
         let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);
         for (index, loop_id) in shard.loops.clone().enumerate() {
-            let contains = |mask: LoopMask| mask >> index & 1 == 1;
-            let select = |masks| select_loop(masks, index);
+            let select = |sets| select_loop(sets, index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
-            if self.consumed_periods.contains(&period) && !contains(facts.applied) {
+            if self.consumed_periods.contains(&period) && !facts.applied.contains(index) {
                 condition.suspects = ReplicaSet::EMPTY;
             }
             let loop_period = LoopPeriod {
@@ -119,8 +118,8 @@ impl Liveness {
                 condition,
                 outputs: select(&facts.outputs),
                 restarts: select(&facts.restarts),
-                has_stall_alarm: contains(facts.stall_alarms),
-                is_missed: !contains(facts.applied),
+                has_stall_alarm: facts.stall_alarms.contains(index),
+                is_missed: !facts.applied.contains(index),
                 timing_evidence,
                 excuses_own_delay: setup.manifest.driver == Driver::Run,
             };
@@ -134,7 +133,7 @@ impl Liveness {
             let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, &facts, &loop_period, context));
             context.statistics.probe.note_verdict(loop_id, period, miss);
         }
-        let applied_count = u64::from(facts.applied.count_ones());
+        let applied_count = u64::from(facts.applied.get_member_count());
         context.statistics.applied_count += applied_count;
         if let missed_count @ 1.. = shard.loops.len() as u64 - applied_count {
             context.statistics.count_missed_period(period - self.first_period, &setup.scenario, missed_count);
@@ -150,12 +149,12 @@ impl Liveness {
         context: &mut Context,
     ) -> Miss {
         let LoopPeriod { period, condition, .. } = *loop_period;
-        let latch = (facts.latched >> index & 1 == 1).then_some(MissCause::Latched);
+        let latch = facts.latched.contains(index).then_some(MissCause::Latched);
         let cause = latch.or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
         let is_actuator_faulty = matches!(cause, Some(MissCause::ActuatorDown | MissCause::ActuatorClock));
-        if facts.signalled >> index & 1 == 0 && !is_actuator_faulty {
+        if !facts.signalled.contains(index) && !is_actuator_faulty {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;

@@ -40,9 +40,6 @@ use quorumloop_files::entry::Entry;
 use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
 
-/// Bit `i` represents loop `i` of a shard.
-type LoopMask = u128;
-
 /// Indexes a shard's nodes: the replicas by replica index, then these two.
 type RoleIndex = usize;
 const SENSOR_ROLE: RoleIndex = REPLICA_COUNT;

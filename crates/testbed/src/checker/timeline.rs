@@ -1,9 +1,9 @@
 //! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
 
+use super::ROLE_COUNT;
 use super::timing_evidence::TimingEvidence;
-use super::{LoopMask, ROLE_COUNT};
 use crate::report::Stage;
-use quorumloop_engine::SHARD_SIZE_MAX;
+use quorumloop_engine::{LoopSet, SHARD_SIZE_MAX};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
@@ -11,20 +11,20 @@ use std::ops::{Range, RangeInclusive};
 /// Records for periods further ahead of true time come from a wrong clock, and count for no period.
 const LOOKAHEAD_PERIODS: Period = 256;
 
-/// The arrays of masks are indexed by replica.
+/// The arrays of sets are indexed by replica.
 #[derive(Clone)]
 pub struct PeriodFacts {
-    pub applied: LoopMask,
-    pub signalled: LoopMask,
+    pub applied: LoopSet,
+    pub signalled: LoopSet,
     /// The ride-through policy refused setpoints.
-    pub latched: LoopMask,
-    pub stall_alarms: LoopMask,
+    pub latched: LoopSet,
+    pub stall_alarms: LoopSet,
     /// The replica had setpoints to sign in time.
-    pub outputs: [LoopMask; REPLICA_COUNT],
+    pub outputs: [LoopSet; REPLICA_COUNT],
     /// The actuator stored the replica's vote.
-    pub votes: [LoopMask; REPLICA_COUNT],
-    pub restarts: [LoopMask; REPLICA_COUNT],
-    pub corruptions: [LoopMask; REPLICA_COUNT],
+    pub votes: [LoopSet; REPLICA_COUNT],
+    pub restarts: [LoopSet; REPLICA_COUNT],
+    pub corruptions: [LoopSet; REPLICA_COUNT],
     /// By role: the node was stopped during some of the period.
     pub is_down: [bool; ROLE_COUNT],
     pub timing_evidence: TimingEvidence,
@@ -37,14 +37,14 @@ pub struct PeriodFacts {
 impl Default for PeriodFacts {
     fn default() -> Self {
         Self {
-            applied: 0,
-            signalled: 0,
-            latched: 0,
-            stall_alarms: 0,
-            outputs: [0; _],
-            votes: [0; _],
-            restarts: [0; _],
-            corruptions: [0; _],
+            applied: LoopSet::EMPTY,
+            signalled: LoopSet::EMPTY,
+            latched: LoopSet::EMPTY,
+            stall_alarms: LoopSet::EMPTY,
+            outputs: [LoopSet::EMPTY; _],
+            votes: [LoopSet::EMPTY; _],
+            restarts: [LoopSet::EMPTY; _],
+            corruptions: [LoopSet::EMPTY; _],
             is_down: [false; _],
             timing_evidence: TimingEvidence::default(),
             delay_counts: [0; _],
@@ -53,10 +53,10 @@ impl Default for PeriodFacts {
     }
 }
 
-/// The replicas whose mask contains the loop.
+/// The replicas whose set contains the loop.
 #[inline]
-pub fn select_loop(masks: &[LoopMask; REPLICA_COUNT], loop_index: usize) -> ReplicaSet {
-    ReplicaSet::from_predicate(|replica| masks[replica] >> loop_index & 1 == 1)
+pub fn select_loop(sets: &[LoopSet; REPLICA_COUNT], loop_index: usize) -> ReplicaSet {
+    ReplicaSet::from_predicate(|replica| sets[replica].contains(loop_index))
 }
 
 #[derive(Default)]

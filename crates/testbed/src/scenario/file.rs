@@ -288,7 +288,7 @@ impl ScenarioTable {
     /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
     fn get_shard_size(&self) -> usize {
         let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
-        self.shard_size.unwrap_or(if is_large { SHARD_SIZE_MAX } else { DEFAULT_SHARD_SIZE })
+        self.shard_size.unwrap_or(if is_large { 2 * DEFAULT_SHARD_SIZE } else { DEFAULT_SHARD_SIZE })
     }
 
     fn convert_timing(&self) -> Checked<Timing> {

@@ -4,7 +4,7 @@ use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::votes::Support;
-use crate::checker::{ACTUATOR_ROLE, LoopMask, Statistics, Vote};
+use crate::checker::{ACTUATOR_ROLE, Statistics, Vote};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::Record;
@@ -52,7 +52,7 @@ impl ShardChecker {
                 continue;
             }
             if let Some(facts) = self.timeline.find_facts(vote.period).filter(|_| vote.period >= current_period) {
-                facts.votes[replica] |= 1 << index;
+                facts.votes[replica].add_member(index);
             }
             if self.nodes[replica].is_always_correct {
                 state.history.check_vote(replica, vote, &mut self.reporter.open_context(statement.loop_id, statistics));
@@ -91,7 +91,7 @@ impl ShardChecker {
         let has_correct_voter = signers.is_empty() || signers.iter().any(|signer| self.nodes[signer].is_always_correct);
         state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
         if let Some(facts) = self.timeline.find_facts(period) {
-            facts.applied |= 1 << index;
+            facts.applied.add_member(index);
             statistics.progress.applied_count += 1;
             statistics.early_applied_count += u64::from(early_slot.is_some());
         }
@@ -112,9 +112,12 @@ impl ShardChecker {
         let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
         self.timeline.update_periods(start..=end - 1, |facts| {
-            statistics.progress.missed_count += u64::from((facts.signalled | facts.applied) >> index & 1 == 0);
-            facts.signalled |= 1 << index;
-            facts.latched |= LoopMask::from(is_latched) << index;
+            statistics.progress.missed_count +=
+                u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));
+            facts.signalled.add_member(index);
+            if is_latched {
+                facts.latched.add_member(index);
+            }
         });
         // The node stalled for a whole period before this visit, or within the visit until after a deadline. A latched
         // actuator signals the miss as soon as it refuses the setpoints.

@@ -14,11 +14,11 @@ use super::replica::ReplicaState;
 use super::signatures::SignatureVerifier;
 use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
-use super::{ACTUATOR_ROLE, Coverage, LoopMask, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_true_time};
+use super::{ACTUATOR_ROLE, Coverage, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_true_time};
 use crate::manifest::Setup;
 use anyhow::{Context as _, Result, bail};
 use nodes::NodeState;
-use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
+use quorumloop_engine::{Block, Clock, LoopSet, Record, Shard, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
 use sensor_records::FrameBatch;
 use std::collections::BTreeMap;
@@ -78,7 +78,7 @@ pub struct ShardChecker {
     /// The last delays of a real machine before time 0. They explain the first misses.
     earlier_evidence: BTreeMap<Period, TimingEvidence>,
     /// Loops with an output in the current block that needs a `Rejoined` record.
-    outputs_before_rejoin: LoopMask,
+    outputs_before_rejoin: LoopSet,
 }
 
 impl ShardChecker {
@@ -105,7 +105,7 @@ impl ShardChecker {
             generation_started_at: 0,
             suspended_periods: 0..0,
             earlier_evidence: BTreeMap::new(),
-            outputs_before_rejoin: 0,
+            outputs_before_rejoin: LoopSet::EMPTY,
         })
     }
 
@@ -118,7 +118,9 @@ impl ShardChecker {
         if let Some(facts) = self.timeline.find_facts(first_period) {
             for (index, state) in self.loops.iter().enumerate() {
                 let replicas = facts.restarts.iter_mut().zip(&state.replicas).take(self.shard.replicas.len());
-                replicas.for_each(|(restarts, replica)| *restarts |= LoopMask::from(!replica.has_rejoined) << index);
+                replicas
+                    .filter(|(_, replica)| !replica.has_rejoined)
+                    .for_each(|(restarts, _)| restarts.add_member(index));
             }
         }
     }

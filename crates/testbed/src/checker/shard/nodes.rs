@@ -1,13 +1,13 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
 use super::{ShardChecker, Visit};
-use crate::checker::faults::{FaultCursor, find_role, get_loop_mask, is_lie, select_replicas};
+use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_lie, select_replicas};
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
-use crate::checker::{ACTUATOR_ROLE, LoopMask, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
+use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
 use crate::manifest::Driver;
 use crate::scenario::{Fault, FaultKind, Scenario};
-use quorumloop_engine::{Clock, DropReason, Shard};
+use quorumloop_engine::{Clock, DropReason, LoopSet, Shard};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_wire::{NodeId, Period, Time};
 use std::ops::RangeInclusive;
@@ -28,10 +28,10 @@ pub struct NodeState {
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
     pub is_always_correct: bool,
-    pub lying_loops: LoopMask,
+    pub lying_loops: LoopSet,
     /// Loops whose state is corrupted again and again, and those with one flip, which recurs if its slot is replayed.
-    pub corrupted_loops: LoopMask,
-    pub flipped_loops: LoopMask,
+    pub corrupted_loops: LoopSet,
+    pub flipped_loops: LoopSet,
     /// By peer: the times of that peer's datagrams say nothing about this node.
     has_false_times: [bool; ROLE_COUNT],
     /// By peer: the periods that its last late hop covers.
@@ -160,7 +160,8 @@ impl ShardChecker {
         if visit.role >= REPLICA_COUNT {
             return self.mark_stop(visit.role, created_period..=visit.period);
         }
-        self.timeline.update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = !0);
+        self.timeline
+            .update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = LoopSet::ALL);
         if !self.is_simulated() {
             self.mark_delay(Delay::NodeStall, [visit.role; 2], created_period..=visit.period);
         }
@@ -171,15 +172,15 @@ impl ShardChecker {
     fn update_faults(&mut self, role: RoleIndex, first_new_index: usize) {
         let (scenario, shard, state) = (&*self.reporter.setup.scenario, &self.shard, &mut self.nodes[role]);
         (state.lying_loops, state.corrupted_loops, state.flipped_loops, state.has_false_times) = Default::default();
-        let mut new_flips = 0;
+        let mut new_flips = LoopSet::EMPTY;
         for (index, fault) in state.faults.get_indexes().iter().map(|&index| (index, &scenario.faults[index])) {
             let fault_role = fault.node.and_then(|node| find_role(shard, node));
-            let own_loops = if fault_role == Some(role) { get_loop_mask(shard, fault) } else { 0 };
+            let own_loops = if fault_role == Some(role) { get_faulty_loops(shard, fault) } else { LoopSet::EMPTY };
             match (&fault.kind, fault_role) {
                 (FaultKind::CorruptState { interval_periods: Some(_) }, _) => state.corrupted_loops |= own_loops,
                 (FaultKind::CorruptState { .. }, _) => {
                     state.flipped_loops |= own_loops;
-                    new_flips |= if index >= first_new_index { own_loops } else { 0 };
+                    new_flips |= if index >= first_new_index { own_loops } else { LoopSet::EMPTY };
                 }
                 (FaultKind::Replay | FaultKind::Flood { .. }, Some(peer)) => state.has_false_times[peer] = true,
                 (FaultKind::ClockOffset(offset), Some(peer)) if offset.abs() >= self.timing.period_ns => {
@@ -191,7 +192,7 @@ impl ShardChecker {
                 }
                 _ => {}
             }
-            state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { 0 };
+            state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { LoopSet::EMPTY };
         }
         if role < REPLICA_COUNT {
             self.note_corruption(role, new_flips);

@@ -1,18 +1,14 @@
 //! The records of a replica node.
 
 use super::{LoopState, ShardChecker, Visit};
+use crate::checker::Statistics;
 use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
-use crate::checker::{LoopMask, Statistics};
 use crate::report::Check;
 use anyhow::{Result, bail};
-use quorumloop_engine::{Decision, Record, RestartCause};
+use quorumloop_engine::{Decision, LoopSet, Record, RestartCause};
 use quorumloop_wire::{Certificate, Digest, LoopId};
-
-fn get_loop_indexes(mask: LoopMask) -> impl Iterator<Item = usize> {
-    (0..(LoopMask::BITS - mask.leading_zeros()) as usize).filter(move |index| mask >> index & 1 == 1)
-}
 
 impl ShardChecker {
     #[inline]
@@ -40,7 +36,7 @@ impl ShardChecker {
             Record::Stalled { loop_id, .. } => {
                 let index = self.get_loop_index(loop_id)?;
                 if let Some(facts) = self.timeline.find_facts(visit.period) {
-                    facts.stall_alarms |= 1 << index;
+                    facts.stall_alarms.add_member(index);
                     statistics.stalled_loops.insert(loop_id);
                 }
             }
@@ -57,7 +53,7 @@ impl ShardChecker {
         let previous = std::mem::replace(&mut state.history.positions[replica], decision.position);
         let has_true_clock = self.nodes[replica].has_true_clock;
         if state.replicas[replica].check_sequence(replica, previous, decision, has_true_clock, context) {
-            self.outputs_before_rejoin |= 1 << index;
+            self.outputs_before_rejoin.add_member(index);
         }
         if !is_trusted {
             return Ok(());
@@ -88,7 +84,7 @@ impl ShardChecker {
     fn update_trust(&mut self, visit: &Visit, index: usize, decision: &Decision, outcome: Outcome) -> bool {
         let (LoopState { history, replicas, .. }, node) = (&mut self.loops[index], &self.nodes[visit.role]);
         let state = &mut replicas[visit.role];
-        if node.corrupted_loops >> index & 1 == 1 {
+        if node.corrupted_loops.contains(index) {
             state.note_corruption();
         }
         let may_be_corrupt = state.may_be_corrupt();
@@ -96,11 +92,15 @@ impl ShardChecker {
             state.compare_untrusted_decision(decision.position, outcome, history);
         }
         if let Some(facts) = self.timeline.find_facts(visit.period) {
-            facts.outputs[visit.role] |= LoopMask::from(decision.is_output) << index;
-            facts.corruptions[visit.role] |= LoopMask::from(may_be_corrupt) << index;
+            if decision.is_output {
+                facts.outputs[visit.role].add_member(index);
+            }
+            if may_be_corrupt {
+                facts.corruptions[visit.role].add_member(index);
+            }
         }
         // The unreplicated baseline has no other replica to define the history.
-        self.shard.replicas.len() == 1 || !may_be_corrupt && node.lying_loops >> index & 1 == 0
+        self.shard.replicas.len() == 1 || !may_be_corrupt && !node.lying_loops.contains(index)
     }
 
     #[inline]
@@ -174,22 +174,24 @@ impl ShardChecker {
         let index = self.get_loop_index(loop_id)?;
         self.loops[index].replicas[visit.role].note_restart(visit.period);
         self.loops[index].history.positions[visit.role] = Default::default();
-        self.note_corruption(visit.role, self.nodes[visit.role].flipped_loops & 1 << index);
+        if self.nodes[visit.role].flipped_loops.contains(index) {
+            self.loops[index].replicas[visit.role].note_corruption();
+        }
         if let Some(facts) = self.timeline.find_facts(visit.period) {
-            facts.restarts[visit.role] |= 1 << index;
+            facts.restarts[visit.role].add_member(index);
             statistics.self_repair_count += u64::from(cause != RestartCause::ClockSteppedBack);
         }
         Ok(())
     }
 
-    pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopMask) {
-        get_loop_indexes(loops).for_each(|index| self.loops[index].replicas[replica].note_corruption());
+    pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopSet) {
+        loops.for_each(|index| self.loops[index].replicas[replica].note_corruption());
     }
 
     /// A replica records that it has rejoined after the first output that it may sign, in the same block.
     #[inline]
     pub(super) fn end_replica_block(&mut self, visit: &Visit, statistics: &mut Statistics) {
-        for index in get_loop_indexes(std::mem::take(&mut self.outputs_before_rejoin)) {
+        for index in std::mem::take(&mut self.outputs_before_rejoin) {
             let context = &mut self.reporter.open_context(self.shard.loops.start + index as LoopId, statistics);
             self.loops[index].replicas[visit.role].end_block(visit.role, context);
         }
