@@ -112,7 +112,7 @@ impl<'a> Schedule<'a> {
             early_seed: early_random.draw_seed(),
             settings,
             uses_fast_path: true,
-            short_votes: seed % 4 != 0,
+            short_votes: !seed.is_multiple_of(4),
             source_count,
             sensor_count,
             checkpoint_phase: random.draw_number(0..=15),
