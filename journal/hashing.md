@@ -32,8 +32,11 @@ smaller groups, and CPUs without AVX-512, use the library.
 
 The two middle columns are from an earlier run, in which `aws-lc-rs` took 191 and 346. Over half of its time does not
 depend on the size: it clears and copies a context, and the last block and the size block each wait for a reduction.
-With all 92 powers of the hash key stored (1.5 kB per key), the products are independent and are reduced once. AES is
-still the library's. A test compares the tags with the library's for every size, and CPUs without AVX-512 use the library.
+With all 92 powers of the hash key stored (1.5 kB per key), the products are independent and are reduced once. Commit
+`1fd8494` has that code for AVX-512, with a test against the library's tags for every size.
+
+It was removed again, and every tag is `aws-lc-rs`'s. It gains a few microseconds per shard, and only on CPUs with
+AVX-512, which does not justify unreviewed cryptography in a safety system. The vectorized SHA-256 stays: it touches no key.
 
 Sharing work between the 4 recipients of a sensor's datagram is not possible, because each link has its own hash key.
 The padding and the header are under 100 bytes per datagram and were left as they are.

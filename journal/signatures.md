@@ -26,11 +26,15 @@ The 64 additions are independent, and `curve25519-dalek` uses vectors only insid
 52-bit multiplier of AVX-512 they become 7 additions of 8 lanes and 3 across the lanes. The final inversion is
 `crypto-bigint`'s, in variable time. One verification went from 20.5 to 9.2 us (medians of 4,000, old and new alternating
 in one process on a loaded machine), and an actuator does two or three in a row. The price is 200 lines of our own curve
-arithmetic, on public inputs only. Tests compare it with the library's on every table entry and at the bounds of the
-limbs. CPUs without AVX-512 keep the former path.
+arithmetic. Commit `09ee0f9` has them, with tests against the library's on every table entry and at the bounds of the limbs.
+
+They were removed again, together with `crypto-bigint`. They gain about 11 us per verification, a few times per shard, and
+only on CPUs with AVX-512, which does not justify unreviewed cryptography in a safety system.
+
+## Replicas' tables, and signing
 
 Replicas verify 3 roots per shard every 16 periods, 48 us each without a table. A replica now builds the table of a peer
-with which it shares 8 shards or more. By these figures that saves a worker with 4 shards 29 us per period; it was not
+with which it shares 8 shards or more. At 20.5 us with a table, that saves a worker with 4 shards 21 us per period; it was not
 measured by itself. With fewer shards the verification falls in idle time, and the tables would only delay a rejoin.
 
 Signing takes 9 to 12 us and is unchanged. Computing its nonce and commitment ahead of time would remove nearly all of

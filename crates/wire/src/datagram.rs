@@ -1,6 +1,5 @@
 //! Authenticated datagrams: a header, a payload of whole messages, a GMAC tag and optional padding.
 
-use crate::gmac::{NONCE_SIZE, TAG_SIZE};
 use crate::{DecodeError, LinkKey, NodeId, Reader, ShardId, Time};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 
@@ -8,6 +7,8 @@ const VERSION: u8 = 1;
 /// Fits a 1,500-byte MTU over IPv4 and IPv6.
 pub const DATAGRAM_SIZE_MAX: usize = 1452;
 const HEADER_SIZE: usize = 36;
+const NONCE_SIZE: usize = 12;
+const TAG_SIZE: usize = 16;
 pub const PAYLOAD_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - HEADER_SIZE - TAG_SIZE;
 
 /// What a datagram's payload holds.
@@ -163,7 +164,7 @@ impl DatagramBuffer {
             datagram[16..24].copy_from_slice(&header.caused_at.max(0).to_le_bytes());
             datagram[24..HEADER_SIZE].copy_from_slice(&nonce);
             let (covered, remainder) = datagram.split_at_mut(HEADER_SIZE + size);
-            remainder[..TAG_SIZE].copy_from_slice(&key.0.compute_tag(nonce, covered));
+            remainder[..TAG_SIZE].copy_from_slice(&key.compute_tag(nonce, covered));
             total_size = index * DATAGRAM_SIZE_MAX + HEADER_SIZE + size + TAG_SIZE;
         }
         &self.bytes[..total_size]
@@ -199,6 +200,6 @@ pub fn open_datagram<'a>(datagram: &'a [u8], key: &LinkKey) -> Result<(Header, K
     let (covered, remainder) = datagram.split_at(HEADER_SIZE + payload.len());
     let nonce = *covered[..HEADER_SIZE].last_chunk().expect("the header ends with the nonce");
     let tag = Reader::new(remainder).read_bytes(TAG_SIZE)?;
-    verify_slices_are_equal(tag, &key.0.compute_tag(nonce, covered)).map_err(|_| DecodeError::InvalidTag)?;
+    verify_slices_are_equal(tag, &key.compute_tag(nonce, covered)).map_err(|_| DecodeError::InvalidTag)?;
     Ok((header, kind, payload))
 }

@@ -1,8 +1,8 @@
 //! Node identities. One 32-byte secret yields a signing key and, with each peer's public key, a MAC key per direction.
 
-use crate::gmac::GmacKey;
 use crate::signing_key::SigningKey;
 use crate::{NodeId, VerifyingKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::{agreement, hkdf};
 use std::sync::OnceLock;
 
@@ -58,12 +58,17 @@ impl SecretKey {
 }
 
 /// The AES-128-GMAC key of one direction of a link.
-pub struct LinkKey(pub(crate) GmacKey);
+pub struct LinkKey(LessSafeKey);
 
 impl LinkKey {
     fn derive(shared_secret: &[u8], cluster_id: &ClusterId, sender: NodeId, recipient: NodeId) -> Self {
         let key = derive_key(shared_secret, &[b"link", cluster_id, &sender.to_le_bytes(), &recipient.to_le_bytes()]);
-        Self(GmacKey::new(key.first_chunk().expect("a derived key has 32 bytes")))
+        Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key[..16]).expect("AES-128 keys have 16 bytes")))
+    }
+
+    pub(crate) fn compute_tag(&self, nonce: [u8; 12], bytes: &[u8]) -> [u8; 16] {
+        let tag = self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(bytes), &mut []);
+        tag.expect("GMAC accepts any datagram").as_ref().try_into().expect("GMAC tags have 16 bytes")
     }
 }
 

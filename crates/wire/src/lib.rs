@@ -7,7 +7,6 @@ mod checkpoint;
 mod codec;
 mod datagram;
 mod digest;
-mod gmac;
 mod keys;
 mod merkle;
 mod message;

@@ -3,43 +3,54 @@
 //! A signature `(R, s)` is valid if `s` is canonical and `R` is the encoding of `[s]B - [k]A`. A general verifier
 //! spends most of its time on the 253 doublings in that sum. An actuator verifies the same few keys forever, so it can
 //! precompute the multiples of `A` as well as of `B`, which leaves 64 additions. All inputs are public, so variable
-//! time is safe. All paths check the same equation and reach the same verdict on every input.
-
-#[cfg(target_arch = "x86_64")]
-mod field;
-mod multiples;
-#[cfg(target_arch = "x86_64")]
-mod vector;
+//! time is safe. Both paths check the same equation and reach the same verdict on every input.
 
 use crate::{KeyError, NodeId, PublicKey};
 use aws_lc_rs::signature::{ED25519, ParsedPublicKey};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::Identity;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use multiples::PortableTables;
 use sha2::{Digest, Sha512};
-use std::sync::OnceLock;
+use std::iter::successors;
+use std::sync::{LazyLock, OnceLock};
 
-enum Tables {
-    Portable(PortableTables),
-    #[cfg(target_arch = "x86_64")]
-    Vector(vector::VectorTables),
-}
+const DIGIT_COUNT: usize = 32;
+/// Digits are signed bytes.
+const MAGNITUDE_MAX: usize = 128;
 
-impl Tables {
-    fn new(key: EdwardsPoint) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(simd) = fearless_simd::Level::new().as_avx512() {
-            return Self::Vector(vector::VectorTables::new(simd, key));
+/// `magnitude * 256^position * P` for every position and magnitude: 660 kB.
+struct Multiples(Vec<EdwardsPoint>);
+
+static BASEPOINT_MULTIPLES: LazyLock<Multiples> = LazyLock::new(|| Multiples::new(ED25519_BASEPOINT_POINT));
+
+impl Multiples {
+    fn new(mut unit: EdwardsPoint) -> Self {
+        let mut points = Vec::with_capacity(DIGIT_COUNT * (MAGNITUDE_MAX + 1));
+        for _ in 0..DIGIT_COUNT {
+            points
+                .extend(successors(Some(EdwardsPoint::identity()), |point| Some(point + unit)).take(MAGNITUDE_MAX + 1));
+            unit = points[points.len() - 1] + points[points.len() - 1];
         }
-        Self::Portable(PortableTables::new(key))
+        Self(points)
     }
 
-    fn compute_commitment(&self, response: &Scalar, challenge: &Scalar) -> [u8; 32] {
-        match self {
-            Self::Portable(tables) => tables.compute_commitment(response, challenge),
-            #[cfg(target_arch = "x86_64")]
-            Self::Vector(tables) => tables.compute_commitment(response, challenge),
-        }
+    fn multiply(&self, scalar: &Scalar) -> EdwardsPoint {
+        // A scalar is below 2^253, so the last digit leaves no carry.
+        let mut carry = 0;
+        let digits = scalar.as_bytes().map(|byte| {
+            let sum = i16::from(byte) + carry;
+            carry = (sum + 127) >> 8;
+            sum - (carry << 8)
+        });
+        // Copying first lets the cache misses overlap.
+        let terms: [_; DIGIT_COUNT] = std::array::from_fn(|index| {
+            self.0[index * (MAGNITUDE_MAX + 1) + usize::from(digits[index].unsigned_abs())]
+        });
+        terms
+            .iter()
+            .zip(digits)
+            .fold(EdwardsPoint::identity(), |sum, (term, digit)| if digit < 0 { sum - term } else { sum + term })
     }
 }
 
@@ -48,7 +59,7 @@ pub struct VerifyingKey {
     bytes: [u8; 32],
     point: EdwardsPoint,
     parsed: ParsedPublicKey,
-    tables: OnceLock<Tables>,
+    multiples: OnceLock<Multiples>,
 }
 
 impl VerifyingKey {
@@ -58,49 +69,40 @@ impl VerifyingKey {
         let point = encoding.decompress().filter(|point| !point.is_small_order() && point.compress() == encoding);
         let parts = point.zip(ParsedPublicKey::new(&ED25519, key.signing).ok());
         let (point, parsed) = parts.ok_or(KeyError::InvalidPublicKey(node_id))?;
-        Ok(Self { bytes: key.signing, point, parsed, tables: OnceLock::new() })
+        Ok(Self { bytes: key.signing, point, parsed, multiples: OnceLock::new() })
     }
 
     /// Spends about a millisecond and 660 kB to make each later verification faster; see `journal/signatures.md`.
     pub fn precompute_multiples(&self) {
-        self.tables.get_or_init(|| Tables::new(self.point));
+        LazyLock::force(&BASEPOINT_MULTIPLES);
+        self.multiples.get_or_init(|| Multiples::new(self.point));
     }
 
     pub fn verify_signature(&self, bytes: &[u8], signature: &[u8; 64]) -> bool {
-        let Some(tables) = self.tables.get() else { return self.parsed.verify_sig(bytes, signature).is_ok() };
+        let Some(multiples) = self.multiples.get() else { return self.parsed.verify_sig(bytes, signature).is_ok() };
         let &[commitment, response] = signature.as_chunks::<32>().0 else { unreachable!("64 bytes are two halves") };
         let Some(response) = Scalar::from_canonical_bytes(response).into_option() else { return false };
         let hash = Sha512::new().chain_update(commitment).chain_update(self.bytes).chain_update(bytes).finalize();
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
-        tables.compute_commitment(&response, &challenge) == commitment
+        (BASEPOINT_MULTIPLES.multiply(&response) - multiples.multiply(&challenge)).compress().0 == commitment
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
+    use curve25519_dalek::constants::EIGHT_TORSION;
 
     fn create_scalar(seed: &[u8]) -> Scalar {
         Scalar::from_bytes_mod_order_wide(&Sha512::digest(seed).into())
     }
 
     #[test]
-    fn every_entry_of_the_tables_gives_the_librarys_point() {
-        let patterns =
-            (0..=u8::MAX).map(|byte| std::array::from_fn(|index| if index == 31 { byte % 16 } else { byte }));
-        let scalars = patterns.map(Scalar::from_bytes_mod_order).chain([-Scalar::ONE]);
-        let key = ED25519_BASEPOINT_POINT * create_scalar(b"key") + EIGHT_TORSION[1];
-        let all_tables = [Tables::new(key), Tables::Portable(PortableTables::new(key))];
-        for scalar in scalars {
-            let other = create_scalar(scalar.as_bytes());
-            for (response, challenge) in [(scalar, scalar), (scalar, other), (other, scalar)] {
-                let expected = (ED25519_BASEPOINT_POINT * response - key * challenge).compress().0;
-                assert_eq!(
-                    all_tables.each_ref().map(|tables| tables.compute_commitment(&response, &challenge)),
-                    [expected; 2]
-                );
-            }
+    fn the_table_multiplies_correctly_at_the_digit_boundaries() {
+        let patterns = [0x00, 0x7f, 0x80, 0x81, 0xff]
+            .map(|byte| std::array::from_fn(|index| if index == 31 { 0x0f } else { byte }));
+        for scalar in patterns.map(Scalar::from_bytes_mod_order).into_iter().chain([Scalar::ZERO, -Scalar::ONE]) {
+            assert_eq!(BASEPOINT_MULTIPLES.multiply(&scalar), ED25519_BASEPOINT_POINT * scalar);
         }
     }
 
