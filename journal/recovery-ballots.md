@@ -47,6 +47,22 @@ What remains: with hops 100 to 600 us late, a crash misses nothing and the quiet
 3Δ a replica cannot tell a liar and a late peer from a bad source and a crash, and must leave ballot 0 to decide by 7Δ.
 Such a network needs a larger `delay_bound_us`.
 
+## Real processes
+
+`benchmark recovery/ --duration-s 3` on 32 cores, before and after all changes, 4 alternations. Thin LTO.
+
+| Case | Missed ppm before | After | p50 before | After |
+|---|---|---|---|---|
+| `none` | 25,317, 7,790, 667, 833 | 7,417, 1,873, 333, 0 | 1,461, 1,428, 1,384, 1,369 | 1,352, 1,330, 1,223, 1,211 |
+| `crash` | 12,890, 7,407, 6,950, 16,323 | 3,333, 9,363, 4,367, 793 | 1,460, 1,423, 1,413, 1,449 | 1,138, 1,267, 1,283, 1,114 |
+| `liar` | 46,857, 49,737, 37,387, 28,790 | 62,337, 30,893, 24,977, 21,663 | 1,387, 1,376, 1,372, 1,343 | 1,238, 1,266, 1,294, 1,184 |
+
+The gain is far below the simulated one, and the target is still missed. Observation to commit takes 740 to 940 us for
+four rounds and no longer waits for 3Δ, so processing presumably bounds it now. In 3 earlier alternations the host was
+heavily contended for all but the first few runs. There both versions missed 10 to 48 %, and the new one more in most
+pairs; `fleet/quiet-liar` missed 8 to 18 % in both, against 0.4 to 2.7 % for a crash. I suspected that skipped periods
+had shed load, but `simulate` with 128 loops on one worker showed fewer misses with the new rules. It is not explained.
+
 ## What failed or was rejected
 
 - **Not waiting for any non-voter** stalled 3 of 2,000 `restart-many-*` schedules for good. In degraded mode two
@@ -77,3 +93,6 @@ the earliest period. The liar lets two replicas decide exactly Δ before the dea
 next period, but in `sequential` execution the step then misses the deadline. The third replica decides later and skips,
 so the liar can repeat this. Counting every decision after 7Δ as late should close the hole, but would skip periods
 under slow hops that now miss nothing. It is not fixed, and the three older traces were not read.
+
+As committed, 174,300 schedules of all scenarios pass. Two maxima are above the earlier ones, on partly other seeds: 6
+misses in `async` instead of 5, and 91 in `restart-down` instead of 89.
