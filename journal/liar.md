@@ -47,3 +47,25 @@ other ballot of a stalled slot should fix that without blocking a repaired repli
 `replayed_messages_are_dropped` expects over 1,000 drops and counted 998, because the replaying replica now has fewer
 messages to replay. The test is unchanged. The fault now sends each old payload both as it was and relabelled, instead of
 one of the two.
+
+## The cost of injecting the lies
+
+With 2,000 loops the lying node could not keep up, and a late liar tests less than a timely one. The injection hashed each
+claimed frame alone, kept the claims in a `HashMap`, copied 5 buffers of 240 bytes per observation, and searched the faults
+for each message. It now hashes the frames of a whole send in groups, indexes the claims by loop, looks the faults up once
+per send, and sends from the buffer in which it seals.
+
+The figures are ns per loop and period inside the faulty host's sends: the 10th percentile of 600 periods, with six nodes
+and one shard of 250 `inverter` loops on one thread of a loaded machine. One run each; the changes were not measured
+separately. A hash of all bytes that the liar sent was equal before and after in every row, and with per-loop faults.
+
+| Faults | Before | After |
+|---|---|---|
+| `equivocate` and `false_output` | 2,748 | 1,334 |
+| The same, with `withholds_commits` | 4,093 | 1,805 |
+| `equivocate` and `replay` | 5,799 | 3,498 |
+| `withhold` | 211 | 183 |
+
+By the figures in [hashing.md](hashing.md), about 800 ns of the first row follow from the lies themselves: 9 digests, the
+tags of the new datagrams, and a second tree and signature. The engine still seals the true datagrams first, because
+skipping that needs a hook in production code.

@@ -3,7 +3,8 @@
 use super::transport::Outgoing;
 use fastrand::Rng;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet, Time, Value,
+    Body, Checkpoint, CheckpointId, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet, ShortValue,
+    Time, Value,
 };
 
 /// Datagrams are sent in bursts of this many, and a worker that has fallen behind does not make up for it.
@@ -45,7 +46,7 @@ impl Flooder {
                     let far = outgoing.random.i64(1 << 40..1 << 62);
                     let (epoch, slot, body) = match choice {
                         2 => (0, 1, Body::Fetch(CheckpointId::default())),
-                        _ => (far, far, Body::Commit(far, Value::create_empty(far))),
+                        _ => (far, far, create_far_vote(far)),
                     };
                     let loop_id = outgoing.random.u32(outgoing.shard.loops.clone());
                     outgoing.push_message(&Message { loop_id, voters: ReplicaSet::EMPTY, epoch, slot, body });
@@ -61,6 +62,15 @@ impl Flooder {
             1 => random.fill(datagram),
             _ => {}
         }
+    }
+}
+
+/// A `COMMIT` or a short vote, selected by `number`, which is also its ballot and period.
+fn create_far_vote(number: i64) -> Body<'static> {
+    match number % 4 {
+        0 => Body::ShortObservation(ShortValue { period: number, ..ShortValue::default() }),
+        1 => Body::ShortCommit,
+        _ => Body::Commit(number, Value::create_empty(number)),
     }
 }
 

@@ -12,8 +12,6 @@ use std::collections::HashMap;
 #[derive(Default)]
 pub struct Forger {
     batch: BatchBuilder,
-    /// The kind of the statements in `batch`.
-    kind: Option<Kind>,
     certificates: HashMap<LoopId, Vec<u8>>,
 }
 
@@ -21,7 +19,7 @@ pub struct Forger {
 pub fn get_statement_loop(statement: &[u8]) -> LoopId {
     let output = OutputStatement::parse(statement).map(|output| output.loop_id);
     output
-        .or(Checkpoint::parse(statement).map(|checkpoint| checkpoint.loop_id))
+        .or_else(|_| Checkpoint::parse(statement).map(|checkpoint| checkpoint.loop_id))
         .expect("the engine signs valid statements")
 }
 
@@ -30,25 +28,23 @@ impl Forger {
         self.certificates.insert(loop_id, certificate.into());
     }
 
-    /// Takes the statements of a signed batch, except withheld ones, and falsifies those of the faulty loops.
-    pub fn collect_statements(&mut self, kind: Kind, payload: &[u8], outgoing: &mut Outgoing) {
+    /// Signs the statements of one batch anew, except withheld ones, and falsifies those of the faulty loops.
+    pub fn rewrite_batch<'a>(&mut self, kind: Kind, payloads: impl Iterator<Item = &'a [u8]>, outgoing: &mut Outgoing) {
         let lie = if kind.has_votes() { FaultKind::FalseOutput } else { FaultKind::FalseCheckpoint };
-        for statement in SignedBatch::parse(payload).expect("the engine sends valid batches").get_statements() {
-            let loop_id = get_statement_loop(statement);
-            if !outgoing.is_withheld(loop_id) {
-                self.kind = Some(kind);
+        let (false_loops, withheld_loops) = (outgoing.select_loops(&lie), outgoing.select_withheld_loops());
+        let batches = payloads.map(|payload| SignedBatch::parse(payload).expect("the engine sends valid batches"));
+        for statement in batches.flat_map(|batch| batch.get_statements()) {
+            let loop_index = outgoing.get_loop_index(get_statement_loop(statement));
+            if !withheld_loops.contains(loop_index) {
                 self.batch.add_statement(|bytes| {
                     bytes.extend_from_slice(statement);
                     // The end of a statement is a setpoint or a state digest.
                     let index = bytes.len() - 2;
-                    bytes[index] ^= if outgoing.active.has_kind(loop_id, &lie) { 0x40 } else { 0 };
+                    bytes[index] ^= if false_loops.contains(loop_index) { 0x40 } else { 0 };
                 });
             }
         }
-    }
-
-    pub fn sign_statements(&mut self, outgoing: &mut Outgoing) {
-        if let Some(kind) = self.kind.take() {
+        if !self.batch.is_empty() {
             self.batch.sign_batch(kind, &outgoing.node.keyring, outgoing.buffer);
         }
     }
@@ -94,6 +90,10 @@ impl Forger {
         let readings = vec![0; 4 * outgoing.node.cluster.program.get_description().sources[0].channel_indexes.len()];
         let mut input = Input { period: outgoing.period, ..Input::default() };
         input.frames[0] = &readings;
-        alter_input(&input, 1, |input| outgoing.push_message(&Message { voters, body: Body::Logged(input), ..*fetch }));
+        outgoing.push_message(&Message {
+            voters,
+            body: Body::Logged(alter_input(input, 1, &mut Vec::new())),
+            ..*fetch
+        });
     }
 }

@@ -87,6 +87,10 @@ impl Injector {
     }
 
     fn spend_extra_step_time(&self, loop_id: LoopId, host: &mut dyn Host) {
+        // Reading the clock costs a noticeable part of a quick step.
+        if !self.scenario.loads.iter().any(|load| load.loops.contains(loop_id)) {
+            return;
+        }
         let now = host.read_clock().monotonic;
         let end = now + self.scenario.get_extra_step_time(loop_id, get_scenario_time((self.origin)(), now));
         while host.read_clock().monotonic < end {}

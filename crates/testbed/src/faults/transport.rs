@@ -1,6 +1,6 @@
 //! The path of a faulty node's datagrams: first its lies rewrite them, then its links delay or lose them.
 
-use super::equivocation::{Equivocator, alter_readings, get_divergence};
+use super::equivocation::{Equivocator, append_altered_readings, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
 use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
@@ -8,7 +8,7 @@ use super::replay::Replayer;
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
-use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
+use quorumloop_engine::{BlockWriter, Host, LoopSet, Node, Record, Role};
 use quorumloop_wire::{
     Body, DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, Message, NodeId, NonceSequence, Period, Reader,
     ReplicaSet, Sample, ShardId, Time, parse_datagram,
@@ -29,6 +29,7 @@ pub struct Outgoing<'a> {
 }
 
 impl Outgoing<'_> {
+    #[inline]
     pub fn push_message(&mut self, message: &Message) {
         self.scratch.clear();
         message.encode(self.scratch);
@@ -40,10 +41,26 @@ impl Outgoing<'_> {
         self.shard.replicas.iter().position(|&id| id == node_id)
     }
 
+    /// `loop_id` is from a datagram that the engine sends for this shard.
+    #[inline]
+    pub fn get_loop_index(&self, loop_id: LoopId) -> usize {
+        (loop_id - self.shard.loops.start) as usize
+    }
+
+    /// Returns the shard's loops that have an active fault of this kind.
+    pub fn select_loops(&self, kind: &FaultKind) -> LoopSet {
+        let mut loops = LoopSet::EMPTY;
+        for fault in self.active.0.iter().filter(|fault| fault.kind == *kind) {
+            loops |= fault.loops.select_in_shard(self.shard);
+        }
+        loops
+    }
+
     /// A withholding replica serves one peer, a different one in each period, and never the actuator.
-    pub fn is_withheld(&self, loop_id: LoopId) -> bool {
+    pub fn select_withheld_loops(&self) -> LoopSet {
         let mut peers = self.shard.replicas.iter().filter(|&&id| id != self.node.get_id());
-        self.active.has_kind(loop_id, &FaultKind::Withhold) && peers.nth(self.period as usize % 3) != Some(&self.peer)
+        let is_served = peers.nth(self.period as usize % 3) == Some(&self.peer);
+        if is_served { LoopSet::EMPTY } else { self.select_loops(&FaultKind::Withhold) }
     }
 }
 
@@ -110,10 +127,10 @@ impl Transport {
             _ => false,
         });
         if !is_rewritten {
-            return self.send_over_link(route, datagrams, host);
+            return send_over_link(route, datagrams, &mut self.random, &mut self.splitter, host);
         }
         self.block.start_block(host.read_clock());
-        self.rewrite_datagrams(route, datagrams, host);
+        self.rewrite_datagrams(route, kind, datagrams, host);
         if let Some(block) = self.block.find_block() {
             host.record_block(shard, block);
         }
@@ -138,20 +155,18 @@ impl Transport {
         (outgoing, Parts { block, equivocator, forger, replayer, flooder })
     }
 
-    fn rewrite_datagrams(&mut self, route: Route, datagrams: &[u8], host: &mut dyn Host) {
+    /// All datagrams of one send have the same `kind`.
+    fn rewrite_datagrams(&mut self, route: Route, kind: Kind, datagrams: &[u8], host: &mut dyn Host) {
         let (mut outgoing, parts) = self.start_buffer(route, host);
         let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
-        for (_, kind, payload) in datagrams.clone() {
-            match kind {
-                Kind::Frames => rewrite_frames(payload, &mut outgoing, parts.block),
-                Kind::Messages => decode_messages(payload)
-                    .for_each(|message| parts.equivocator.rewrite_message(&message, &mut outgoing)),
-                _ => parts.forger.collect_statements(kind, payload, &mut outgoing),
-            }
+        let payloads = datagrams.map(|(_, _, payload)| payload);
+        match kind {
+            Kind::Frames => rewrite_frames(payloads.clone(), &mut outgoing, parts.block),
+            Kind::Messages => parts.equivocator.rewrite_messages(payloads.clone(), &mut outgoing),
+            _ => parts.forger.rewrite_batch(kind, payloads.clone(), &mut outgoing),
         }
-        parts.forger.sign_statements(&mut outgoing);
         if route.active.has_kind_anywhere(|fault| *fault == FaultKind::Replay) {
-            datagrams.for_each(|(_, kind, payload)| parts.replayer.replay_payload(kind, payload, &mut outgoing));
+            payloads.for_each(|payload| parts.replayer.replay_payload(kind, payload, &mut outgoing));
         }
     }
 
@@ -210,36 +225,33 @@ impl Transport {
     fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
         if !self.buffer.is_empty() {
             let key = route.injector.node.keyring.get_outgoing_key(route.peer);
-            let mut datagrams = std::mem::take(&mut self.scratch);
-            datagrams.clear();
-            datagrams.extend_from_slice(self.buffer.seal_datagrams(&route.header, key, &mut self.nonces));
-            self.send_over_link(route, &datagrams, host);
-            self.scratch = datagrams;
+            let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
+            send_over_link(route, datagrams, &mut self.random, &mut self.splitter, host);
         }
     }
+}
 
-    /// Splits `datagrams` if their loops have different link faults.
-    fn send_over_link(&mut self, route: Route, datagrams: &[u8], host: &mut dyn Host) {
-        let Route { injector, peer, header, .. } = route;
-        let loops = injector.node.cluster.shards[usize::from(header.shard)].loops.clone();
-        let first_loop = loops.start;
-        if route.get_link_faults().all(|fault| fault.loops.0.is_none())
-            || loops.clone().all(|loop_id| route.has_same_link_faults(first_loop, loop_id))
-        {
-            return impair_datagrams(route, first_loop, &mut self.random, datagrams, host);
-        }
-        // Mere loss leaves the other loops in their datagrams, and usually leaves the datagrams as they are.
-        if let Some(lost) = draw_lost_faults(route.get_link_faults(), &mut self.random) {
-            let is_kept = |loop_id| !lost.iter().any(|fault| fault.loops.contains(loop_id));
-            let kept = if lost.is_empty() { datagrams } else { self.splitter.select_loops(route, datagrams, is_kept) };
-            return host.send_datagrams(header.shard, peer, kept);
-        }
-        // The loops that have the same faults travel together.
-        let is_first_of_group = |&id: &LoopId| !(first_loop..id).any(|earlier| route.has_same_link_faults(earlier, id));
-        for loop_id in loops.filter(is_first_of_group) {
-            let part = self.splitter.select_loops(route, datagrams, |other| route.has_same_link_faults(loop_id, other));
-            impair_datagrams(route, loop_id, &mut self.random, part, host);
-        }
+/// Splits `datagrams` if their loops have different link faults.
+fn send_over_link(route: Route, datagrams: &[u8], random: &mut Rng, splitter: &mut Splitter, host: &mut dyn Host) {
+    let Route { injector, peer, header, .. } = route;
+    let loops = injector.node.cluster.shards[usize::from(header.shard)].loops.clone();
+    let first_loop = loops.start;
+    if route.get_link_faults().all(|fault| fault.loops.0.is_none())
+        || loops.clone().all(|loop_id| route.has_same_link_faults(first_loop, loop_id))
+    {
+        return impair_datagrams(route, first_loop, random, datagrams, host);
+    }
+    // Mere loss leaves the other loops in their datagrams, and usually leaves the datagrams as they are.
+    if let Some(lost) = draw_lost_faults(route.get_link_faults(), random) {
+        let is_kept = |loop_id| !lost.iter().any(|fault| fault.loops.contains(loop_id));
+        let kept = if lost.is_empty() { datagrams } else { splitter.select_loops(route, datagrams, is_kept) };
+        return host.send_datagrams(header.shard, peer, kept);
+    }
+    // The loops that have the same faults travel together.
+    let is_first_of_group = |&id: &LoopId| !(first_loop..id).any(|earlier| route.has_same_link_faults(earlier, id));
+    for loop_id in loops.filter(is_first_of_group) {
+        let part = splitter.select_loops(route, datagrams, |other| route.has_same_link_faults(loop_id, other));
+        impair_datagrams(route, loop_id, random, part, host);
     }
 }
 
@@ -253,11 +265,13 @@ struct Parts<'a> {
 }
 
 /// Gives each replica its own readings, and records them as sent.
-fn rewrite_frames(payload: &[u8], outgoing: &mut Outgoing, block: &mut BlockWriter) {
+fn rewrite_frames<'a>(payloads: impl Iterator<Item = &'a [u8]>, outgoing: &mut Outgoing, block: &mut BlockWriter) {
     let replica = outgoing.find_replica(outgoing.peer).expect("frames go to replicas");
-    for sample in decode_samples(payload) {
-        let is_divergent = outgoing.active.has_kind(sample.loop_id, &FaultKind::DivergentSensor);
-        let readings = alter_readings(sample.values, if is_divergent { get_divergence(replica) } else { 0 });
+    let (divergent_loops, mut readings) = (outgoing.select_loops(&FaultKind::DivergentSensor), Vec::new());
+    for sample in payloads.flat_map(decode_samples) {
+        let is_divergent = divergent_loops.contains(outgoing.get_loop_index(sample.loop_id));
+        readings.clear();
+        append_altered_readings(sample.values, if is_divergent { get_divergence(replica) } else { 0 }, &mut readings);
         let sample = Sample { values: &readings, ..sample };
         if is_divergent {
             block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(replica) });

@@ -12,7 +12,7 @@ pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_controller::{Registration, RideThrough, Trace};
-use quorumloop_engine::{ExecutionMode, Timing};
+use quorumloop_engine::{ExecutionMode, LoopSet, Shard, Timing};
 use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
@@ -68,6 +68,15 @@ impl Loops {
     #[inline]
     pub fn contains(&self, loop_id: LoopId) -> bool {
         self.0.as_ref().is_none_or(|loops| loops.binary_search(&loop_id).is_ok())
+    }
+
+    /// Returns the members that belong to `shard`. The result may also contain indexes beyond its last loop.
+    pub fn select_in_shard(&self, shard: &Shard) -> LoopSet {
+        let Some(loops) = &self.0 else { return LoopSet::ALL };
+        let (mut selected, start) = (LoopSet::EMPTY, loops.partition_point(|&loop_id| loop_id < shard.loops.start));
+        let indexes = loops[start..].iter().map_while(|&loop_id| shard.find_loop_index(loop_id));
+        indexes.for_each(|index| selected.add_member(index));
+        selected
     }
 }
 
