@@ -14,6 +14,10 @@ use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::ops::Range;
 
+/// A replica that is cut off raises the stall alarm too, while its peers serve the loop. So an alarm counts for
+/// the loop only after this many consecutive misses, which is half of the periods that the alarm is about.
+const STALL_MISS_COUNT_MIN: u64 = 64;
+
 struct LoopState {
     condition: Condition,
     recovery: Recovery,
@@ -126,6 +130,9 @@ impl Liveness {
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
             state.recovery.advance(shard, &loop_period, context);
+            if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
+                context.statistics.stalled_loops.insert(loop_id);
+            }
             if !loop_period.is_missed {
                 state.consecutive_miss_count = 0;
                 state.attributor.note_application(loop_period.outputs);

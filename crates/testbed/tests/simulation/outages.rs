@@ -113,3 +113,12 @@ fn a_cold_start_works_in_any_order_of_the_nodes() {
         }
     }
 }
+
+#[test]
+fn the_alarm_of_one_isolated_replica_does_not_mark_the_loop_as_stalled() {
+    let sides = "[['replica0'], ['replica1', 'replica2', 'replica3']]";
+    let fault = format!("kind = 'partition', sides = {sides}, at_ms = 20, duration_ms = 300");
+    let run = Run::simulate("duration_ms = 440", &[fault]).expect_no_miss();
+    assert!(run.get_records(get_replica_node(0)).any(|(_, record)| matches!(record, Record::Stalled { .. })), "{run}");
+    assert!(run.report.alarms.stalled_loops.is_empty(), "{run}");
+}

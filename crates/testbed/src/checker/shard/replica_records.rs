@@ -37,7 +37,6 @@ impl ShardChecker {
                 let index = self.get_loop_index(loop_id)?;
                 if let Some(facts) = self.timeline.find_facts(visit.period) {
                     facts.stall_alarms.add_member(index);
-                    statistics.stalled_loops.insert(loop_id);
                 }
             }
             _ => bail!("a replica node cannot record {record:?}"),
