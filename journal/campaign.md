@@ -45,3 +45,11 @@ assertion had failed, blamed a disk read that could delay the launcher's first f
 review found the real cause, in 14 of 160 pauses under load: a process stopped in the middle of a poll marked its lane as
 visited after it resumed, so the next poll saw no gap and read the stale backlog instead of discarding it. The lane now
 keeps the time at which the poll began. The test is unchanged.
+
+## Large shards
+
+No case had a shard of over 64 loops, so the family `large-shard` was added. Its first version kept the period of 2 ms, and
+7 of its 40 first seeds missed deadlines, up to 12 in a row: one with 129 loops and six with 255. The checker found no
+violation, and put the misses under `slow_step` and `late_hop`. In the simulator 255 steps take 380 us, and a recovery ballot
+leaves 400 us for steps and signing. So a shard of that size does not mask every fault at 2 ms. The family now has 4 times
+the period and the delay bound, and still requires that nothing is missed.

@@ -4,17 +4,20 @@ use clap::ValueEnum;
 use quorumloop_verification::campaign::{Family, run_cases};
 
 const SEED_COUNT: u64 = 20;
+/// A case of this family has about 50 times the loops.
+const LARGE_SHARD_SEED_COUNT: u64 = 3;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
     for &family in Family::value_variants() {
-        let summary = run_cases(family, 0..SEED_COUNT, 2);
+        let seed_count = if family == Family::LargeShard { LARGE_SHARD_SEED_COUNT } else { SEED_COUNT };
+        let summary = run_cases(family, 0..seed_count, 2);
         assert!(
             summary.failures.is_empty(),
             "{family:?}:\n{}",
             Vec::from_iter(summary.failures.into_values()).concat()
         );
-        assert_eq!(summary.case_count, SEED_COUNT);
+        assert_eq!(summary.case_count, seed_count);
         assert!(summary.rejoin_periods_max > 0, "no fault of {family:?} made a replica rejoin");
         assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}");
     }

@@ -8,5 +8,6 @@ mod early_votes;
 mod fixture;
 mod readings;
 mod rejoin;
+mod short_votes;
 mod state_transfer;
 mod suspicion;

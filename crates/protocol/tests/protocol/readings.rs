@@ -5,25 +5,25 @@ use quorumloop_wire::{Body, SlotIndex, Value};
 
 const READINGS_PERIODS: u32 = 2;
 
-fn observe_slot(node: &mut Node, slot: SlotIndex) {
+pub fn observe_slot(node: &mut Node, slot: SlotIndex) {
     node.set_time(EPOCH + slot, 1);
     node.replica.store_frame(EPOCH + slot, 0, b"true").unwrap();
     node.apply_rules();
 }
 
 /// Returns a replica that is old enough to send digests, before it has observed.
-fn start_with_digests() -> Node {
+pub fn start_with_digests() -> Node {
     let mut node = Node::start_with_readings_periods(0, EPOCH - 2, 0, READINGS_PERIODS);
     (EPOCH - 1..=EPOCH + 1).for_each(|period| node.set_time(period, 0));
     node
 }
 
-fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
+pub fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
     create_input(EPOCH + slot, readings).compute_value()
 }
 
 /// A peer occurs once for each observation with readings that was sent to it.
-fn get_readings_recipients(node: &Node, slot: SlotIndex) -> Vec<usize> {
+pub fn get_readings_recipients(node: &Node, slot: SlotIndex) -> Vec<usize> {
     let sent = node.recorder.sent.iter().map(|(recipients, bytes)| (recipients, decode_message(bytes)));
     let sent = sent.filter(|(_, message)| message.slot == slot && matches!(message.body, Body::Observation(_)));
     sent.flat_map(|(recipients, _)| recipients.iter()).collect()

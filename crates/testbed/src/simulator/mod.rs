@@ -24,7 +24,7 @@ use host::{Effects, VirtualHost};
 use machine::{Machine, Process};
 use mode_selector::ModeSelector;
 use quorumloop_controller::Registry;
-use quorumloop_engine::Node;
+use quorumloop_engine::{Cluster, Node};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
 use quorumloop_wire::{NodeId, SecretKey, ShardId, Time};
@@ -66,6 +66,8 @@ type EventKey = (Time, u64);
 /// A scenario that is ready to be simulated.
 pub struct Simulator {
     pub setup: Setup,
+    /// Nodes whose configuration differs from that of `setup`, as during a rolling change of a setting.
+    pub cluster_overrides: HashMap<NodeId, Arc<Cluster>>,
     secret_keys: Vec<SecretKey>,
     random: Rng,
     now: Time,
@@ -104,6 +106,7 @@ impl Simulator {
             random,
             events: BTreeMap::new(),
             event_count: 0,
+            cluster_overrides: HashMap::new(),
             last_arrivals: HashMap::new(),
             origin: Arc::default(),
             busy_time: 0,
@@ -239,7 +242,8 @@ impl Simulator {
         }
         let worker_count = setup.scenario.worker_count.unwrap_or(DEFAULT_WORKER_COUNT);
         let secret_key = &self.secret_keys[usize::from(node_id)];
-        let node = Node::new(setup.cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
+        let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
+        let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
         let shared_origin = self.origin.clone();
         let origin: Origin = Arc::new(move || shared_origin.get().copied());
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);

@@ -48,18 +48,25 @@ impl Run {
     /// Takes the arguments of [`format_scenario`]. Requires that every check of the promises ran and passed.
     #[track_caller]
     pub fn simulate(keys: &str, faults: &[impl AsRef<str>]) -> Self {
-        Self::simulate_text(format_scenario(keys, faults), false)
+        Self::simulate_text(format_scenario(keys, faults), false, |_| ())
     }
 
     #[track_caller]
     pub fn simulate_with_probe(keys: &str, faults: &[impl AsRef<str>]) -> Self {
-        Self::simulate_text(format_scenario(keys, faults), true)
+        Self::simulate_configured(keys, faults, |_| ())
+    }
+
+    /// As [`Self::simulate_with_probe`], after `configure` has changed the simulator.
+    #[track_caller]
+    pub fn simulate_configured(keys: &str, faults: &[impl AsRef<str>], configure: impl FnOnce(&mut Simulator)) -> Self {
+        Self::simulate_text(format_scenario(keys, faults), true, configure)
     }
 
     #[track_caller]
-    fn simulate_text(text: String, has_probe: bool) -> Self {
+    fn simulate_text(text: String, has_probe: bool, configure: impl FnOnce(&mut Simulator)) -> Self {
         let registry = create_registry();
-        let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+        let mut simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+        configure(&mut simulator);
         let monotonic_offset = simulator.setup.manifest.monotonic_offset.unwrap();
         let (mut probe, mut blocks, mut first_period) = (Probe::default(), Vec::new(), 0);
         let report = simulator.run_and_check(has_probe.then_some(&mut probe), |entry| match *entry {

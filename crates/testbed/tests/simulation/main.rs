@@ -10,6 +10,7 @@ mod plan;
 mod random_faults;
 mod rejoin;
 mod scenario_file;
+mod short_votes;
 mod storage;
 mod threads;
 mod timing;

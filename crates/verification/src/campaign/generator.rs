@@ -2,11 +2,15 @@
 
 use super::faults::*;
 use crate::random::Random;
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_protocol::READINGS_PERIODS;
 use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
+/// The promises assume that a shard's work fits its hops and the rest of the period, so 4 times the loops get 4 times the
+/// period and delay bound. `journal/campaign.md` has the misses without that.
+const LARGE_SHARD_PERIOD_US: i64 = 4 * PERIOD_US;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
 const RECOVERY_PERIODS: Period = 250;
@@ -29,11 +33,13 @@ pub enum Family {
     Clock,
     /// As `single-fault`, with frames that take up a sensor delay. No deadline may be missed.
     SensorDelay,
+    /// As `single-fault`, on one shard of over 64 loops, whose replicas return to short votes after 2 periods.
+    LargeShard,
 }
 
 impl Family {
     pub fn is_within_fault_limit(self) -> bool {
-        matches!(self, Self::SingleFault | Self::FaultPerLoop | Self::SensorDelay)
+        matches!(self, Self::SingleFault | Self::FaultPerLoop | Self::SensorDelay | Self::LargeShard)
     }
 }
 
@@ -48,6 +54,7 @@ struct Generator {
     random: Random,
     loop_count: usize,
     worker_count: usize,
+    period_us: i64,
     sensor_delay_us: i64,
     faults: Vec<String>,
     loads: Vec<String>,
@@ -61,10 +68,11 @@ impl Case {
     pub fn generate(family: Family, seed: u64) -> Self {
         let random = Random::new(seed ^ (family as u64) << 56);
         let mut generator = Generator::new(random, family);
-        // Replicas send digests only after `READINGS_PERIODS` without dissent.
-        generator.lead_periods = if seed % 3 == 2 { Period::from(READINGS_PERIODS) + 8 } else { 0 };
+        // In a small shard, replicas send short votes or digests only after `READINGS_PERIODS` without dissent.
+        let has_lead_periods = seed % 3 == 2 && family != Family::LargeShard;
+        generator.lead_periods = if has_lead_periods { Period::from(READINGS_PERIODS) + 8 } else { 0 };
         match family {
-            Family::SingleFault => generator.add_single_faults(),
+            Family::SingleFault | Family::LargeShard => generator.add_single_faults(),
             Family::FaultPerLoop => generator.add_faults_per_loop(),
             Family::Outage => generator.add_outage(),
             Family::Liar => generator.add_liar(),
@@ -86,12 +94,17 @@ impl Generator {
     /// Most cases have few loops, because those are cheap. Some fill a shard.
     fn new(mut random: Random, family: Family) -> Self {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
-        let loop_count = if random.draw_chance(4) { random.draw_item(&[16, 64]) } else { few_loops };
+        let loop_count = match family {
+            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 129, SHARD_SIZE_MAX]),
+            _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
+            _ => few_loops,
+        };
         let worker_count = random.draw_item(&[1, 2, 2, 3]);
         Self {
             random,
             loop_count,
             worker_count,
+            period_us: if family == Family::LargeShard { LARGE_SHARD_PERIOD_US } else { PERIOD_US },
             sensor_delay_us: 0,
             faults: Vec::new(),
             loads: Vec::new(),
@@ -117,14 +130,14 @@ impl Generator {
 
     /// Starts at any phase of one of `starts`. The durations lie around the protocol's timeouts.
     fn draw_interval_us(&mut self, starts: Range<Period>) -> Range<i64> {
-        let start_us = self.random.draw_number(starts.start * PERIOD_US..=starts.end * PERIOD_US - 1);
+        let start_us = self.random.draw_number(starts.start * self.period_us..=starts.end * self.period_us - 1);
         let period_count = self.random.draw_item(&[1, 4, 20, 40, 80, 160]);
-        start_us..start_us + self.random.draw_number(period_count * PERIOD_US / 3..=period_count * PERIOD_US)
+        start_us..start_us + self.random.draw_number(period_count * self.period_us / 3..=period_count * self.period_us)
     }
 
     fn format_times(&mut self, interval_us: Range<i64>) -> String {
-        self.end_period = self.end_period.max(interval_us.end / PERIOD_US + 1);
-        let start_us = self.lead_periods * PERIOD_US + interval_us.start;
+        self.end_period = self.end_period.max(interval_us.end / self.period_us + 1);
+        let start_us = self.lead_periods * self.period_us + interval_us.start;
         let [at_ms, duration_ms] = [start_us, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
         format!("at_ms = {at_ms}, duration_ms = {duration_ms}")
     }
@@ -248,11 +261,13 @@ impl Generator {
     }
 
     fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
-        let random = &mut self.random;
+        let (random, is_large) = (&mut self.random, self.loop_count > DEFAULT_SHARD_SIZE);
         let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
         let keys = [
             ("seed", seed.to_string()),
-            ("duration_ms", (period_count * PERIOD_US / 1000).to_string()),
+            ("duration_ms", (period_count * self.period_us / 1000).to_string()),
+            ("period_us", self.period_us.to_string()),
+            ("delay_bound_us", (self.period_us / 10).to_string()),
             ("loop_count", self.loop_count.to_string()),
             ("worker_count", self.worker_count.to_string()),
             ("sensor_delay_us", self.sensor_delay_us.to_string()),
@@ -261,7 +276,9 @@ impl Generator {
             ("early_votes", random.draw_chance(50).to_string()),
             ("candidate_limit", random.draw_item(&[1, 2, 8, 8]).to_string()),
             ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).to_string()),
-            ("shard_count", random.draw_item(&[1, 1, 2]).to_string()),
+            ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
+            ("shard_size", SHARD_SIZE_MAX.to_string()),
+            ("short_votes", (seed % 5 != 4).to_string()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
             ("fault", format_tables(&self.faults)),
