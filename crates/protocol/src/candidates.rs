@@ -37,7 +37,7 @@ pub fn select_candidates(slot: &Slot, index: usize, is_wide: bool, mut schedule:
         recovery.and_then(|recovery| recovery.find_prepared_value(count_min)).or(slot.votes.find_value(observed))
     };
     // With timely links every correct replica prepares the same value in a recovery ballot.
-    let own_prepare = recovery.and_then(|recovery| recovery.prepares[index].as_ref()).map(|(_, value)| value);
+    let own_prepare = recovery.and_then(|recovery| recovery.find_prepare(index)).map(|(_, value)| value);
     let values = [
         (find_prepared(3, tallies.observed_by_quorum), Priority::PreparedByQuorum),
         (own_prepare, Priority::PreparedByQuorum),

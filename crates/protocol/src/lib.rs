@@ -23,6 +23,7 @@ mod retransmission;
 mod settings;
 mod short_votes;
 mod slot;
+mod statuses;
 mod suspicion;
 mod tally;
 mod transfer;

@@ -3,43 +3,16 @@
 use crate::choice::choose_value;
 use crate::frames::FrameTable;
 use crate::quorum::find_matching;
+use crate::statuses::StatusTable;
 use crate::{Context, Slot};
-use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Ballot, Body, Field, History, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX,
     STATUS_SIZE_MAX, Status, Value,
 };
 
-/// The first status, or report of none, of the highest ballot received on one path.
+/// The recovery state of one slot. The fields that every rule reads come first.
 #[derive(Clone, Debug, Default)]
-struct StoredStatus {
-    /// 0 if nothing was received.
-    ballot: Ballot,
-    bytes: ArrayVec<u8, STATUS_SIZE_MAX>,
-}
-
-impl StoredStatus {
-    fn clear(&mut self) {
-        self.ballot = 0;
-        self.bytes.clear();
-    }
-
-    fn store_status(&mut self, ballot: Ballot, status: Option<Status>) {
-        if self.ballot < ballot {
-            self.ballot = ballot;
-            self.bytes.clear();
-            let result = self.bytes.try_extend_from_slice(status.map_or(&[], Status::as_bytes));
-            result.expect("a parsed status has at most STATUS_SIZE_MAX bytes");
-        }
-    }
-
-    fn find_status(&self, ballot: Ballot) -> Option<Status<'_>> {
-        (self.ballot == ballot && !self.bytes.is_empty()).then(|| Status::from_trusted_bytes(&self.bytes))
-    }
-}
-
-/// The recovery state of one slot.
-#[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub struct Recovery {
     /// The ballot of this replica's last `STATUS`, or 0.
     pub ballot: Ballot,
@@ -49,11 +22,11 @@ pub struct Recovery {
     tried_origins: Option<ReplicaSet>,
     /// The result of rule V, until its readings are here and it is prepared.
     pub chosen: Option<Value>,
-    pub prepares: [Option<(Ballot, Value)>; REPLICA_COUNT],
+    /// Per replica: the ballot of its entry in `prepares`, or 0.
+    prepare_ballots: [Ballot; REPLICA_COUNT],
+    prepares: [Value; REPLICA_COUNT],
     prepared: PreparedTable,
-    statuses: [StoredStatus; REPLICA_COUNT],
-    /// By sender, then by origin.
-    relays: [[StoredStatus; REPLICA_COUNT]; REPLICA_COUNT],
+    statuses: StatusTable,
 }
 
 /// Unattached recovery states, and the buffer in which a status is encoded.
@@ -93,45 +66,62 @@ impl Recovery {
     fn clear(&mut self) {
         (self.ballot, self.relay_ballot, self.vector_ballot, self.chosen) = (0, 0, 0, None);
         self.tried_origins = None;
-        self.prepares.fill(None);
+        self.prepare_ballots = [0; _];
         self.prepared.clear();
-        self.statuses.iter_mut().chain(self.relays.as_flattened_mut()).for_each(StoredStatus::clear);
+        self.statuses.clear();
     }
 
+    #[inline]
     pub fn store_message(&mut self, sender: usize, body: &Body) {
         match *body {
-            Body::Prepare(ballot, value) if self.prepares[sender].as_ref().is_none_or(|stored| stored.0 < ballot) => {
-                self.prepares[sender] = Some((ballot, value));
+            Body::Prepare(ballot, ref value) if self.prepare_ballots[sender] < ballot => {
+                (self.prepare_ballots[sender], self.prepares[sender]) = (ballot, *value);
             }
-            Body::Status(ballot, status) => self.statuses[sender].store_status(ballot, Some(status)),
-            Body::Relay { ballot, origin, status } => self.relays[sender][origin].store_status(ballot, status),
+            Body::Status(ballot, status) => self.statuses.store_status(sender, sender, ballot, Some(status)),
+            Body::Relay { ballot, origin, status } if origin != sender => {
+                self.statuses.store_status(origin, sender, ballot, status);
+            }
             _ => {}
         }
     }
 
     /// True if a status of `ballot` is stored.
     pub fn has_status(&self, ballot: Ballot) -> bool {
-        self.statuses.iter().any(|stored| stored.ballot == ballot)
+        !self.statuses.get_origins(ballot).is_empty()
+    }
+
+    /// The last `PREPARE` of `replica` in a recovery ballot.
+    #[inline]
+    pub fn find_prepare(&self, replica: usize) -> Option<(Ballot, &Value)> {
+        Some((self.prepare_ballots[replica], &self.prepares[replica])).filter(|&(ballot, _)| ballot > 0)
+    }
+
+    /// The replicas that have prepared in the current ballot.
+    #[inline]
+    fn get_preparers(&self) -> ReplicaSet {
+        ReplicaSet::from_predicate(|replica| self.ballot > 0 && self.prepare_ballots[replica] == self.ballot)
     }
 
     /// Returns a value that `count_min` replicas prepared in the current ballot.
+    #[inline]
     pub fn find_prepared_value(&self, count_min: usize) -> Option<&Value> {
-        let prepares =
-            self.prepares.each_ref().map(|prepare| prepare.as_ref().filter(|prepare| prepare.0 == self.ballot));
-        let has_enough = prepares.iter().flatten().count() >= count_min;
-        has_enough.then(|| find_matching(&prepares, count_min).map(|(_, value)| value))?
+        let preparers = self.get_preparers();
+        if preparers.len() < count_min {
+            return None;
+        }
+        let prepares: [_; REPLICA_COUNT] = std::array::from_fn(|i| preparers.contains(i).then(|| &self.prepares[i]));
+        find_matching(&prepares, count_min).copied()
     }
 
     /// Rule R.
     fn send_relays(&mut self, context: &Context, has_timed_out: bool, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
-        let senders = ReplicaSet::from_predicate(|sender| self.statuses[sender].ballot == self.ballot);
-        if !is_round_complete(senders, context, has_timed_out) {
+        if !is_round_complete(self.statuses.get_origins(self.ballot), context, has_timed_out) {
             return false;
         }
         self.relay_ballot = self.ballot;
         for origin in context.get_peers().iter() {
-            let status = self.statuses[origin].find_status(self.ballot);
-            self.relays[context.index][origin].store_status(self.ballot, status);
+            self.statuses.store_own_relay(origin, context.index, self.ballot);
+            let status = self.statuses.find_status(origin, origin, self.ballot);
             send(context.get_peers().remove_replica(origin), Body::Relay { ballot: self.ballot, origin, status });
         }
         true
@@ -140,19 +130,17 @@ impl Recovery {
     /// The first half of rule V.
     fn build_vector(&self, context: &Context, has_timed_out: bool) -> Option<[Option<Status<'_>>; REPLICA_COUNT]> {
         let index = context.index;
-        let relay_senders = ReplicaSet::from_predicate(|sender| {
-            get_third_parties(index, sender).all(|origin| self.relays[sender][origin].ballot == self.ballot)
-        });
+        let relay_senders = self.statuses.get_relay_senders(index, self.ballot);
         is_round_complete(relay_senders, context, has_timed_out).then(|| {
             std::array::from_fn(|origin| {
                 if origin == index {
-                    return self.statuses[index].find_status(self.ballot);
+                    return self.statuses.find_status(origin, origin, self.ballot);
                 }
                 let copies: [_; REPLICA_COUNT] = std::array::from_fn(|sender| {
                     let is_counted = sender != origin && relay_senders.contains(sender);
-                    self.relays[sender][origin].find_status(self.ballot).filter(|_| is_counted)
+                    self.statuses.find_location(origin, sender, self.ballot).filter(|_| is_counted)
                 });
-                find_matching(&copies, 2).copied()
+                find_matching(&copies, 2).map(|&location| self.statuses.get_status(location))
             })
         })
     }
@@ -177,11 +165,11 @@ impl Recovery {
     /// The status that `origin` sent to replica `index`, unless a relay contradicts it and the other has not arrived or
     /// does so too. A contradiction takes a faulty replica, so the others are correct and their relays will arrive.
     fn find_undisputed_status(&self, index: usize, origin: usize) -> Option<Status<'_>> {
-        let status = self.statuses[origin].find_status(self.ballot)?;
-        let relays = get_third_parties(index, origin).map(|sender| &self.relays[sender][origin]);
-        let mut relays = relays.filter(|relay| relay.ballot == self.ballot && origin != index).peekable();
-        let is_undisputed = relays.peek().is_none()
-            || relays.any(|relay| relay.find_status(self.ballot).is_none_or(|copy| copy == status));
+        let find_copy = |sender| self.statuses.find_status(origin, sender, self.ballot);
+        let has_relayed = |&sender: &usize| origin != index && self.statuses.has_report(origin, sender, self.ballot);
+        let (status, mut senders) = (find_copy(origin)?, get_third_parties(index, origin).filter(has_relayed).peekable());
+        let is_undisputed =
+            senders.peek().is_none() || senders.any(|sender| find_copy(sender).is_none_or(|copy| copy == status));
         is_undisputed.then_some(status)
     }
 
@@ -206,21 +194,21 @@ impl Recovery {
     ) -> bool {
         let Some(value) = self.chosen.take_if(|value| frames.find_input(value).is_some()) else { return false };
         if self.prepared.record_prepare(self.ballot, &value) {
-            self.prepares[context.index] = Some((self.ballot, value));
+            (self.prepare_ballots[context.index], self.prepares[context.index]) = (self.ballot, value);
             send(context.get_peers(), Body::Prepare(self.ballot, value));
         }
         true
     }
 
     pub fn resend_votes(&self, index: usize, recipient: usize, frames: &FrameTable, send: &mut impl FnMut(Body)) {
-        if let Some(status) = self.statuses[index].find_status(self.ballot) {
+        if let Some(status) = self.statuses.find_status(index, index, self.ballot) {
             send(Body::Status(self.ballot, status));
         }
         for origin in get_third_parties(index, recipient).filter(|_| self.relay_ballot > 0) {
-            let status = self.relays[index][origin].find_status(self.relay_ballot);
+            let status = self.statuses.find_status(origin, index, self.relay_ballot);
             send(Body::Relay { ballot: self.relay_ballot, origin, status });
         }
-        if let Some((ballot, value)) = self.prepares[index] {
+        if let Some((ballot, &value)) = self.find_prepare(index) {
             send(Body::Prepare(ballot, value));
         }
         for source in 0..SOURCE_COUNT_MAX {
@@ -240,7 +228,7 @@ impl Recovery {
 fn is_round_complete(senders: ReplicaSet, context: &Context, has_timed_out: bool) -> bool {
     let participants = if context.voters.has_quorum() { context.voters } else { ReplicaSet::ALL };
     let awaited = participants.remove_replicas(context.suspects).remove_replicas(senders);
-    senders.len() >= REPLICA_COUNT - 1 && (awaited.is_empty() || has_timed_out)
+    senders.has_quorum() && (awaited.is_empty() || has_timed_out)
 }
 
 impl Slot {
@@ -300,7 +288,7 @@ impl Slot {
             Status::from_trusted_bytes(&pool.status_buffer)
         });
         (recovery.ballot, recovery.chosen, recovery.tried_origins) = (ballot, None, None);
-        recovery.statuses[context.index].store_status(ballot, Some(status));
+        recovery.statuses.store_status(context.index, context.index, ballot, Some(status));
         send(context.get_peers(), Body::Status(ballot, status));
         true
     }

@@ -16,6 +16,7 @@ pub enum DecodeError {
 
 impl DecodeError {
     /// Returns an error that names the field unless `is_valid`.
+    #[inline]
     pub fn check_field(is_valid: bool, name: &'static str, value: impl TryInto<u64>) -> Result<(), Self> {
         if is_valid { Ok(()) } else { Err(Self::InvalidField { name, value: value.try_into().unwrap_or(u64::MAX) }) }
     }
@@ -89,6 +90,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Fails if bytes remain.
+    #[inline]
     pub fn check_end(&self) -> Result<(), DecodeError> {
         DecodeError::check_field(self.0.is_empty(), "trailing_size", self.0.len())
     }

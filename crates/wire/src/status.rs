@@ -9,6 +9,8 @@ const CONTENT_COUNT_MAX: usize = 4;
 const ENTRY_COUNT_MAX: usize = FIELD_COUNT * CONTENT_COUNT_MAX;
 pub const STATUS_SIZE_MAX: usize = 2 + 8 + 2 * Value::ENCODED_SIZE_MAX + ENTRY_COUNT_MAX * (1 + Digest::SIZE + 8);
 
+type Commit = (Ballot, Value);
+
 /// One part of a [`Value`], with its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Field {
@@ -40,6 +42,10 @@ impl PreparedTable {
     #[must_use]
     pub fn record_prepare(&mut self, ballot: Ballot, value: &Value) -> bool {
         let fields = Field::split_value(value);
+        if self.0.is_empty() {
+            self.0.extend(fields.map(|field| (field, ballot)));
+            return true;
+        }
         let new_count = fields.iter().filter(|field| self.find_ballot(field).is_none()).count();
         if new_count > self.0.remaining_capacity() {
             return false;
@@ -67,7 +73,7 @@ impl PreparedTable {
 pub struct History {
     /// The value prepared in ballot 0.
     pub observation: Value,
-    pub commit: Option<(Ballot, Value)>,
+    pub commit: Option<Commit>,
     pub prepared: PreparedTable,
 }
 
@@ -95,24 +101,27 @@ impl History {
         }
     }
 
-    /// Overwrites `self`, which is too large to return cheaply. Returns false for an unknown status.
-    #[inline]
-    fn decode_from(&mut self, bytes: &[u8]) -> Result<bool, DecodeError> {
-        let reader = &mut Reader::new(bytes);
-        let form = reader.read_index("status_form", 3)?;
-        if form == 0 {
-            return reader.check_end().map(|()| false);
-        }
-        self.observation = Value::decode(reader)?;
-        self.commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
-        self.prepared.clear();
-        for _ in 0..reader.read_index("prepared_count", ENTRY_COUNT_MAX + 1)? {
-            let index = reader.read_index("field", FIELD_COUNT)? as u8;
-            let field = Field { index, content: Digest(reader.read_array()?) };
-            self.prepared.0.push((field, reader.read_number("ballot")?));
-        }
-        reader.check_end().map(|()| true)
+}
+
+/// Decodes a status, and passes each entry of its [`PreparedTable`] to `consume_entry`. Returns the observation and the
+/// commit, or `None` for an unknown status. Inlined into a caller that only validates, it copies nothing.
+#[inline(always)]
+fn decode_status(
+    bytes: &[u8],
+    mut consume_entry: impl FnMut(Field, Ballot),
+) -> Result<Option<(Value, Option<Commit>)>, DecodeError> {
+    let reader = &mut Reader::new(bytes);
+    let form = reader.read_index("status_form", 3)?;
+    if form == 0 {
+        return reader.check_end().map(|()| None);
     }
+    let observation = Value::decode(reader)?;
+    let commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
+    for _ in 0..reader.read_index("prepared_count", ENTRY_COUNT_MAX + 1)? {
+        let index = reader.read_index("field", FIELD_COUNT)? as u8;
+        consume_entry(Field { index, content: Digest(reader.read_array()?) }, reader.read_number("ballot")?);
+    }
+    reader.check_end().map(|()| Some((observation, commit)))
 }
 
 /// An encoded [`History`], or "unknown" after a restart. Replicas store, relay and compare it as bytes.
@@ -123,7 +132,7 @@ impl<'a> Status<'a> {
     pub const UNKNOWN: Self = Self(&[0]);
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        History::default().decode_from(bytes).map(|_| Self(bytes))
+        decode_status(bytes, |_, _| {}).map(|_| Self(bytes))
     }
 
     /// Wraps bytes that came from [`Self::as_bytes`] or [`History::encode`].
@@ -135,9 +144,11 @@ impl<'a> Status<'a> {
         self.0
     }
 
-    /// Returns false for an unknown status.
+    /// Overwrites `history`, which is too large to return cheaply. Returns false for an unknown status.
     pub fn decode_into(self, history: &mut History) -> bool {
-        history.decode_from(self.0) == Ok(true)
+        history.prepared.clear();
+        let result = decode_status(self.0, |field, ballot| history.prepared.0.push((field, ballot)));
+        result.ok().flatten().map(|votes| (history.observation, history.commit) = votes).is_some()
     }
 
     pub fn decode_history(self) -> Option<History> {
