@@ -5,7 +5,7 @@
 
 use crate::Slot;
 use crate::choice::merge_observations;
-use crate::quorum::filter_matching;
+use crate::quorum::filter_repeated;
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Digest, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
 
@@ -72,12 +72,16 @@ fn select_alternatives(
         return;
     }
     let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {
-        let (own, frames) = (observation.frames[source], observations.clone().map(|value| value.frames[source]));
-        if frames.clone().filter(|frame| *frame != own).count() < 2 {
+        let own = observation.frames[source];
+        let frames: ArrayVec<_, REPLICA_COUNT> = observations.clone().map(|value| value.frames[source]).collect();
+        if frames.iter().filter(|&&frame| frame != own).count() < 2 {
             return [own].into_iter().collect();
         }
         let mut options = ArrayVec::new();
-        for frame in [expected.frames[source], own, Digest::ABSENT].into_iter().chain(filter_matching(frames, 2)) {
+        for frame in [expected.frames[source], own, Digest::ABSENT]
+            .into_iter()
+            .chain(filter_repeated(&frames, |frame| frame).copied())
+        {
             if !options.contains(&frame) {
                 options.push(frame);
             }

@@ -1,6 +1,7 @@
 //! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
 
-use crate::quorum::filter_matching;
+use crate::quorum::filter_repeated;
+use arrayvec::ArrayVec;
 use quorumloop_wire::{Ballot, Digest, History, Period, REPLICA_COUNT, ReplicaSet, Status, Value};
 
 type StatusVector<'a> = [Option<Status<'a>>; REPLICA_COUNT];
@@ -31,13 +32,16 @@ pub fn choose_value(vector: &StatusVector, previous_period: Period, voters: Repl
 }
 
 /// Keeps only what 2 observations share, so that a correct replica vouches for every field.
-pub fn merge_observations<'a>(observations: impl Iterator<Item = &'a Value> + Clone, previous_period: Period) -> Value {
-    let Some(period) = filter_matching(observations.clone().map(|value| value.period), 2).max() else {
+pub fn merge_observations<'a>(observations: impl Iterator<Item = &'a Value>, previous_period: Period) -> Value {
+    let mut observations: ArrayVec<_, REPLICA_COUNT> = observations.collect();
+    let Some(&period) = filter_repeated(&observations, |value| &value.period).max() else {
         return Value::create_empty(previous_period + 1);
     };
+    observations.retain(|value| value.period == period);
     let frames = std::array::from_fn(|source| {
-        let frames = observations.clone().filter(|value| value.period == period).map(|value| &value.frames[source]);
-        filter_matching(frames.filter(|frame| !frame.is_absent()), 2).min().copied().unwrap_or(Digest::ABSENT)
+        let shared = filter_repeated(&observations, |value| &value.frames[source]);
+        let select_lower = |first, second| if first == second { first } else { std::cmp::min(first, second) };
+        shared.filter(|frame| !frame.is_absent()).reduce(select_lower).copied().unwrap_or(Digest::ABSENT)
     });
     Value { period, frames }
 }

@@ -1,12 +1,15 @@
 //! Counting matching votes.
 
-/// Returns the items that occur at least `count_min` times, each as often as it occurs.
+/// Returns the key of each item that shares it with a later one.
 #[inline]
-pub fn filter_matching<T: PartialEq>(
-    items: impl Iterator<Item = T> + Clone,
-    count_min: usize,
-) -> impl Iterator<Item = T> {
-    items.clone().filter(move |item| items.clone().filter(|other| other == item).count() >= count_min)
+pub fn filter_repeated<'a, T, K: PartialEq + 'a>(
+    items: &'a [T],
+    get_key: impl Fn(&'a T) -> &'a K,
+) -> impl Iterator<Item = &'a K> {
+    (1..items.len()).filter_map(move |index| {
+        let key = get_key(&items[index - 1]);
+        items[index..].iter().any(|later| get_key(later) == key).then_some(key)
+    })
 }
 
 /// Returns the first entry that occurs at least `count_min` times.

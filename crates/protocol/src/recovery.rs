@@ -167,7 +167,8 @@ impl Recovery {
     fn find_undisputed_status(&self, index: usize, origin: usize) -> Option<Status<'_>> {
         let find_copy = |sender| self.statuses.find_status(origin, sender, self.ballot);
         let has_relayed = |&sender: &usize| origin != index && self.statuses.has_report(origin, sender, self.ballot);
-        let (status, mut senders) = (find_copy(origin)?, get_third_parties(index, origin).filter(has_relayed).peekable());
+        let (status, mut senders) =
+            (find_copy(origin)?, get_third_parties(index, origin).filter(has_relayed).peekable());
         let is_undisputed =
             senders.peek().is_none() || senders.any(|sender| find_copy(sender).is_none_or(|copy| copy == status));
         is_undisputed.then_some(status)

@@ -51,9 +51,16 @@ impl Slot {
     }
 
     /// Expands the short observations that name a local value or this replica's observation. Once it has observed, any
-    /// other contests the slot. Returns true if something changed.
+    /// other contests the slot.
     #[inline]
-    pub(crate) fn expand_short_observations(&mut self, context: &Context) -> bool {
+    pub(crate) fn expand_short_observations(&mut self, context: &Context) {
+        if !self.pending_votes.observers.is_empty() {
+            self.expand_pending_observations(context);
+        }
+    }
+
+    #[inline(never)]
+    fn expand_pending_observations(&mut self, context: &Context) {
         let (observers, differing_observers) = (self.pending_votes.observers, self.pending_votes.differing_observers);
         for sender in observers.iter() {
             let short = self.pending_votes.values[sender];
@@ -68,6 +75,5 @@ impl Slot {
                 self.is_contested = true;
             }
         }
-        (observers, differing_observers) != (self.pending_votes.observers, self.pending_votes.differing_observers)
     }
 }

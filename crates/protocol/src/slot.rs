@@ -5,9 +5,9 @@ use crate::readings::ObservationForm;
 use crate::recovery::{Recovery, RecoveryPool};
 use crate::short_votes::PendingVotes;
 use crate::unanimous::UnanimousVotes;
-use crate::votes::{Tallies, ValueId, Votes, count_votes};
+use crate::votes::{Tallies, ValueId, Votes};
 use crate::{FRAME_PERIODS, FrameLayout, LocalFrames, Timing};
-use quorumloop_wire::{Ballot, Body, Digest, Input, Period, ReplicaSet, Time, Value};
+use quorumloop_wire::{Ballot, Body, Digest, Input, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
 
 /// The state of the replica that a slot's rules read.
 #[derive(Clone, Copy)]
@@ -315,7 +315,7 @@ impl Slot {
     /// readings of each slot, it would always decide too late to observe in the next.
     #[inline]
     fn send_readings(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
-        if !self.is_contested {
+        if !self.is_contested || self.observation_form.digest_recipients.is_empty() {
             return false;
         }
         let Tallies { observations, decision, .. } = &self.votes.tallies;
@@ -388,9 +388,9 @@ impl Slot {
     /// Two peers have announced the decision, so every correct replica can learn it without this one.
     #[inline]
     pub(crate) fn is_settled(&self, index: usize) -> bool {
-        let mut peer_decisions = self.votes.tallies.decisions;
-        peer_decisions[index] = None;
-        peer_decisions.into_iter().flatten().any(|id| count_votes(&peer_decisions, id) >= 2)
+        let [first, second, third] =
+            [1, 2, 3].map(|offset| self.votes.tallies.decisions[(index + offset) % REPLICA_COUNT]);
+        (first.is_some() && (first == second || first == third)) || (second.is_some() && second == third)
     }
 
     /// True if no timer can enable a rule of this decided slot.

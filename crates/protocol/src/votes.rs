@@ -4,10 +4,23 @@
 //! Quorums are counted as votes arrive, which leaves the rules nothing to compare.
 
 use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet, Value};
+use std::num::NonZeroU8;
 
-/// An index into the values of one [`Votes`].
+/// One more than an index into the values of one [`Votes`], so that an optional vote takes one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ValueId(u8);
+pub struct ValueId(NonZeroU8);
+
+impl ValueId {
+    #[inline]
+    fn from_index(index: usize) -> Self {
+        Self(NonZeroU8::MIN.saturating_add(index as u8))
+    }
+
+    #[inline]
+    fn get_index(self) -> usize {
+        usize::from(self.0.get()) - 1
+    }
+}
 
 type Tally = [Option<ValueId>; REPLICA_COUNT];
 
@@ -55,7 +68,7 @@ fn has_other_vote(tally: &Tally, id: ValueId) -> bool {
 impl Votes {
     #[inline]
     pub fn get_value(&self, id: ValueId) -> &Value {
-        &self.values[usize::from(id.0)]
+        &self.values[id.get_index()]
     }
 
     #[inline]
@@ -89,11 +102,11 @@ impl Votes {
     pub fn intern_value(&mut self, value: &Value) -> ValueId {
         let count = usize::from(self.tallies.value_count);
         if let Some(index) = self.values[..count].iter().position(|stored| stored == value) {
-            return ValueId(index as u8);
+            return ValueId::from_index(index);
         }
-        let id = if count < VALUE_COUNT_MAX { ValueId(count as u8) } else { self.find_unused_id() };
-        self.tallies.value_count = self.tallies.value_count.max(id.0 + 1);
-        self.values[usize::from(id.0)] = *value;
+        let id = if count < VALUE_COUNT_MAX { ValueId::from_index(count) } else { self.find_unused_id() };
+        self.tallies.value_count = self.tallies.value_count.max(id.0.get());
+        self.values[id.get_index()] = *value;
         id
     }
 
@@ -101,7 +114,7 @@ impl Votes {
     fn find_unused_id(&self) -> ValueId {
         let Tallies { observations, commits, decisions, decided, decision, .. } = self.tallies;
         let used = [observations, commits, decisions, [decided, decision, None, None]];
-        let mut ids = (0..VALUE_COUNT_MAX as u8).map(ValueId);
+        let mut ids = (0..VALUE_COUNT_MAX).map(ValueId::from_index);
         ids.find(|&id| !used.as_flattened().contains(&Some(id))).expect("there are more values than votes")
     }
 

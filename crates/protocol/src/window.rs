@@ -1,6 +1,6 @@
 //! The slots for which a replica stores votes: the last decided one, the open one and those after it.
 
-use crate::{Context, FrameLayout, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
+use crate::{FrameLayout, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
 use quorumloop_wire::{Body, CheckpointId, Message, Period, SlotIndex};
 use std::collections::VecDeque;
 
@@ -68,13 +68,6 @@ impl Window {
             Body::Prepare(1.., _) | Body::Relay { .. } => {}
             body => slot.store_message(sender, body, &mut self.recovery_pool),
         }
-    }
-
-    /// Returns true if that changed the open slot or the last decided one.
-    #[inline]
-    pub fn expand_short_observations(&mut self, context: &Context) -> bool {
-        self.previous.as_mut().is_some_and(|slot| slot.expand_short_observations(context))
-            || self.slots[0].expand_short_observations(context)
     }
 
     fn extend_slots(&mut self, slot_count: usize) {

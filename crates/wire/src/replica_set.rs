@@ -57,7 +57,8 @@ impl ReplicaSet {
 
     #[inline]
     pub fn len(self) -> usize {
-        self.0.count_ones() as usize
+        // The size of set `i` is digit `i` from the right. Baseline x86-64 has no instruction for `count_ones`.
+        (0x4332_3221_3221_2110_u64 >> (4 * self.0) & 0xf) as usize
     }
 
     /// True for 3 or 4 replicas. Any two such sets share a correct one.

@@ -100,7 +100,6 @@ impl History {
             output.extend(ballot.to_le_bytes());
         }
     }
-
 }
 
 /// Decodes a status, and passes each entry of its [`PreparedTable`] to `consume_entry`. Returns the observation and the

@@ -16,6 +16,7 @@ use crate::transfer::Transfer;
 use crate::window::Window;
 use crate::{
     Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
+    Slot,
 };
 use fast_path::FastPath;
 use quorumloop_wire::{
@@ -284,7 +285,9 @@ impl Replica {
         if self.fast_path.is_active {
             self.apply_fast_rules(effects);
         }
-        while !self.fast_path.is_active && self.advance_agreement(effects) {}
+        while !self.fast_path.is_active && self.advance_agreement(effects) {
+            self.log_decision();
+        }
     }
 
     /// False while execution lags, so that an overloaded loop skips periods instead of queueing them.
@@ -293,7 +296,7 @@ impl Replica {
         self.window.head.slot - self.executor.position.slot < 2
     }
 
-    /// Decides the open slot, or applies one other rule. Returns false if none is enabled.
+    /// Applies rules until the open slot is decided or none is enabled. Returns true in the first case.
     #[inline(never)]
     fn advance_agreement(&mut self, effects: &mut impl Effects) -> bool {
         let (voters, head) = (self.get_voters(), self.window.head);
@@ -312,30 +315,32 @@ impl Replica {
             can_propose: self.can_propose(),
             local_frames: &self.local_frames,
         };
-        if self.window.expand_short_observations(&context) {
-            return true;
-        }
-        let is_decided = match self.settings.mode {
-            ExecutionMode::Unreplicated => self.window.slots[0].decide_local_value(&context),
-            _ if execution_lag < Log::CAPACITY => self.window.slots[0].decide_value(&context),
-            _ => false,
+        let is_unreplicated = self.is_unreplicated();
+        let decide_value = |slot: &mut Slot| {
+            slot.expand_short_observations(&context);
+            if is_unreplicated {
+                return slot.decide_local_value(&context);
+            }
+            execution_lag < Log::CAPACITY && slot.decide_value(&context)
         };
-        if is_decided {
-            self.log_decision();
-            return true;
-        }
-        if self.settings.mode == ExecutionMode::Unreplicated {
-            return false;
-        }
         let Window { previous, slots, recovery_pool, .. } = &mut self.window;
-        let (loop_id, epoch, milestones) = (self.loop_id, head.epoch, &mut self.milestones);
-        let (retransmission, clock) = (&mut self.retransmission, self.clock);
+        let (open_slot, loop_id, epoch) = (&mut *slots[0], self.loop_id, head.epoch);
+        previous.iter_mut().for_each(|slot| slot.expand_short_observations(&context));
+        let mut is_decided = decide_value(open_slot);
+        if is_decided || is_unreplicated {
+            return is_decided;
+        }
         let mut send = |slot, recipients, body: Body| {
             effects.send_message(recipients, &Message { loop_id, voters, epoch, slot, body });
         };
-        previous.as_mut().is_some_and(|slot| {
-            slot.apply_next_rule(&context, recovery_pool, &mut |recipients, body| send(head.slot, recipients, body))
-        }) || slots[0].apply_next_rule(&context, recovery_pool, &mut |recipients, body| {
+        // No rule of one slot enables a rule of the other.
+        if let Some(slot) = previous {
+            while slot.apply_next_rule(&context, recovery_pool, &mut |peers, body| send(head.slot, peers, body)) {
+                slot.expand_short_observations(&context);
+            }
+        }
+        let (milestones, retransmission, clock) = (&mut self.milestones, &mut self.retransmission, self.clock);
+        let mut send_vote = |recipients, body: Body| {
             match body {
                 Body::Observation(_) | Body::Prepare(0, _) | Body::ShortObservation(_)
                     if milestones.observed_at == 0 =>
@@ -348,9 +353,14 @@ impl Replica {
             }
             retransmission.note_vote(clock);
             send(head.slot + 1, recipients, body);
-        })
+        };
+        while !is_decided && open_slot.apply_next_rule(&context, recovery_pool, &mut send_vote) {
+            is_decided = decide_value(open_slot);
+        }
+        is_decided
     }
 
+    #[inline(never)]
     fn log_decision(&mut self) {
         // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
         let is_late = !self.settings.timing.is_proposal_timely(self.period, self.clock.now);
