@@ -42,13 +42,15 @@ impl Membership {
         self.fence_at = self.timing.get_tick(fence) + self.timing.period_ns / 2 - clock.get_offset();
     }
 
+    /// Returns true if the voters or the report of `peer` changed.
     #[inline]
-    pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) {
-        self.reported_voters[peer] = voters;
+    pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) -> bool {
+        let before = (std::mem::replace(&mut self.reported_voters[peer], voters), self.peer_voters);
         if voters.contains(peer) {
             self.voting_until[peer] = clock.monotonic + STALL_PERIODS * self.timing.period_ns;
             self.peer_voters = self.peer_voters.add_replica(peer);
         }
+        before != (voters, self.peer_voters)
     }
 
     pub fn expire_voters(&mut self, clock: Clock) {

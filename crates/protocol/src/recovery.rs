@@ -85,6 +85,19 @@ impl Recovery {
         }
     }
 
+    /// False if `body`, a stored `STATUS` or `RELAY`, cannot have enabled S, R or V.
+    #[inline]
+    pub fn may_enable_rule(&self, body: &Body) -> bool {
+        self.tried_origins.is_some()
+            || match *body {
+                Body::Status(ballot, _) if ballot > self.ballot => true,
+                Body::Status(..) => {
+                    self.relay_ballot != self.ballot && self.statuses.get_origins(self.ballot).has_quorum()
+                }
+                _ => self.relay_ballot == self.ballot && self.vector_ballot != self.ballot,
+            }
+    }
+
     /// True if a status of `ballot` is stored.
     pub fn has_status(&self, ballot: Ballot) -> bool {
         !self.statuses.get_origins(ballot).is_empty()

@@ -142,6 +142,23 @@ impl Slot {
         }
     }
 
+    /// False if `body`, which has just been stored in a slot that was already contested, cannot have enabled a rule of
+    /// replica `index`. Of the 3 messages of a round, usually only one does.
+    #[inline]
+    pub(crate) fn may_enable_rule(&self, index: usize, body: &Body) -> bool {
+        let Tallies { decided, decision, .. } = &self.votes.tallies;
+        match body {
+            Body::Contested => false,
+            Body::Commit(..) => decided.is_some() && decision.is_none(),
+            Body::Decided(_) => decision.is_none() || self.is_settled(index),
+            Body::Prepare(1.., _) => self.votes.accepts_commit(index, self.get_ballot()),
+            Body::Status(..) | Body::Relay { .. } => {
+                self.recovery.as_ref().is_some_and(|recovery| recovery.may_enable_rule(body))
+            }
+            _ => true,
+        }
+    }
+
     /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`.
     pub(crate) fn restore_votes(&mut self, votes: UnanimousVotes, value: &Value, input: &Input, other_value: &Value) {
         self.frames.store_hashed_input(value, input);

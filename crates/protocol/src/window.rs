@@ -57,17 +57,21 @@ impl Window {
         if is_stored { Ok(distance as usize) } else { Err(Rejection::OutOfRange) }
     }
 
-    /// `distance` is from [`Self::get_distance`].
-    pub fn store_message(&mut self, sender: usize, distance: usize, body: &Body) {
+    /// `distance` is from [`Self::get_distance`]. Returns false if that has enabled no rule of replica `index`.
+    #[inline]
+    pub fn store_message(&mut self, index: usize, sender: usize, distance: usize, body: &Body) -> bool {
         self.extend_slots(distance);
         let slot = if distance == 0 { self.previous.as_mut() } else { self.slots.get_mut(distance - 1) };
-        let Some(slot) = slot else { return };
-        match body {
-            body if distance < RECOVERY_SLOT_COUNT => slot.store_message(sender, body, &mut self.recovery_pool),
-            Body::Status(..) => slot.store_message(sender, &Body::Contested, &mut self.recovery_pool),
-            Body::Prepare(1.., _) | Body::Relay { .. } => {}
-            body => slot.store_message(sender, body, &mut self.recovery_pool),
-        }
+        let Some(slot) = slot else { return false };
+        let body = match body {
+            body if distance < RECOVERY_SLOT_COUNT => body,
+            Body::Status(..) => &Body::Contested,
+            Body::Prepare(1.., _) | Body::Relay { .. } => return false,
+            body => body,
+        };
+        let was_contested = slot.is_contested;
+        slot.store_message(sender, body, &mut self.recovery_pool);
+        distance <= 1 && (!was_contested || slot.may_enable_rule(index, body))
     }
 
     fn extend_slots(&mut self, slot_count: usize) {

@@ -85,7 +85,7 @@ pub struct Replica {
     has_new_background_work: bool,
     /// A rule of agreement may be enabled. A finished step alone enables none.
     needs_agreement: bool,
-    /// A finished step may yield an output.
+    /// A finished step may yield an output, or a prepare a candidate.
     needs_execution: bool,
     speculates_widely: bool,
     sends_short_votes: bool,
@@ -202,8 +202,8 @@ impl Replica {
     /// `sender` must be an authenticated peer.
     #[inline(always)]
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        self.needs_agreement |= !self.fast_path.is_active;
-        self.membership.store_report(sender, message.voters, self.clock);
+        let is_report_new = self.membership.store_report(sender, message.voters, self.clock);
+        self.needs_agreement |= is_report_new && !self.fast_path.is_active;
         let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
         let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {
             !is_unanimous && self.window.is_contested(message.slot)
@@ -243,7 +243,8 @@ impl Replica {
         }
         let distance = self.window.get_distance(message)?;
         self.leave_fast_path();
-        self.window.store_message(sender, distance, &message.body);
+        self.needs_agreement |= self.window.store_message(self.index, sender, distance, &message.body);
+        self.needs_execution |= self.window.get_open_slot().has_new_prepare;
         Ok(())
     }
 
