@@ -154,6 +154,10 @@ impl<S: Service> ScheduledWorker<S> {
             return Ok(());
         }
         let mut wake_at = request_overdue_work(pool, now);
+        context
+            .assignment
+            .usual_lanes
+            .sort_unstable_by_key(|&index| (pool.lanes[index].is_demoted.load(Relaxed), index));
         for position in 0..pool.lanes.len() {
             let LaneAssignment { usual_lanes, other_lanes, .. } = &context.assignment;
             let lane_index =

@@ -33,10 +33,11 @@ impl Slot {
             return true;
         }
         let has_passed = |hop_count| context.now >= context.timing.get_hop_time(context.period, hop_count);
-        // A replica that missed the first round has stalled, and its peers may have too. Ballot 0 is then the faster
-        // way, unless one of them has abandoned it.
+        // A replica that observed late or missed the first round has stalled or is overloaded, and its peers may be too.
+        // Ballot 0 is then the faster and much cheaper way, unless one of them has abandoned it.
+        let is_late = self.sent_observation.is_late || has_passed(START_HOP_COUNT + 1);
         let has_peer_started = || self.recovery.as_ref().is_some_and(|recovery| recovery.has_status(context.period));
-        has_passed(START_HOP_COUNT) && (!has_passed(START_HOP_COUNT + 1) || has_peer_started())
+        has_passed(START_HOP_COUNT) && (!is_late || has_peer_started())
     }
 
     /// Always true if the 3 correct replicas observe one value, so a faulty replica alone cannot end ballot 0.

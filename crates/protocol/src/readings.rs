@@ -6,15 +6,17 @@
 use crate::Slot;
 use quorumloop_wire::{Body, Input, REPLICA_COUNT, ReplicaSet, ShortValue, Value};
 
-/// The form in which a replica sent its observation.
+/// How a replica sent its observation.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ObservationForm {
+pub struct SentObservation {
     /// The peers that did not get the readings.
     pub digest_recipients: ReplicaSet,
     pub is_short: bool,
+    /// See [`Timing::is_observation_late`](crate::Timing::is_observation_late).
+    pub is_late: bool,
 }
 
-impl ObservationForm {
+impl SentObservation {
     /// Sends the readings of `value` to `readings_recipients`, and the shortest form to the other `peers`.
     #[inline]
     pub fn send_observation<'a>(
@@ -30,12 +32,12 @@ impl ObservationForm {
             send(peers.remove_replicas(digest_recipients), Body::Observation(get_input()));
         } else if let Some(&short_value) = find_short_value() {
             send(peers, Body::ShortObservation(short_value));
-            return Self { digest_recipients, is_short: true };
+            return Self { digest_recipients, is_short: true, is_late: false };
         }
         if !digest_recipients.is_empty() {
             send(digest_recipients, Body::Prepare(0, *value));
         }
-        Self { digest_recipients, is_short: false }
+        Self { digest_recipients, is_short: false, is_late: false }
     }
 }
 

@@ -41,10 +41,11 @@ impl Retransmission {
     }
 
     /// While this replica still casts votes, nothing that it needs has been lost. Under load, a `FETCH` for a slot
-    /// that is merely slow would only add load.
+    /// that is merely slow would only add load. Nodes that need a sensor delay take about as long for a round.
     #[inline]
     pub fn note_vote(&mut self, clock: Clock) {
-        self.fetch_at = self.fetch_at.max(clock.monotonic + 3 * self.timing.delay_bound_ns / 2);
+        let delay = 3 * self.timing.delay_bound_ns / 2 + self.timing.sensor_delay_ns;
+        self.fetch_at = self.fetch_at.max(clock.monotonic + delay);
     }
 
     /// Returns true if a `FETCH` must be sent now.

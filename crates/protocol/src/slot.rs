@@ -1,7 +1,7 @@
 //! Agreement on one slot: stored votes and the rules of ballot 0 (D, K, O, C).
 
 use crate::frames::FrameTable;
-use crate::readings::ObservationForm;
+use crate::readings::SentObservation;
 use crate::recovery::{Recovery, RecoveryPool};
 use crate::short_votes::PendingVotes;
 use crate::unanimous::UnanimousVotes;
@@ -60,7 +60,7 @@ pub struct Slot {
     /// A prepare was stored since the candidates were last selected.
     pub(crate) has_new_prepare: bool,
     is_empty: bool,
-    observation_form: ObservationForm,
+    pub(crate) sent_observation: SentObservation,
     pub(crate) pending_votes: PendingVotes,
     pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
@@ -76,7 +76,7 @@ impl Slot {
             has_sent_contested: false,
             has_new_prepare: false,
             is_empty: true,
-            observation_form: ObservationForm::default(),
+            sent_observation: SentObservation::default(),
             pending_votes: PendingVotes::default(),
             votes: Votes::default(),
             frames: FrameTable::new(layout),
@@ -86,7 +86,7 @@ impl Slot {
     #[inline]
     pub(crate) fn clear(&mut self, pool: &mut RecoveryPool) {
         (self.is_contested, self.has_sent_contested, self.has_new_prepare, self.is_empty) = (false, false, false, true);
-        (self.votes.tallies, self.observation_form) = Default::default();
+        (self.votes.tallies, self.sent_observation) = Default::default();
         self.pending_votes.clear();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
@@ -169,7 +169,7 @@ impl Slot {
             let other_id = self.votes.intern_value(other_value);
             self.votes.store_commit(sender, 0, other_id);
         }
-        (self.observation_form, self.is_empty) = (votes.observation_form, false);
+        (self.sent_observation, self.is_empty) = (votes.sent_observation, false);
     }
 
     #[inline]
@@ -312,8 +312,9 @@ impl Slot {
         let (value, may_shorten) = (self.votes.get_value(id), context.sends_short_votes && !self.is_contested);
         let find_short_value = || may_shorten.then(|| context.local_frames.shorten_value(value))?;
         let (peers, recipients) = (context.get_peers(), context.readings_recipients);
-        self.observation_form =
-            ObservationForm::send_observation(peers, recipients, value, find_short_value, || input, send);
+        self.sent_observation =
+            SentObservation::send_observation(peers, recipients, value, find_short_value, || input, send);
+        self.sent_observation.is_late = context.timing.is_observation_late(value.period, context.now);
         self.store_observation(context.index, id);
         true
     }
@@ -332,16 +333,16 @@ impl Slot {
     /// readings of each slot, it would always decide too late to observe in the next.
     #[inline]
     fn send_readings(&mut self, context: &Context, send: &mut impl FnMut(ReplicaSet, Body)) -> bool {
-        if !self.is_contested || self.observation_form.digest_recipients.is_empty() {
+        if !self.is_contested || self.sent_observation.digest_recipients.is_empty() {
             return false;
         }
         let Tallies { observations, decision, .. } = &self.votes.tallies;
         let is_running = decision.is_none() && self.get_ballot() == 0;
         let differing_observers = self.find_differing_observers(context.index);
         let lacks_readings = |peer| differing_observers.contains(peer) || (!is_running && observations[peer].is_none());
-        let digest_recipients = self.observation_form.digest_recipients;
+        let digest_recipients = self.sent_observation.digest_recipients;
         let recipients = ReplicaSet::from_predicate(|peer| digest_recipients.contains(peer) && lacks_readings(peer));
-        self.observation_form.digest_recipients = digest_recipients.remove_replicas(recipients);
+        self.sent_observation.digest_recipients = digest_recipients.remove_replicas(recipients);
         let observation = self.find_observation(context.index).filter(|_| !recipients.is_empty());
         let input = observation.and_then(|value| self.frames.find_input(value));
         input.map(|input| send(recipients, Body::Observation(input))).is_some()
@@ -388,7 +389,7 @@ impl Slot {
         let Some(id) = id else { return false };
         self.votes.store_commit(context.index, ballot, id);
         // Without a conflict, the ballot is 0 and the value is this replica's observation.
-        let is_short = self.observation_form.is_short && !self.is_contested;
+        let is_short = self.sent_observation.is_short && !self.is_contested;
         send(
             context.get_peers(),
             if is_short { Body::ShortCommit } else { Body::Commit(ballot, *self.votes.get_value(id)) },

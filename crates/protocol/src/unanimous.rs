@@ -1,6 +1,6 @@
 //! The votes of a slot in which nothing has happened but ballot 0 for one value.
 
-use crate::readings::ObservationForm;
+use crate::readings::SentObservation;
 use quorumloop_wire::{ReplicaSet, Value};
 
 /// The replicas that voted for the value. A [`Slot`](crate::Slot) can be restored from this at any time.
@@ -8,7 +8,7 @@ use quorumloop_wire::{ReplicaSet, Value};
 pub struct UnanimousVotes {
     pub observers: ReplicaSet,
     pub committers: ReplicaSet,
-    pub observation_form: ObservationForm,
+    pub sent_observation: SentObservation,
     /// The one peer, if any, that committed another value. That contests nothing, and a liar does it in every slot.
     pub other_committer: ReplicaSet,
 }

@@ -6,7 +6,7 @@ use crate::lane::{Lane, Link};
 use crate::link::Inbox;
 use crate::{DropReason, Host, Role, Work};
 use arrayvec::ArrayVec;
-use quorumloop_protocol::Clock;
+use quorumloop_protocol::{Clock, FRAME_PERIODS};
 use quorumloop_wire::{Digest, Kind, Message, Reader, Sample};
 
 /// Visits in a row that may only store input, while a backlog is read.
@@ -24,6 +24,7 @@ impl ReplicaShard {
         host: &mut dyn Host,
     ) {
         let mut frames = ArrayVec::<_, FRAME_GROUP_SIZE>::new();
+        let first_period = self.timing.get_period(clock.now) + 1 - FRAME_PERIODS;
         let mut datagrams = inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints).peekable();
         while let Some(datagram) = datagrams.next() {
             let link = &lane.links[datagram.link_index];
@@ -35,6 +36,10 @@ impl ReplicaShard {
                     let frame = Sample::decode(reader)?;
                     if lane.shard.sources.get(frame.source) != Some(&link.peer) {
                         return Err(DropReason::Malformed);
+                    }
+                    // Most of a backlog is too old, and not worth hashing.
+                    if frame.period < first_period {
+                        return Err(DropReason::OutOfRange);
                     }
                     frames.push(frame);
                     if frames.is_full() {

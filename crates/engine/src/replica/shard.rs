@@ -34,10 +34,12 @@ struct Pending {
 pub struct ReplicaShard {
     pub replicas: Vec<Replica>,
     first_loop_id: LoopId,
-    timing: Timing,
+    pub(super) timing: Timing,
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_loops: LoopSet,
+    /// The loops that are not in the fast path.
+    costly_loops: LoopSet,
     /// What `pending` holds of each loop's waiting step.
     step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
@@ -73,6 +75,7 @@ impl ReplicaShard {
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_loops: LoopSet::EMPTY,
+            costly_loops: LoopSet::EMPTY,
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
@@ -163,6 +166,7 @@ impl ReplicaShard {
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
+            self.costly_loops.set_member(index, !replica.is_in_fast_path());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
@@ -335,6 +339,7 @@ impl ReplicaShard {
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
+        lane.is_demoted.store(2 * self.costly_loops.get_member_count() > self.replicas.len(), Relaxed);
         let pending = &self.pending;
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
         backlog

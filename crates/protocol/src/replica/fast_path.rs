@@ -5,7 +5,7 @@
 //! and without the fast path, and requires the same messages at the same times. See `journal/fast-path.md`.
 
 use super::Replica;
-use crate::readings::ObservationForm;
+use crate::readings::SentObservation;
 use crate::unanimous::UnanimousVotes;
 use crate::{Effects, Slot};
 use quorumloop_wire::{Body, Input, Message, Period, ReplicaSet, ShortValue, SlotIndex, Value};
@@ -79,6 +79,12 @@ impl Replica {
     pub fn disable_fast_path(&mut self) {
         self.leave_fast_path();
         self.fast_path.is_disabled = true;
+    }
+
+    /// False while the loop costs several times the usual time.
+    #[inline]
+    pub fn is_in_fast_path(&self) -> bool {
+        self.fast_path.is_active && self.fast_path.decided_votes.is_some()
     }
 
     /// Call when no rule is enabled.
@@ -295,12 +301,13 @@ impl Replica {
             votes.observers = votes.observers.add_replica(self.index);
             let find_short_value = || self.sends_short_votes.then(|| self.local_frames.shorten_value(value))?;
             let recipients = self.readings_policy.get_recipients();
-            votes.observation_form =
-                ObservationForm::send_observation(peers, recipients, value, find_short_value, get_input, &mut send);
+            votes.sent_observation =
+                SentObservation::send_observation(peers, recipients, value, find_short_value, get_input, &mut send);
+            votes.sent_observation.is_late = self.settings.timing.is_observation_late(value.period, self.clock.now);
         }
         if votes.is_commit_due(self.index) {
             votes.committers = votes.committers.add_replica(self.index);
-            send(peers, if votes.observation_form.is_short { Body::ShortCommit } else { Body::Commit(0, *value) });
+            send(peers, if votes.sent_observation.is_short { Body::ShortCommit } else { Body::Commit(0, *value) });
         }
         votes
     }
