@@ -2,7 +2,7 @@
 //! without exchanging messages. See `journal/recovery-ballots.md`.
 
 use crate::votes::count_votes;
-use crate::{Context, Slot};
+use crate::{Context, Slot, Timing};
 use quorumloop_wire::{Ballot, Period, ReplicaSet, Time};
 
 /// Ballot `b` is due this many hops after `T(b)`: the time that ballot 0 needs.
@@ -11,6 +11,11 @@ const START_HOP_COUNT: i64 = 3;
 const LONG_BALLOT_INTERVAL: Period = 32;
 const LONG_BALLOT_PERIODS: Period = 16;
 const LONG_TIMEOUT_PERIODS: Period = 5;
+
+/// Returns the next time in `period` at which a ballot is due or one of its rounds times out. Long ones use the same.
+pub fn find_ballot_timer(timing: Timing, period: Period, now: Time) -> Option<Time> {
+    (0..=2).map(|round| timing.get_hop_time(period, START_HOP_COUNT + round)).find(|&time| time > now)
+}
 
 impl Slot {
     fn is_long_ballot(&self, ballot: Ballot) -> bool {

@@ -48,12 +48,18 @@ impl Retransmission {
         self.fetch_at = self.fetch_at.max(clock.monotonic + delay);
     }
 
+    /// The time on the shared clock from which a `FETCH` is due.
+    #[inline]
+    pub fn get_fetch_time(&self, head_period: Period, clock: Clock) -> Time {
+        // Timers are polled at multiples of Δ. Half of Δ absorbs the jitter of those polls.
+        let offset = clock.get_offset() - self.timing.delay_bound_ns / 2;
+        self.timing.get_hop_time(head_period + 1, 2).max(self.fetch_at.saturating_add(offset))
+    }
+
     /// Returns true if a `FETCH` must be sent now.
     #[inline]
     pub fn start_fetch(&mut self, head_period: Period, clock: Clock) -> bool {
-        // Timers are polled at multiples of Δ. Half of Δ absorbs the jitter of those polls.
-        let is_due = clock.now >= self.timing.get_hop_time(head_period + 1, 2)
-            && clock.monotonic + self.timing.delay_bound_ns / 2 >= self.fetch_at;
+        let is_due = clock.now >= self.get_fetch_time(head_period, clock);
         if is_due {
             self.fetch_at = clock.monotonic + self.fetch_interval;
             self.fetch_interval = (2 * self.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * self.timing.period_ns);

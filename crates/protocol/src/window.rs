@@ -42,6 +42,15 @@ impl Window {
         &self.slots[0]
     }
 
+    pub fn has_observed(&self, index: usize) -> bool {
+        self.get_open_slot().find_observation(index).is_some()
+    }
+
+    /// True if replica `index` takes part in the recovery ballots of the open slot or of the last decided one.
+    pub fn may_recover(&self, index: usize) -> bool {
+        self.previous.iter().chain(self.slots.front()).any(|slot| slot.is_contested && !slot.is_settled(index))
+    }
+
     pub fn is_contested(&self, slot_index: SlotIndex) -> bool {
         let distance = usize::try_from(slot_index - self.head.slot).ok();
         let slot = distance

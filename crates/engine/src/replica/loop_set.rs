@@ -32,11 +32,6 @@ impl LoopSet {
     }
 
     #[inline]
-    pub fn get_member_count(self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    #[inline]
     pub fn is_empty(self) -> bool {
         self == Self::EMPTY
     }

@@ -235,7 +235,7 @@ impl ReplicaService {
         let (pool, assignment) = (&*context.pool, &context.assignment);
         // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
         let is_finished =
-            assignment.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
+            assignment.get_usual_lanes().all(|index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
         let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_locked());
         let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
         let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));

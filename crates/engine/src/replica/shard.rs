@@ -339,7 +339,7 @@ impl ReplicaShard {
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
-        lane.is_demoted.store(2 * self.costly_loops.get_member_count() > self.replicas.len(), Relaxed);
+        lane.is_demoted.store(2 * self.costly_loops.get_member_count() as usize > self.replicas.len(), Relaxed);
         let pending = &self.pending;
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
         backlog

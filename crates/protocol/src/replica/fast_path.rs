@@ -55,6 +55,11 @@ impl FastPath {
         std::mem::take(&mut self.has_new_observation).then_some(&self.value)
     }
 
+    #[inline]
+    pub fn has_observed(&self, index: usize) -> bool {
+        self.open_votes.observers.contains(index)
+    }
+
     /// The open slot's value, if replica `index` has committed it.
     #[inline]
     pub fn find_commit(&self, index: usize) -> Option<&Value> {
@@ -214,7 +219,7 @@ impl Replica {
     #[inline]
     pub(super) fn apply_fast_rules(&mut self, effects: &mut impl Effects) {
         loop {
-            let has_value = self.fast_path.open_votes.observers.contains(self.index) || self.is_observation_due();
+            let has_value = self.fast_path.has_observed(self.index) || self.is_observation_due();
             if !self.fast_path.is_active {
                 return;
             }

@@ -5,6 +5,7 @@ mod execution;
 mod fast_path;
 mod rejoin;
 
+use crate::ballots::find_ballot_timer;
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
 use crate::log::{Entry, Log};
@@ -16,7 +17,7 @@ use crate::transfer::Transfer;
 use crate::window::Window;
 use crate::{
     Clock, Context, Effects, ExecutionMode, FRAME_PERIODS, LocalFrames, Milestones, Rejection, RestartCause, Settings,
-    Slot,
+    Slot, Timing,
 };
 use fast_path::FastPath;
 use quorumloop_wire::{
@@ -58,8 +59,10 @@ pub struct Replica {
     checkpoint_phase: Period,
     clock: Clock,
     period: Period,
-    /// The interval between timer boundaries that contains `clock`. Nothing derived from time changes within it.
+    /// The times of `period`.
     interval: Range<Time>,
+    /// The result of [`Self::get_wake_time`].
+    wake_at: Time,
     highest_time: Time,
     fence: Period,
     membership: Membership,
@@ -114,7 +117,7 @@ impl Replica {
         let (timing, clock) = (self.settings.timing, self.clock);
         // Time during which this process was stopped says nothing about the loop.
         self.alarm_at += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
-        self.interval = clock.now..timing.get_next_boundary(clock.now);
+        self.interval = get_period_interval(timing, clock.now);
         if clock.get_offset() != last_clock.get_offset() {
             self.leave_fast_path();
             self.fence = self.membership.get_fence(clock);
@@ -261,6 +264,7 @@ impl Replica {
             self.apply_rejoin_rules(effects);
             self.needs_agreement = true;
         }
+        self.needs_agreement |= self.clock.now >= self.wake_at;
         loop {
             if self.needs_agreement {
                 self.apply_agreement_rules(effects);
@@ -279,6 +283,7 @@ impl Replica {
         if !self.fast_path.is_active {
             self.enter_fast_path();
         }
+        self.wake_at = self.find_next_timer();
     }
 
     #[inline]
@@ -397,11 +402,26 @@ impl Replica {
     /// Returns the time on the shared clock at which [`Self::apply_rules`] is due if no input arrives.
     #[inline]
     pub fn get_wake_time(&self) -> Time {
-        let is_idle = self.window.head_period == self.period
-            && !self.local_frames.is_complete(self.period + 1)
-            && (self.fast_path.is_active || self.is_window_idle())
-            && self.has_rejoined;
-        if is_idle { self.settings.timing.get_hop_time(self.period + 1, 1) } else { self.interval.end }
+        self.wake_at
+    }
+
+    /// A stalled loop wakes only for the timers that it has. Waking at every Δ would take most of a loaded worker's time.
+    #[inline]
+    fn find_next_timer(&self) -> Time {
+        let (timing, now, period) = (self.settings.timing, self.clock.now, self.period);
+        let is_fast = self.fast_path.is_active;
+        if self.window.head_period == period && (is_fast || self.is_window_idle()) && self.has_rejoined {
+            let is_next_complete = self.local_frames.is_complete(period + 1);
+            return if is_next_complete { self.interval.end } else { timing.get_hop_time(period + 1, 1) };
+        }
+        let has_observed =
+            self.fast_path.has_observed(self.index) || (!is_fast && self.window.has_observed(self.index));
+        let cutoff = Some(timing.get_hop_time(period, 1)).filter(|&time| !has_observed && time > now);
+        let ballot_timer =
+            (!is_fast && self.window.may_recover(self.index)).then(|| find_ballot_timer(timing, period, now));
+        let fetch_at = self.retransmission.get_fetch_time(self.window.head_period, self.clock).max(now + 1);
+        let wake_at = [cutoff, ballot_timer.flatten()].into_iter().flatten().fold(self.interval.end, Time::min);
+        if fetch_at < wake_at && !self.is_unreplicated() { timing.get_next_boundary(fetch_at - 1) } else { wake_at }
     }
 
     /// True if the open slot has no message, and no timer can enable a rule of the last decided one.
@@ -417,4 +437,9 @@ impl Replica {
     fn create_message<'a>(&self, slot: SlotIndex, body: Body<'a>) -> Message<'a> {
         Message { loop_id: self.loop_id, voters: self.get_voters(), epoch: self.window.head.epoch, slot, body }
     }
+}
+
+fn get_period_interval(timing: Timing, now: Time) -> Range<Time> {
+    let period = timing.get_period(now);
+    timing.get_tick(period)..timing.get_tick(period + 1)
 }
