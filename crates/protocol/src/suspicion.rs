@@ -1,42 +1,70 @@
-//! Ignores the dissent of a peer that has just been caught lying.
+//! Ignores the dissent of a peer that has been caught lying.
 //!
 //! Any conflict contests a slot, and a contested slot abandons ballot 0 at 3Δ. A persistent liar would so turn every
 //! late hop between correct replicas into a recovery ballot. Once its own vote proves it faulty, dropping its messages
 //! is as harmless as if it had not sent them, and it then costs no more than a crashed replica.
 
-use crate::{LocalFrames, Slot};
+use crate::{LocalFrames, STALL_PERIODS};
 use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet};
 
-/// Short, because the peer may be repaired and then needed. A liar that goes on renews the proof in every period.
+/// Short, because the peer may be repaired and then needed.
 const SUSPICION_PERIODS: Period = 4;
+/// For a peer that keeps lying, until it votes truthfully or restarts. One that lags yields a proof only now and then.
+const REPEATED_SUSPICION_PERIODS: Period = STALL_PERIODS;
+
+/// What a decided slot shows about the replicas.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// Cast a vote that no correct replica could have cast.
+    pub faulty: ReplicaSet,
+    /// Committed or announced the decided value.
+    pub truthful: ReplicaSet,
+}
 
 #[derive(Clone, Default)]
+#[repr(C)]
 pub struct Suspicion {
-    /// Per peer: the last period in which it is a suspect.
-    suspect_until: [Period; REPLICA_COUNT],
     pub suspects: ReplicaSet,
+    /// The peers whose last lie no truthful vote or restart has followed.
+    lying: ReplicaSet,
+    /// Those of `lying` that have lied in more than one slot.
+    repeatedly_lying: ReplicaSet,
+    /// Per peer: the period of the last slot that proved it faulty.
+    proof_periods: [Period; REPLICA_COUNT],
 }
 
 impl Suspicion {
-    /// The slot that decided `decided_period` proves that `replicas` are faulty. Takes effect with the next review.
+    /// Takes effect with the next [`Self::update_suspects`]. A slot may be reported more than once.
     #[inline]
-    pub fn add_suspects(&mut self, replicas: ReplicaSet, decided_period: Period) {
-        for replica in replicas.iter() {
-            self.suspect_until[replica] = decided_period + SUSPICION_PERIODS;
+    pub fn store_evidence(&mut self, evidence: Evidence, decided_period: Period) {
+        self.forgive_lies(evidence.truthful.remove_replicas(evidence.faulty));
+        for peer in evidence.faulty.iter() {
+            let is_new_proof = std::mem::replace(&mut self.proof_periods[peer], decided_period) != decided_period;
+            if is_new_proof && self.lying.contains(peer) {
+                self.repeatedly_lying = self.repeatedly_lying.add_replica(peer);
+            }
+            self.lying = self.lying.add_replica(peer);
         }
     }
 
-    /// Call once per period, with the last decided slot.
-    pub fn review_slot(&mut self, slot: Option<&Slot>, period: Period) {
-        if let Some((slot, decision)) = slot.and_then(|slot| Some((slot, slot.find_decision()?))) {
-            self.add_suspects(slot.votes.find_faulty_replicas(), decision.period);
-        }
-        let is_suspect = |peer: usize| (0..SUSPICION_PERIODS).contains(&(self.suspect_until[peer] - period));
-        self.suspects = ReplicaSet::from_predicate(is_suspect);
+    /// `peers` may have been repaired, so their suspicion ends as after a single lie.
+    #[inline]
+    pub fn forgive_lies(&mut self, peers: ReplicaSet) {
+        self.lying = self.lying.remove_replicas(peers);
+        self.repeatedly_lying = self.repeatedly_lying.remove_replicas(peers);
     }
 
-    /// True if `body` comes from a suspect and could contest a slot or disturb its recovery. Comparing digests would
-    /// take hashing, so only an observation with readings is kept for agreeing with this replica.
+    /// Call once per period.
+    #[inline]
+    pub fn update_suspects(&mut self, period: Period) {
+        self.suspects = ReplicaSet::from_predicate(|peer| {
+            let is_repeated = self.repeatedly_lying.contains(peer);
+            let period_count = if is_repeated { REPEATED_SUSPICION_PERIODS } else { SUSPICION_PERIODS };
+            (1..=period_count).contains(&(period - self.proof_periods[peer]))
+        });
+    }
+
+    /// True if `body` comes from a suspect and could contest a slot or disturb its recovery.
     #[inline]
     pub fn is_ignored(
         &self,
@@ -48,7 +76,8 @@ impl Suspicion {
         self.suspects.contains(sender)
             && match body {
                 Body::Observation(input) => *input != local_frames.get_input(input.period) && !is_contested(),
-                Body::Prepare(0, _) | Body::ShortObservation(_) => !is_contested(),
+                Body::Prepare(0, value) => *value != local_frames.get_value(value.period) && !is_contested(),
+                Body::ShortObservation(value) => local_frames.expand_value(value).is_none() && !is_contested(),
                 Body::Contested | Body::Status(..) | Body::Relay { .. } => true,
                 _ => false,
             }

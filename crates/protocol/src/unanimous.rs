@@ -1,6 +1,7 @@
 //! The votes of a slot in which nothing has happened but ballot 0 for one value.
 
 use crate::readings::SentObservation;
+use crate::suspicion::Evidence;
 use quorumloop_wire::{ReplicaSet, Value};
 
 /// The replicas that voted for the value. A [`Slot`](crate::Slot) can be restored from this at any time.
@@ -36,9 +37,10 @@ impl UnanimousVotes {
         self.observers.has_quorum() && !self.committers.contains(index)
     }
 
-    /// As [`Votes::find_faulty_replicas`](crate::votes::Votes::find_faulty_replicas).
+    /// As [`Votes::collect_evidence`](crate::votes::Votes::collect_evidence).
     #[inline]
-    pub fn find_faulty_replicas(&self) -> ReplicaSet {
-        if self.observers.has_quorum() { self.other_committer } else { ReplicaSet::EMPTY }
+    pub fn collect_evidence(&self) -> Evidence {
+        let faulty = if self.observers.has_quorum() { self.other_committer } else { ReplicaSet::EMPTY };
+        Evidence { faulty, truthful: self.committers }
     }
 }

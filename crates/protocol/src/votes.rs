@@ -3,6 +3,7 @@
 //! Each distinct value is stored once and a vote is its index, so a slot without conflict fits in a few cache lines.
 //! Quorums are counted as votes arrive, which leaves the rules nothing to compare.
 
+use crate::suspicion::Evidence;
 use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet, Value};
 use std::num::NonZeroU8;
 
@@ -85,16 +86,20 @@ impl Votes {
         Some((self.tallies.commit_ballots[replica], self.find_value(self.tallies.commits[replica])?))
     }
 
-    /// The replicas whose vote no correct replica could have cast: a `DECIDED` against the decision, or a `COMMIT` of
-    /// ballot 0 against a quorum of observations.
-    pub fn find_faulty_replicas(&self) -> ReplicaSet {
+    /// No correct replica sends a `DECIDED` against the decision, or a `COMMIT` of ballot 0 against a quorum of
+    /// observations.
+    pub fn collect_evidence(&self) -> Evidence {
         let Tallies { commits, commit_ballots, decisions, observed_by_quorum, decision, .. } = self.tallies;
         let contradicts =
             |vote: Option<ValueId>, fact: Option<ValueId>| vote.is_some() && fact.is_some() && vote != fact;
-        ReplicaSet::from_predicate(|i| {
+        let faulty = ReplicaSet::from_predicate(|i| {
             contradicts(decisions[i], decision)
                 || (commit_ballots[i] == 0 && contradicts(commits[i], observed_by_quorum))
-        })
+        });
+        Evidence {
+            faulty,
+            truthful: ReplicaSet::from_predicate(|i| commits[i] == decision || decisions[i] == decision),
+        }
     }
 
     /// The id stays valid only if a vote for it is stored before the next call.

@@ -9,12 +9,14 @@ use super::steps::{StepBatch, StepEstimate};
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
-use crate::lane::{Lane, get_datagram_rate};
-use crate::{Host, Node, Role, Shard};
+use crate::lane::{Lane, Link, get_datagram_rate};
+use crate::{Host, LinkSet, Node, Role, Shard};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
 use quorumloop_wire::{BatchBuilder, LoopId, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
+const STEP_BATCH_COUNT: usize = 3;
+const STEP_BATCH_SIZE_MIN: usize = 8;
 /// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
 const REPLY_DATAGRAM_COUNT: usize = 12;
 
@@ -44,6 +46,8 @@ pub struct ReplicaShard {
     step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
     decided_periods: Vec<Period>,
+    /// By loop.
+    suspects: Vec<ReplicaSet>,
     /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
     wake_times: Vec<Time>,
     wake_at: Time,
@@ -78,6 +82,7 @@ impl ReplicaShard {
             costly_loops: LoopSet::EMPTY,
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
+            suspects: vec![ReplicaSet::EMPTY; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             checkpoints_due_at: 0,
@@ -165,7 +170,7 @@ impl ReplicaShard {
             replica.set_clock(clock, effects);
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
-            self.decided_periods[index] = replica.get_head().1;
+            (self.decided_periods[index], self.suspects[index]) = (replica.get_head().1, replica.get_suspects());
             self.costly_loops.set_member(index, !replica.is_in_fast_path());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
@@ -230,8 +235,10 @@ impl ReplicaShard {
     }
 
     pub fn take_quick_steps(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
+        // A part of the steps fills the wait for each round, instead of all of them delaying the second.
+        let count_max = self.replicas.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN);
         for index in self.get_waiting_loops(false, priority_min) {
-            if steps.is_full() {
+            if steps.is_full() || (steps.get_step_count() >= count_max && !self.pending.decided_steps.contains(index)) {
                 break;
             }
             self.take_step(index, steps);
@@ -340,6 +347,11 @@ impl ReplicaShard {
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         lane.is_demoted.store(2 * self.costly_loops.get_member_count() as usize > self.replicas.len(), Relaxed);
+        let suspects =
+            ReplicaSet::from_bits(self.suspects.iter().fold(u8::MAX, |bits, suspects| bits & suspects.to_bits()));
+        let is_suspect = |link: &Link| matches!(link.role, Role::Replica(peer) if suspects.contains(peer));
+        let suspect_links = lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_suspect(link)) << index);
+        backlog.suspect_links.store(suspect_links.sum(), Relaxed);
         let pending = &self.pending;
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
         backlog

@@ -69,6 +69,10 @@ impl StepBatch {
         self.step_count == 0
     }
 
+    pub fn get_step_count(&self) -> usize {
+        self.step_count
+    }
+
     pub fn is_full(&self) -> bool {
         self.step_count == BATCH_SIZE || self.expected_duration >= BATCH_DURATION
     }

@@ -6,9 +6,10 @@
 
 use super::Replica;
 use crate::readings::SentObservation;
+use crate::suspicion::Evidence;
 use crate::unanimous::UnanimousVotes;
 use crate::{Effects, Slot};
-use quorumloop_wire::{Body, Input, Message, Period, ReplicaSet, ShortValue, SlotIndex, Value};
+use quorumloop_wire::{Body, Input, Message, Period, ShortValue, SlotIndex, Value};
 
 /// Where the open slot's value came from.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -66,10 +67,10 @@ impl FastPath {
         self.open_votes.committers.contains(index).then_some(&self.value)
     }
 
-    /// The peers that the last decided slot proves faulty.
+    /// That of the last decided slot, if it was decided here.
     #[inline]
-    pub fn find_faulty_replicas(&self) -> ReplicaSet {
-        self.decided_votes.map_or(ReplicaSet::EMPTY, |votes| votes.find_faulty_replicas())
+    pub fn collect_evidence(&self) -> Option<Evidence> {
+        self.decided_votes.map(|votes| votes.collect_evidence())
     }
 
     /// The period whose local frames are the open slot's readings.
@@ -336,6 +337,7 @@ impl Replica {
     /// Rule D.
     #[inline]
     fn decide_unanimous_value(&mut self) {
+        self.review_decided_slot();
         let (has_votes, milestones) = (!self.is_unreplicated(), self.take_milestones());
         let Self { fast_path, window, log, local_frames, .. } = self;
         let period = fast_path.value.period;

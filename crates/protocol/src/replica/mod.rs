@@ -127,8 +127,8 @@ impl Replica {
         let period = timing.get_period(clock.now);
         if std::mem::replace(&mut self.period, period) != period {
             self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < 2;
-            self.suspicion.add_suspects(self.fast_path.find_faulty_replicas(), self.window.head_period);
-            self.suspicion.review_slot(self.window.previous.as_deref(), period);
+            self.review_decided_slot();
+            self.suspicion.update_suspects(period);
             self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
         }
         if self.has_clock_stepped_back() {
@@ -207,6 +207,9 @@ impl Replica {
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
         let is_report_new = self.membership.store_report(sender, message.voters, self.clock);
         self.needs_agreement |= is_report_new && !self.fast_path.is_active;
+        if !message.voters.contains(sender) {
+            self.suspicion.forgive_lies(ReplicaSet::from_replica(sender));
+        }
         let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
         let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {
             !is_unanimous && self.window.is_contested(message.slot)
@@ -366,8 +369,18 @@ impl Replica {
         is_decided
     }
 
+    /// Call at each tick, and before the slot leaves the window, because votes keep arriving until then.
+    #[inline]
+    fn review_decided_slot(&mut self) {
+        let collect_from_slot = || self.window.previous.as_ref().map(|slot| slot.votes.collect_evidence());
+        if let Some(evidence) = self.fast_path.collect_evidence().or_else(collect_from_slot) {
+            self.suspicion.store_evidence(evidence, self.window.head_period);
+        }
+    }
+
     #[inline(never)]
     fn log_decision(&mut self) {
+        self.review_decided_slot();
         // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
         let is_late = !self.settings.timing.is_proposal_timely(self.period, self.clock.now);
         let joinable_period = self.period + 1 + Period::from(is_late);
