@@ -30,9 +30,6 @@ pub struct Lane<State> {
     /// The next timer; [`Time::MIN`] if work is ready. This and the other times here are monotonic.
     pub wake_at: AtomicI64,
     pub visited_at: AtomicI64,
-    /// Its worker serves it after its other lanes. Otherwise one lane that is recovering would make those late too, and
-    /// their recovery would sustain the overload; see `journal/overload.md`.
-    pub is_demoted: AtomicBool,
     /// A worker is overdue with work from this lane.
     pub needs_repeat: AtomicBool,
     /// Repeating adds load, which could make more work overdue. The limit breaks that cycle.
@@ -64,7 +61,6 @@ impl<State> Lane<State> {
             state: SpinMutex::new(state).into(),
             wake_at: AtomicI64::new(Time::MIN),
             visited_at: AtomicI64::new(Time::MAX),
-            is_demoted: AtomicBool::new(false),
             needs_repeat: AtomicBool::new(false),
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
             has_drops: AtomicBool::new(false),

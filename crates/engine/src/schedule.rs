@@ -50,8 +50,8 @@ pub struct WorkerContext<State> {
 /// Which lanes of the [`WorkerPool`] one worker serves, and in what order.
 pub struct LaneAssignment {
     index: usize,
-    /// The lanes that this worker usually serves, in that order: whether each is demoted, and its index.
-    usual_lanes: Vec<(bool, usize)>,
+    /// The lanes that this worker usually serves.
+    pub usual_lanes: Vec<usize>,
     other_lanes: Vec<usize>,
     has_announced_work: bool,
 }
@@ -72,27 +72,10 @@ impl LaneAssignment {
         host.wake_workers();
     }
 
-    /// Puts the demoted lanes last. Every replica of a shard uses the same order, so their rounds overlap.
-    #[inline]
-    fn order_usual_lanes<State>(&mut self, pool: &WorkerPool<State>) {
-        let mut has_changed = false;
-        for (is_demoted, index) in &mut self.usual_lanes {
-            let is_now_demoted = pool.lanes[*index].is_demoted.load(Relaxed);
-            has_changed |= std::mem::replace(is_demoted, is_now_demoted) != is_now_demoted;
-        }
-        if has_changed {
-            self.usual_lanes.sort_unstable();
-        }
-    }
-
-    pub fn get_usual_lanes(&self) -> impl Iterator<Item = usize> {
-        self.usual_lanes.iter().map(|&(_, index)| index)
-    }
-
     /// The usual lanes, then those whose lease has expired.
     pub fn get_available_lanes<State>(&self, pool: &WorkerPool<State>, now: Time) -> impl Iterator<Item = usize> {
         let has_expired_lease = move |index: &&usize| now >= pool.get_lease_expiry(**index);
-        self.get_usual_lanes().chain(self.other_lanes.iter().filter(has_expired_lease).copied())
+        self.usual_lanes.iter().chain(self.other_lanes.iter().filter(has_expired_lease)).copied()
     }
 }
 
@@ -132,7 +115,7 @@ struct ScheduledWorker<S: Service> {
     service: S,
     /// A second reference to `context.pool`, usable while the service borrows `context` mutably.
     pool: Arc<WorkerPool<S::State>>,
-    /// From this monotonic time a piece of background work goes first, because an overload may end only through it.
+    /// A worker that has not been idle for a period does one piece of background work, which may end the overload.
     background_due_at: Time,
 }
 
@@ -148,7 +131,6 @@ pub fn create_workers<S: Service>(
     let create_worker = |index| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
             (0..pool.lanes.len()).partition(|&lane| pool.node.get_usual_worker(lane) == index);
-        let usual_lanes = usual_lanes.into_iter().map(|lane_index| (false, lane_index)).collect();
         // Idle workers start at different lanes, and from the end that the usual workers reach last.
         other_lanes.reverse();
         let rotation = index.min(other_lanes.len());
@@ -174,25 +156,21 @@ impl<S: Service> ScheduledWorker<S> {
     /// Returns the time of the next timer if there was nothing to do.
     fn serve_next(&mut self, now: Time, host: &mut dyn Host) -> Result<(), Time> {
         let Self { context, service, pool, background_due_at } = self;
-        let timing = pool.node.cluster.settings.timing;
         if let Some(lane_index) = service.find_unfinished_lane() {
             service.serve_lane(context, lane_index, now, host);
             return Ok(());
         }
-        *background_due_at = (*background_due_at).min(now + timing.period_ns);
-        if now >= *background_due_at {
-            *background_due_at = now + timing.delay_bound_ns;
-            if service.serve_background(context, now, host).is_ok() {
-                return Ok(());
-            }
+        let next_due_at = now + pool.node.cluster.settings.timing.period_ns;
+        let is_due = now >= *background_due_at;
+        *background_due_at = if is_due { next_due_at } else { next_due_at.min(*background_due_at) };
+        if is_due && service.serve_background(context, now, host).is_ok() {
+            return Ok(());
         }
         let mut wake_at = request_overdue_work(pool, now);
-        context.assignment.order_usual_lanes(pool);
         for position in 0..pool.lanes.len() {
             let LaneAssignment { usual_lanes, other_lanes, .. } = &context.assignment;
-            let lane_index = usual_lanes
-                .get(position)
-                .map_or_else(|| other_lanes[position - usual_lanes.len()], |&(_, index)| index);
+            let lane_index =
+                usual_lanes.get(position).copied().unwrap_or_else(|| other_lanes[position - usual_lanes.len()]);
             let (lane, lease_expires_at) = (&pool.lanes[lane_index], pool.get_lease_expiry(lane_index));
             if position >= usual_lanes.len() && now < lease_expires_at {
                 wake_at = wake_at.min(lease_expires_at);

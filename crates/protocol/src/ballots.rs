@@ -23,6 +23,9 @@ impl Slot {
     }
 
     pub(crate) fn get_running_ballot(&self, context: &Context) -> Ballot {
+        if !context.may_retry && self.previous_period + 1 < context.period {
+            return self.get_ballot();
+        }
         let has_started = self.get_ballot() >= context.period || self.is_current_ballot_due(context);
         let period = context.period - Period::from(!has_started);
         let aligned_period = period - period % LONG_BALLOT_PERIODS;

@@ -25,6 +25,8 @@ pub struct Context<'a> {
     /// The peers that get the observation with its readings.
     pub readings_recipients: ReplicaSet,
     pub sends_short_votes: bool,
+    /// See [`Replica::set_retries`](crate::Replica::set_retries).
+    pub may_retry: bool,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,
     /// False while execution lags.

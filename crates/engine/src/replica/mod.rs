@@ -1,6 +1,7 @@
 //! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
 //! and then sends, signs or executes without the lock.
 
+mod admission;
 mod input;
 mod loop_set;
 mod outbox;
@@ -240,7 +241,7 @@ impl ReplicaService {
         let (pool, assignment) = (&*context.pool, &context.assignment);
         // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
         let is_finished =
-            assignment.get_usual_lanes().all(|index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
+            assignment.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
         let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_locked());
         let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
         let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));

@@ -1,6 +1,7 @@
 //! The replicas of one shard: everything that a visit does while it holds the lock.
 
 use super::Backlog;
+use super::admission::Admission;
 use super::loop_set::LoopSet;
 use super::outbox::VisitEffects;
 use super::output_queue::OutputQueue;
@@ -40,8 +41,7 @@ pub struct ReplicaShard {
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_loops: LoopSet,
-    /// The loops that are not in the fast path.
-    costly_loops: LoopSet,
+    admission: Admission,
     /// What `pending` holds of each loop's waiting step.
     step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
@@ -79,7 +79,7 @@ impl ReplicaShard {
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_loops: LoopSet::EMPTY,
-            costly_loops: LoopSet::EMPTY,
+            admission: Admission::new(node),
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
             suspects: vec![ReplicaSet::EMPTY; shard.loops.len()],
@@ -164,14 +164,16 @@ impl ReplicaShard {
         }
         self.outputs.start_visit(clock.monotonic);
         self.early_outputs.start_visit(clock.monotonic);
+        let may_retry = self.admission.create_filter(self.timing.get_period(clock.now));
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
             replica.set_clock(clock, effects);
+            replica.set_retries(may_retry(self.first_loop_id + index as LoopId));
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             (self.decided_periods[index], self.suspects[index]) = (replica.get_head().1, replica.get_suspects());
-            self.costly_loops.set_member(index, !replica.is_in_fast_path());
+            self.admission.costly_loops.set_member(index, !replica.is_in_fast_path());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
@@ -346,7 +348,6 @@ impl ReplicaShard {
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
-        lane.is_demoted.store(2 * self.costly_loops.get_member_count() as usize > self.replicas.len(), Relaxed);
         let suspects =
             ReplicaSet::from_bits(self.suspects.iter().fold(u8::MAX, |bits, suspects| bits & suspects.to_bits()));
         let is_suspect = |link: &Link| matches!(link.role, Role::Replica(peer) if suspects.contains(peer));

@@ -86,6 +86,7 @@ impl Replica {
                 needs_execution: false,
                 speculates_widely: true,
                 sends_short_votes: false,
+                may_retry: true,
                 origin: Default::default(),
                 has_rejoined: false,
                 alarm_at: 0,

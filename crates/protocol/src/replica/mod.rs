@@ -92,6 +92,7 @@ pub struct Replica {
     needs_execution: bool,
     speculates_widely: bool,
     sends_short_votes: bool,
+    may_retry: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     has_rejoined: bool,
@@ -145,6 +146,18 @@ impl Replica {
     /// Lets the replica send short votes. It understands them in any case, but version 0.1.0 does not.
     pub fn set_short_votes(&mut self, sends_short_votes: bool) {
         self.sends_short_votes = sends_short_votes;
+    }
+
+    /// Without `may_retry`, a loop that has missed a period sends no `FETCH` and starts no ballot, so its last ballot goes
+    /// on. An overloaded caller lets its loops take turns in this way. A change takes effect by the next tick.
+    #[inline]
+    pub fn set_retries(&mut self, may_retry: bool) {
+        self.may_retry = may_retry;
+    }
+
+    #[inline]
+    fn may_fetch(&self) -> bool {
+        !self.is_unreplicated() && (self.may_retry || self.window.head_period + 1 >= self.period)
     }
 
     /// The last decided slot and its period.
@@ -278,7 +291,7 @@ impl Replica {
                 break;
             }
         }
-        if !self.is_unreplicated() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
+        if self.may_fetch() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
             let body = Body::Fetch(self.checkpoints.certified.id);
             effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, body));
         }
@@ -319,6 +332,7 @@ impl Replica {
             voters,
             readings_recipients: self.readings_policy.get_recipients(),
             sends_short_votes: self.sends_short_votes,
+            may_retry: self.may_retry,
             suspects: self.suspicion.suspects,
             is_degraded: self.membership.is_degraded(voters),
             can_propose: self.can_propose(),
@@ -434,7 +448,7 @@ impl Replica {
             (!is_fast && self.window.may_recover(self.index)).then(|| find_ballot_timer(timing, period, now));
         let fetch_at = self.retransmission.get_fetch_time(self.window.head_period, self.clock).max(now + 1);
         let wake_at = [cutoff, ballot_timer.flatten()].into_iter().flatten().fold(self.interval.end, Time::min);
-        if fetch_at < wake_at && !self.is_unreplicated() { timing.get_next_boundary(fetch_at - 1) } else { wake_at }
+        if fetch_at < wake_at && self.may_fetch() { timing.get_next_boundary(fetch_at - 1) } else { wake_at }
     }
 
     /// True if the open slot has no message, and no timer can enable a rule of the last decided one.

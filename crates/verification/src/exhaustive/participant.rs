@@ -60,6 +60,7 @@ fn create_context(index: usize, now: Time, local_frames: &LocalFrames) -> Contex
         voters,
         readings_recipients: ReplicaSet::ALL,
         sends_short_votes: false,
+        may_retry: true,
         suspects: ReplicaSet::EMPTY,
         is_degraded: false,
         can_propose: true,
