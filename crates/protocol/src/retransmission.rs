@@ -32,11 +32,14 @@ impl Retransmission {
         Self { timing, fetch_at: Time::MIN, fetch_interval, requests: [None; _], accept_at: [Time::MIN; _] }
     }
 
-    /// Only a timely decision shows that the network has recovered.
+    /// Only a timely decision shows that the network has recovered. A late one shows that messages still arrive, and
+    /// replies would only delay a replica that is working through its backlog.
     #[inline]
     pub fn note_decision(&mut self, period: Period, clock: Clock) {
         if clock.now <= self.timing.get_hop_time(period, 4) {
             (self.fetch_at, self.fetch_interval) = (Time::MIN, 2 * self.timing.delay_bound_ns);
+        } else {
+            self.note_vote(clock);
         }
     }
 
