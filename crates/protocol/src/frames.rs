@@ -1,6 +1,6 @@
 //! Storage of sensor readings: by period as received from the sources, and by digest within a slot.
 
-use crate::memory::allocate_interleaved;
+use crate::memory::{allocate_interleaved, touch_bytes};
 use crate::{Rejection, allocate_bytes};
 use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, ShortValue, Value};
 use std::ops::Range;
@@ -73,6 +73,11 @@ impl InputBuffer {
     pub fn set_input(&mut self, input: &Input) {
         (self.period, self.sources) = (input.period, 0);
         input.frames.iter().enumerate().for_each(|(source, readings)| self.set_frame(source, readings));
+    }
+
+    #[inline]
+    pub fn warm_cache(&self) {
+        touch_bytes(&self.bytes);
     }
 
     #[inline]

@@ -48,6 +48,12 @@ impl Log {
         &mut entry.input
     }
 
+    /// The entry that the next push overwrites.
+    #[inline]
+    pub fn get_next_entry(&self) -> &Entry {
+        &self.entries[self.slots.end as usize % Self::CAPACITY as usize]
+    }
+
     /// The entry that was pushed last, even if it has been truncated.
     #[inline]
     pub fn get_newest_entry(&self) -> &Entry {

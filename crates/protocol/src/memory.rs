@@ -12,6 +12,12 @@ pub fn allocate_vector(capacity: usize) -> Vec<u8> {
     bytes
 }
 
+/// Reads a byte of each cache line of `bytes`, which brings them into the cache.
+#[inline]
+pub(crate) fn touch_bytes(bytes: &[u8]) {
+    std::hint::black_box(bytes.iter().step_by(64).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
+}
+
 /// Returns `item_count` items for each of `loop_count` loops, created item by item rather than loop by loop.
 ///
 /// The loops of a shard use the same item in the same period. Allocators place consecutive requests side by side, so a

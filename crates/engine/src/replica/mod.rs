@@ -209,6 +209,9 @@ impl ReplicaService {
                 .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
+        if purpose == Purpose::Background {
+            state.warm_cache(clock);
+        }
         state.publish_status(lane, &self.shared.backlogs[lane_index], clock);
         lane.record_block(block, host);
         Some((task.unwrap_or(Task::None), caused_at))

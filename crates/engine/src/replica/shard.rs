@@ -52,6 +52,8 @@ pub struct ReplicaShard {
     wake_times: Vec<Time>,
     wake_at: Time,
     checkpoints_due_at: Time,
+    /// When to load what the next period needs; [`Time::MAX`] once that is done.
+    warm_at: Time,
     outputs: OutputQueue,
     early_outputs: OutputQueue,
     /// By peer, in datagrams.
@@ -86,6 +88,7 @@ impl ReplicaShard {
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             checkpoints_due_at: 0,
+            warm_at: Time::MAX,
             outputs: OutputQueue::new(Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST)),
             early_outputs: OutputQueue::new(Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST)),
             reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
@@ -186,6 +189,9 @@ impl ReplicaShard {
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
         self.outputs.loops |= effects.outputs;
+        if !effects.outputs.is_empty() {
+            self.warm_at = self.timing.get_hop_time(self.timing.get_period(clock.now) + 1, -1) - clock.get_offset();
+        }
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
@@ -305,6 +311,14 @@ impl ReplicaShard {
         !batch.is_empty()
     }
 
+    /// Takes cache misses off the next period's critical path.
+    pub fn warm_cache(&mut self, clock: Clock) {
+        if clock.monotonic >= self.warm_at {
+            self.warm_at = Time::MAX;
+            self.replicas.iter().for_each(Replica::warm_cache);
+        }
+    }
+
     /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
     pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
         let peer = self.pending.certificates.iter().position(|loops| !loops.is_empty())?;
@@ -366,7 +380,8 @@ impl ReplicaShard {
         let is_ready = self.has_waiting_step(false, Priority::Alternative)
             || pending.certificates.iter().any(|loops| !loops.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };
-        let background_at = (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at, Time::min);
+        let background_at =
+            (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at.min(self.warm_at), Time::min);
         backlog.background_at.store(if is_ready { Time::MIN } else { background_at }, Relaxed);
     }
 }

@@ -93,6 +93,16 @@ impl Replica {
         self.fast_path.is_active && self.fast_path.decided_votes.is_some()
     }
 
+    /// Loads the two buffers that the next period will write. They were last used 8 and 64 periods ago.
+    #[inline]
+    pub fn warm_cache(&self) {
+        let (local, entry) =
+            (self.local_frames.get_local_value(self.window.head_period + 1), self.log.get_next_entry());
+        std::hint::black_box((local.value, entry.value, entry.milestones));
+        local.input.warm_cache();
+        entry.input.warm_cache();
+    }
+
     /// Call when no rule is enabled.
     pub(super) fn enter_fast_path(&mut self) {
         // A late frame could still expand a short observation of the last decided slot.
