@@ -355,9 +355,6 @@ impl Service for ActuatorService {
                 return false;
             }
             context.inbox.clear();
-        } else if context.pool.node.worker_count > context.pool.lanes.len() {
-            // A spare worker verifies the next replica's votes meanwhile.
-            context.assignment.release_lease(&context.pool, host);
         }
         self.visit_lane(context, lane_index, now, host);
         true
