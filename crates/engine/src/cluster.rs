@@ -96,8 +96,8 @@ pub struct Cluster {
     pub fingerprint: Fingerprint,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
-    /// Replicas send short votes, which nearly halves their time per loop; see `journal/short-votes.md`. Every replica
-    /// since version 0.2.0 understands them, so only a configuration from before that leaves them off.
+    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Version 0.1.0 does not
+    /// understand them, so they are off in a configuration without the key. See `journal/short-votes.md`.
     pub short_votes: bool,
 }
 

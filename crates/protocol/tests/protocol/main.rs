@@ -6,6 +6,7 @@ mod ballots;
 mod cluster;
 mod early_votes;
 mod fixture;
+mod overload;
 mod readings;
 mod rejoin;
 mod short_votes;

@@ -1,7 +1,7 @@
 //! Which votes prove a peer faulty, and for how long it is then ignored.
 
 use crate::fixture::{EPOCH, Node, create_input};
-use quorumloop_wire::{Body, ReplicaSet, Status, Value};
+use quorumloop_wire::{Body, Message, ReplicaSet, Status, Value};
 
 fn get_first_value(readings: &[u8; 4]) -> Value {
     create_input(EPOCH + 1, readings).compute_value()
@@ -68,5 +68,37 @@ fn a_recovery_round_does_not_wait_for_a_suspect() {
         node.receive_message(&[1, 2], 2, Body::Status(EPOCH + 2, Status::UNKNOWN));
         node.apply_rules();
         assert_eq!(node.has_sent(2, |body| matches!(body, Body::Relay { .. })), is_suspect);
+    }
+}
+
+/// Replica 3 lies in slots 1 and 2, and the next period starts.
+fn run_two_lies() -> Node {
+    let mut node = run_first_slot(&[Body::Decided(get_first_value(b"fake"))]);
+    node.receive_message(&[3], 2, Body::Decided(get_first_value(b"fake")));
+    node.run_slots(2..=2);
+    node.set_time(EPOCH + 3, 0);
+    node
+}
+
+#[test]
+fn a_repeated_liar_stays_a_suspect_for_64_periods() {
+    let mut node = run_two_lies();
+    for period in EPOCH + 3..=EPOCH + 67 {
+        node.set_time(period, 0);
+        assert_eq!(node.replica.get_suspects().contains(3), period < EPOCH + 67, "period={period}");
+    }
+}
+
+#[test]
+fn a_truthful_vote_or_a_restart_ends_the_longer_suspicion() {
+    let commit = Body::Commit(0, create_input(EPOCH + 3, b"true").compute_value());
+    for (voters, body) in [(ReplicaSet::ALL, commit), (ReplicaSet::ALL.remove_replica(3), Body::Contested)] {
+        let mut node = run_two_lies();
+        node.replica.store_message(3, &Message { loop_id: 0, voters, epoch: EPOCH, slot: 3, body }).unwrap();
+        node.run_slots(3..=3);
+        for period in EPOCH + 4..=EPOCH + 7 {
+            node.set_time(period, 0);
+            assert_eq!(node.replica.get_suspects().contains(3), period < EPOCH + 7, "period={period}, body={body:?}");
+        }
     }
 }
