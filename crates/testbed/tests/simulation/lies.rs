@@ -172,19 +172,24 @@ fn each_loop_can_have_another_faulty_replica() {
 /// it to answer with forgeries.
 #[test]
 fn forged_certificates_delay_a_recovery_ballot_no_more_than_silence_does() {
-    let [forging, silent] = ["false_checkpoint", "withhold"].map(|kind| {
-        let faults = [
-            format!("kind = '{kind}', node = 'replica2'"),
+    let [forging, silent, correct] = [Some("false_checkpoint"), Some("withhold"), None].map(|kind| {
+        let mut faults = vec![
             "kind = 'divergent_sensor', at_ms = 40, duration_ms = 10, repeat_ms = 30".into(),
             "kind = 'link', delay_us = 60".into(),
         ];
+        faults.splice(..0, kind.map(|kind| format!("kind = '{kind}', node = 'replica2'")));
         let simulate_seed = |seed| {
             let keys = format!("duration_ms = 100; loop_count = 64; shard_count = 1; seed = {seed}");
             let run = Run::simulate(&keys, &faults).expect_no_miss();
-            assert_eq!(run.count_drops("invalid_signature") > 0, kind == "false_checkpoint", "{run}");
+            assert_eq!(run.count_drops("invalid_signature") > 0, kind == Some("false_checkpoint"), "{run}");
             run.report.latency_us.max
         };
         (1..=3).map(simulate_seed).max().unwrap()
     });
     assert!(forging < silent + 100, "the latency reached {forging} us with forgeries, and {silent} us without");
+    // Silence costs the timeouts of R and V, which would hide most of the delay.
+    assert!(
+        forging < correct + 100,
+        "the latency reached {forging} us with forgeries, and {correct} us without a fault"
+    );
 }
