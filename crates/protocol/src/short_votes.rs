@@ -3,7 +3,8 @@
 //! A peer with the same frames expands both at once. Any other peer learns only that the observations differ, and gets
 //! the readings a hop later, as it would after an observation with digests. See `journal/short-votes.md`.
 
-use crate::{Context, Slot};
+use crate::votes::ValueId;
+use crate::{Context, LocalFrames, Slot};
 use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, ShortValue};
 
 /// The short votes of one slot whose value is not known yet.
@@ -50,27 +51,35 @@ impl Slot {
         }
     }
 
-    /// Expands the short observations that name a local value or this replica's observation. Once it has observed, any
-    /// other contests the slot.
+    /// Expands the short observations that name a local value. Call before storing anything else: another frame could
+    /// change the local value, and another observation could replace its sender's first.
+    pub(crate) fn expand_local_values(&mut self, local_frames: &LocalFrames) {
+        for sender in self.pending_votes.observers.iter() {
+            if let Some(value) = local_frames.expand_value(&self.pending_votes.values[sender]) {
+                let id = self.votes.intern_value(value);
+                self.store_observation(sender, id);
+            }
+        }
+    }
+
+    /// Once this replica has observed, expands the short observations that name its value. Any other contests the slot.
     #[inline]
     pub(crate) fn expand_short_observations(&mut self, context: &Context) {
-        if !self.pending_votes.observers.is_empty() {
-            self.expand_pending_observations(context);
+        let senders = self.pending_votes.observers.remove_replicas(self.pending_votes.differing_observers);
+        if !senders.is_empty()
+            && let Some(id) = self.votes.tallies.observations[context.index]
+        {
+            self.compare_short_observations(senders, id);
         }
     }
 
     #[inline(never)]
-    fn expand_pending_observations(&mut self, context: &Context) {
-        let (observers, differing_observers) = (self.pending_votes.observers, self.pending_votes.differing_observers);
-        for sender in observers.iter() {
-            let short = self.pending_votes.values[sender];
-            let observation = self.find_observation(context.index).filter(|_| !differing_observers.contains(sender));
-            let is_observed = |value: &&_| ShortValue::compute(value) == short;
-            if let Some(&value) = context.local_frames.expand_value(&short).or_else(|| observation.filter(is_observed))
-            {
-                let id = self.votes.intern_value(&value);
+    fn compare_short_observations(&mut self, senders: ReplicaSet, id: ValueId) {
+        let short_value = ShortValue::compute(self.votes.get_value(id));
+        for sender in senders.iter() {
+            if self.pending_votes.values[sender] == short_value {
                 self.store_observation(sender, id);
-            } else if observation.is_some() {
+            } else {
                 self.pending_votes.differing_observers = self.pending_votes.differing_observers.add_replica(sender);
                 self.is_contested = true;
             }

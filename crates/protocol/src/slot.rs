@@ -159,7 +159,7 @@ impl Slot {
         }
     }
 
-    /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`.
+    /// Fills an empty slot with votes that the fast path held. `input` has the readings of `value`, or none.
     pub(crate) fn restore_votes(&mut self, votes: UnanimousVotes, value: &Value, input: &Input, other_value: &Value) {
         self.frames.store_hashed_input(value, input);
         let id = self.votes.intern_value(value);

@@ -1,6 +1,6 @@
 //! The slots for which a replica stores votes: the last decided one, the open one and those after it.
 
-use crate::{FrameLayout, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
+use crate::{FrameLayout, LocalFrames, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
 use quorumloop_wire::{Body, CheckpointId, Message, Period, SlotIndex};
 use std::collections::VecDeque;
 
@@ -72,6 +72,12 @@ impl Window {
         let was_contested = slot.is_contested;
         slot.store_message(sender, body, &mut self.recovery_pool);
         distance <= 1 && (!was_contested || slot.may_enable_rule(index, body))
+    }
+
+    /// Call after storing a frame.
+    #[inline(never)]
+    pub fn expand_local_values(&mut self, local_frames: &LocalFrames) {
+        self.previous.iter_mut().chain(&mut self.slots).for_each(|slot| slot.expand_local_values(local_frames));
     }
 
     fn extend_slots(&mut self, slot_count: usize) {

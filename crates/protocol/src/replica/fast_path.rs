@@ -7,7 +7,7 @@
 use super::Replica;
 use crate::readings::ObservationForm;
 use crate::unanimous::UnanimousVotes;
-use crate::{Effects, Slot};
+use crate::{Effects, LocalFrames, Slot};
 use quorumloop_wire::{Body, Input, Message, Period, ReplicaSet, ShortValue, SlotIndex, Value};
 
 /// Where the open slot's value came from.
@@ -30,6 +30,8 @@ pub struct FastPath {
     origin: Origin,
     /// The observation has not been scheduled as a candidate.
     has_new_observation: bool,
+    /// A peer's observation in the open slot carried the readings.
+    has_peer_readings: bool,
     open_votes: UnanimousVotes,
     /// Present if the last slot was decided here. Its value and readings are the log's newest entry.
     decided_votes: Option<UnanimousVotes>,
@@ -46,7 +48,17 @@ impl FastPath {
     /// Forgets every vote.
     pub fn clear(&mut self) {
         (self.is_active, self.origin, self.has_new_observation) = (false, Origin::None, false);
-        (self.open_votes, self.decided_votes) = Default::default();
+        (self.open_votes, self.decided_votes, self.has_peer_readings) = Default::default();
+    }
+
+    /// Call after storing a frame. As [`Slot::expand_local_values`].
+    #[inline]
+    pub fn expand_short_value(&mut self, local_frames: &LocalFrames) {
+        if self.origin == Origin::Peer
+            && let Some(value) = local_frames.expand_value(&self.short_value)
+        {
+            (self.origin, self.value) = (Origin::Local, *value);
+        }
     }
 
     /// Returns the observation once, for the executor.
@@ -122,7 +134,10 @@ impl Replica {
                 votes.committers.iter().for_each(|sender| store(sender, Body::ShortCommit));
             }
             Origin::Local => {
-                let input = local_frames.get_input(fast_path.value.period);
+                // A slot holds the readings only if a peer sent them or this replica observed them.
+                let has_readings = fast_path.has_peer_readings || votes.observers.contains(self.index);
+                let input =
+                    if has_readings { local_frames.get_input(fast_path.value.period) } else { Input::default() };
                 slot.restore_votes(votes, &fast_path.value, &input, get_other_value(head_slot + 1));
             }
         }
@@ -152,7 +167,9 @@ impl Replica {
                 *value == self.fast_path.value
             }
             Body::Observation(input) if self.select_local_value() => {
-                *input == self.local_frames.get_input(self.fast_path.value.period)
+                let is_match = *input == self.local_frames.get_input(self.fast_path.value.period);
+                self.fast_path.has_peer_readings |= is_match;
+                is_match
             }
             _ => return false,
         };
@@ -194,10 +211,9 @@ impl Replica {
     #[inline(always)]
     fn select_local_value(&mut self) -> bool {
         let fast_path = &mut self.fast_path;
-        if fast_path.origin != Origin::Local
+        if fast_path.origin == Origin::None
             && self.period > self.window.head_period
             && let Some(local) = self.local_frames.find_complete_value(self.period)
-            && (fast_path.origin == Origin::None || fast_path.short_value == *local.get_short_value())
         {
             (fast_path.origin, fast_path.value) = (Origin::Local, local.value);
         }
@@ -328,7 +344,7 @@ impl Replica {
         let Self { fast_path, window, log, local_frames, .. } = self;
         let period = fast_path.value.period;
         fast_path.decided_votes = Some(std::mem::take(&mut fast_path.open_votes)).filter(|_| has_votes);
-        (fast_path.origin, fast_path.has_new_observation) = (Origin::None, false);
+        (fast_path.origin, fast_path.has_new_observation, fast_path.has_peer_readings) = (Origin::None, false, false);
         fast_path.previous_period = window.head_period;
         window.skip_slot(period);
         log.push_entry(&fast_path.value, true, milestones).copy_from(&local_frames.get_local_value(period).input);

@@ -195,6 +195,11 @@ impl Replica {
             self.leave_fast_path();
         }
         self.local_frames.store_hashed_frame(period, source, readings, digest);
+        if self.fast_path.is_active {
+            self.fast_path.expand_short_value(&self.local_frames);
+        } else {
+            self.window.expand_local_values(&self.local_frames);
+        }
         self.needs_agreement = true;
         Ok(())
     }

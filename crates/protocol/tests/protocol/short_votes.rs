@@ -93,3 +93,26 @@ fn short_votes_before_the_frames_count_if_they_name_those_frames() {
         }
     }
 }
+
+#[test]
+fn a_second_observation_does_not_replace_a_short_one_that_names_the_frames() {
+    for node in &mut start_nodes() {
+        deliver_message(node, &[3], create_short_observation(b"true"));
+        node.replica.store_frame(EPOCH + 1, 0, b"true").unwrap();
+        deliver_message(node, &[3], Body::Observation(create_input(EPOCH + 1, b"else")));
+        deliver_message(node, &[1], create_short_observation(b"true"));
+        assert!(node.has_sent(1, |body| body == Body::ShortCommit));
+    }
+}
+
+/// The peers would count a short `COMMIT` for the sender's observation.
+#[test]
+fn a_commit_for_another_value_than_the_observation_is_not_short() {
+    for node in &mut start_nodes() {
+        observe_slot(node, 1);
+        assert!(node.has_sent(1, |body| body == create_short_observation(b"true")));
+        deliver_message(node, &[1, 2, 3], Body::Observation(create_input(EPOCH + 1, b"else")));
+        assert!(node.has_sent(1, |body| body == Body::Commit(0, get_value(1, b"else"))));
+        assert!(!node.has_sent(1, |body| body == Body::ShortCommit));
+    }
+}
