@@ -92,7 +92,7 @@ seeds the maximum was 7 before the changes. With them it was 6, apart from one v
 the earliest period. The liar lets two replicas decide exactly Δ before the deadline. That is not late, so they join the
 next period, but in `sequential` execution the step then misses the deadline. The third replica decides later and skips,
 so the liar can repeat this. Counting every decision after 7Δ as late should close the hole, but would skip periods
-under slow hops that now miss nothing. It is not fixed, and the three older traces were not read.
+under slow hops that now miss nothing. [late-decisions.md](late-decisions.md) has the fix.
 
 As committed, 174,300 schedules of all scenarios pass. Two maxima are above the earlier ones, on partly other seeds: 6
 misses in `async` instead of 5, and 91 in `restart-down` instead of 89.

@@ -12,6 +12,7 @@ mod choice;
 mod effects;
 mod executor;
 mod frames;
+mod lateness;
 mod log;
 mod membership;
 mod memory;

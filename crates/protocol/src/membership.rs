@@ -3,6 +3,9 @@
 use crate::{Clock, STALL_PERIODS, Timing};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
 
+/// A correct replica sends a message within this many periods while its peers decide, even if it skips them.
+const RECENT_PERIODS: Period = 2;
+
 #[derive(Clone)]
 pub struct Membership {
     timing: Timing,
@@ -60,6 +63,12 @@ impl Membership {
     #[inline]
     pub fn get_voters(&self, is_voting: bool) -> ReplicaSet {
         if is_voting { self.peer_voters.add_replica(self.index) } else { self.peer_voters }
+    }
+
+    /// The peers that claimed to vote in the last [`RECENT_PERIODS`].
+    pub fn get_recent_voters(&self, clock: Clock) -> ReplicaSet {
+        let voting_until_min = clock.monotonic + (STALL_PERIODS - RECENT_PERIODS) * self.timing.period_ns;
+        ReplicaSet::from_predicate(|i| i != self.index && self.voting_until[i] > voting_until_min)
     }
 
     /// True if the voters are 2 peers that both see only each other voting.

@@ -64,6 +64,7 @@ impl Replica {
                 fence: 0,
                 membership: Membership::new(settings.timing, index, clock),
                 suspicion: Suspicion::default(),
+                lateness: Default::default(),
                 readings_policy: ReadingsPolicy::new(settings.readings_periods),
                 fast_path: FastPath::default(),
                 window: Window::new(settings.frame_layout),

@@ -7,6 +7,7 @@ mod rejoin;
 
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
+use crate::lateness::{Lateness, OBSERVATION_HOP_COUNT};
 use crate::log::{Entry, Log};
 use crate::membership::Membership;
 use crate::readings::ReadingsPolicy;
@@ -64,6 +65,7 @@ pub struct Replica {
     fence: Period,
     membership: Membership,
     suspicion: Suspicion,
+    lateness: Lateness,
     readings_policy: ReadingsPolicy,
     fast_path: FastPath,
     window: Window,
@@ -114,6 +116,9 @@ impl Replica {
         let (timing, clock) = (self.settings.timing, self.clock);
         // Time during which this process was stopped says nothing about the loop.
         self.alarm_at += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
+        if self.lateness.waiver_count > 0 {
+            self.review_lateness(last_clock);
+        }
         self.interval = clock.now..timing.get_next_boundary(clock.now);
         if clock.get_offset() != last_clock.get_offset() {
             self.leave_fast_path();
@@ -130,6 +135,22 @@ impl Replica {
         }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
+        }
+    }
+
+    /// Renews the waivers if the votes that were stored by 3Δ show that no correct replica skips the period. One
+    /// that does contests the slot and sends no observation.
+    #[cold]
+    fn review_lateness(&mut self, last_clock: Clock) {
+        let (window, period) = (&self.window, self.period);
+        let due_at = self.settings.timing.get_hop_time(period, OBSERVATION_HOP_COUNT);
+        let is_decided = window.head_period == period;
+        let slot = if is_decided { window.previous.as_deref() } else { Some(window.get_open_slot()) };
+        let peers = self.membership.get_recent_voters(last_clock).remove_replicas(self.suspicion.suspects);
+        let is_joined = (slot.filter(|slot| slot.is_contested))
+            .map_or(is_decided, |slot| slot.has_observations(peers.add_replica(self.index), period));
+        if is_joined && last_clock.now < due_at && due_at <= self.clock.now {
+            self.lateness = Lateness::default();
         }
     }
 
@@ -368,16 +389,16 @@ impl Replica {
 
     #[inline(never)]
     fn log_decision(&mut self) {
-        // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
-        let is_late = !self.settings.timing.is_proposal_timely(self.period, self.clock.now);
-        let joinable_period = self.period + 1 + Period::from(is_late);
-        let slot = self.window.get_open_slot();
+        let (slot, timing) = (self.window.get_open_slot(), self.settings.timing);
         let period = slot.find_decision().expect("the slot is decided").period;
-        // One late decision is usually a stall. A faulty replica gains only from a series of them.
-        let is_timely =
-            |entry: &Entry| self.settings.timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
-        let must_be_joinable = slot.is_contested && !self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
-        self.window.advance_head(period, if must_be_joinable { joinable_period } else { 0 });
+        let is_timely = |entry: &Entry| timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
+        let earliest_period = if slot.is_contested {
+            let was_timely = self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
+            self.lateness.note_decision(timing, period, self.clock.now, was_timely)
+        } else {
+            0
+        };
+        self.window.advance_head(period, earliest_period);
 
         let (is_voted, milestones) = (self.is_voting(), self.take_milestones());
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");

@@ -138,3 +138,34 @@ fn only_the_second_late_decision_in_a_row_skips_a_period() {
         assert_eq!(node.has_voted(3), !is_skipped, "lateness={lateness}");
     }
 }
+
+/// Runs 5 rounds of a timely slot and a slot that is decided a period late, all contested by `contester`. Returns
+/// whether replica 0 joined the period of each late decision.
+fn run_late_rounds(observers: &[usize], contester: usize) -> [bool; 5] {
+    let mut node = Node::start_voting(0);
+    let decide_slot = |node: &mut Node, slot| {
+        node.receive_message(&[contester], slot, Body::Contested);
+        node.receive_decision(slot, EPOCH + slot);
+        node.apply_rules();
+    };
+    [1, 4, 7, 10, 13].map(|slot| {
+        node.set_time(EPOCH + slot, 1);
+        node.replica.store_frame(EPOCH + slot, 0, b"true").unwrap();
+        node.receive_message(observers, slot, Body::Observation(create_input(EPOCH + slot, b"true")));
+        node.apply_rules();
+        decide_slot(&mut node, slot);
+        node.set_time(EPOCH + slot + 2, 4);
+        decide_slot(&mut node, slot + 1);
+        let has_joined = node.has_voted(slot + 2);
+        decide_slot(&mut node, slot + 2);
+        has_joined
+    })
+}
+
+/// A replica that skips a period contests the slot without observing. A faulty one then controls every decision.
+#[test]
+fn waivers_are_renewed_only_while_no_running_replica_skips() {
+    assert_eq!(run_late_rounds(&[1, 2], 3), [true, true, true, false, false]);
+    assert_eq!(run_late_rounds(&[1, 2, 3], 3), [true; 5]);
+    assert_eq!(run_late_rounds(&[1, 2], 1), [true; 5]);
+}

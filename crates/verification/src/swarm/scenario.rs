@@ -79,6 +79,8 @@ pub struct Scenario {
     pub has_consistent_sources: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
+    /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
+    pub has_late_commits: bool,
     /// Faults start within at most this many periods.
     pub onset_periods: Period,
     /// Network faults, pauses and clock steps continue for this many periods after the onset.
@@ -118,6 +120,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("stall-consistent", Crash(75), Net::None, Node::Stalls, 8, 8, Recovers(4)),
         ("async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11)),
         ("async-short", Byzantine, Net::Asynchrony, Node::None, 2, 0, Recovers(9)),
+        ("async-late-commits", Byzantine, Net::Asynchrony, Node::None, 2, 0, Recovers(9)),
         ("async-long", Byzantine, Net::Asynchrony, Node::None, 150, 0, Recovers(30)),
         ("async-skew", Byzantine, Net::Asynchrony, Node::ClockSkew, 12, 0, SafetyOnly),
         ("links", Byzantine, Net::LinkFailures, Node::None, 200, 100, Recovers(30)),
@@ -181,6 +184,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
+            has_late_commits: name.ends_with("-late-commits"),
             has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,
         }

@@ -89,6 +89,9 @@ impl Strategy {
         if random.draw_chance(35) {
             strategy.select_timing_attack(timing, random);
         }
+        if schedule.scenario.has_late_commits {
+            strategy.select_late_commits(timing, peers, random);
+        }
         if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
         {
             strategy.attack_voter_lists(schedule, random);
@@ -111,6 +114,20 @@ impl Strategy {
                 let phase = if random.draw_chance(70) { usual_phase } else { random.draw_item(&phases) };
                 *reaction = Reaction { percent: if is_served { 100 } else { 0 }, phase };
             }
+        }
+    }
+
+    /// Keeps one replica out of every period, by letting the others decide just early enough to join the next.
+    fn select_late_commits(&mut self, timing: Timing, peers: [usize; 3], random: &mut Random) {
+        self.periodic_forgeries.clear();
+        (self.reactions, self.noise_percent, self.echo_percent, self.delay_max) = (Default::default(), 0, 100, 1);
+        self.true_vote_percent = 0;
+        let phase = Some(timing.period_ns - HOP - random.draw_item(&[0, 0, 1, HOP / 8]));
+        let (excluded_replica, percent) = (random.draw_item(&peers), random.draw_item(&[100, 100, 70]));
+        let commit_phase = random.draw_item(&[phase, phase, phase, None]);
+        for recipient in peers.into_iter().filter(|&peer| peer != excluded_replica) {
+            self.reactions[Class::Observation as usize][recipient] = Reaction { percent, phase: None };
+            self.reactions[Class::Commit as usize][recipient] = Reaction { percent: 100, phase: commit_phase };
         }
     }
 

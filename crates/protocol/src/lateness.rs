@@ -1,0 +1,67 @@
+//! The earliest period that a replica joins after a contested slot.
+//!
+//! If only 2 correct replicas join a period, a faulty one chooses when each decides, and so who joins the next. That
+//! costs no further deadline if a replica joins only after a decision by 7Δ, which meets its own. But most later
+//! decisions come from a stall or a slow hop, and skipping would double their cost. So a few are waived, and the waivers
+//! are renewed only by a period that no correct replica skips. See `journal/late-decisions.md`.
+
+use crate::{Slot, Timing};
+use quorumloop_wire::{Period, ReplicaSet, Time};
+
+/// A decision within this many hops of the tick leaves time for the step and the vote.
+const DECISION_HOP_COUNT: i64 = 7;
+/// A replica that has observed within this many hops of the tick is in time for that period's ballot.
+pub const OBSERVATION_HOP_COUNT: i64 = 3;
+/// Each waiver lets a faulty replica cause more misses. With 2, slow hops miss more.
+const WAIVER_COUNT_MAX: u8 = 3;
+
+#[derive(Clone, Default)]
+pub struct Lateness {
+    /// The periods with a waiver, since the last one that all correct replicas joined in time.
+    pub waiver_count: u8,
+    /// The last of them. A replica that catches up decides many slots in it.
+    waiver_period: Period,
+}
+
+impl Lateness {
+    /// Call when a contested slot decides `decided_period`. Returns the earliest period of the next slot.
+    /// `was_timely`: the slot before was decided at least Δ before its deadline.
+    pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, was_timely: bool) -> Period {
+        let period = timing.get_period(now);
+        let strict_period = period + 1 + Period::from(now > timing.get_hop_time(period, DECISION_HOP_COUNT));
+        // Peers may decide up to Δ later, and must be able to join too. A single late decision is exempt even from that.
+        let joinable_period = period + 1 + Period::from(!timing.is_proposal_timely(period, now));
+        let waived_period = if was_timely { decided_period + 1 } else { joinable_period };
+        if waived_period < strict_period && period != self.waiver_period {
+            if self.waiver_count == WAIVER_COUNT_MAX {
+                return strict_period;
+            }
+            (self.waiver_count, self.waiver_period) = (self.waiver_count + 1, period);
+        }
+        waived_period
+    }
+}
+
+impl Slot {
+    pub(crate) fn has_observations(&self, replicas: ReplicaSet, period: Period) -> bool {
+        replicas.iter().all(|replica| self.find_observation(replica).is_some_and(|value| value.period == period))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In a period of 10Δ, a decision at 9Δ can miss the deadline although it leaves time to join the next period.
+    #[test]
+    fn decisions_after_seven_hops_skip_a_period_once_the_waivers_are_used() {
+        let timing = Timing::new(10, 1);
+        for (hop_count, expected) in [(7, [1; 5]), (8, [1, 1, 1, 2, 2]), (9, [1, 1, 1, 2, 2])] {
+            let mut lateness = Lateness::default();
+            let distances = [1, 2, 3, 4, 5].map(|period| {
+                lateness.note_decision(timing, period, timing.get_hop_time(period, hop_count), true) - period
+            });
+            assert_eq!(distances, expected, "hop_count={hop_count}");
+        }
+    }
+}
