@@ -84,6 +84,47 @@ software there. The largest item of the protocol was selecting candidates again 
 out the alternatives once the replica has prepared, and not comparing too few prepares, saved 2,800. Decoding statuses
 (2,000) and choosing a value (1,800) were left. The rest is spread over about 30 messages per loop.
 
+## CPU, second attempt
+
+The aim was to halve the time of a recovery period. It fell by about 30 %. The figures are instructions per loop and
+replica under callgrind, without SHA-256: one replica's recorded input for 50 `inverter` loops, replayed alone. Each row
+is against the one above. Rows 1 to 3 left the hash of all packets unchanged in 64 schedules of every scenario.
+
+| Change | Before | After |
+|---|---|---|
+| 1. Store each distinct status once, side by side; validate without building a history | 73,000 | 72,200 |
+| 2. One context and one pass per visit instead of per rule; one-byte votes; a pairwise merge | 72,200 | 62,800 |
+| 3. Skip the rules after a message that cannot enable one | 62,800 | 64,000 |
+| 4. A short step runs no alternative, and after a discarded observation not the next (fat LTO before, thin after) | 63,600 | 55,400 |
+| 5. The same for a quick step in a large shard, with the step timed at 1.25 us; against the code before row 1 | 74,200 | 55,700 |
+
+Row 1 is meant to save cache misses, which were 6 % of the samples of `perf`; the machine was too noisy to confirm that.
+Row 3 pays only when peers' messages arrive in separate visits, and in this replay they arrive together. With more
+visits, rows 1 to 3 saved 8,900 instead of 6,700. Also waiting for 3 relays or prepares gained nothing, and was dropped.
+A unanimous period costs 15,800, about 100 more than before.
+
+Row 4 first asked whether the last slot had a ballot. The swarm refuted that: a liar can start one in a decided slot, and
+so delay the next step. The answer is now fixed at the decision, and needs an observation that lost.
+
+Row 5 was the surprise. The replay has a virtual clock, so its steps counted as short. On a Zen 3 machine the same step
+measured above the limit of 1.2 us, and loops ran up to 8 candidates instead of 2. `benchmark recovery/ --duration-s 2`
+there, 3 alternations, p50 from observation to commit in us:
+
+| Case | Before | After |
+|---|---|---|
+| `none` | 936, 1,009, 1,034 | 652, 754, 706 |
+| `crash` | 857, 1,019, 918 | 634, 652, 614 |
+| `liar` | 847, 1,006, 899 | 584, 607, 690 |
+
+That run skipped alternatives for every quick step, which is the same in shards of 50 loops. Deadlines were still missed:
+6,000 to 43,750 ppm with a crash, and 14,640 in the one run with a liar whose figure was kept. A liar costs a correct
+replica no extra instructions, and its p50 is no worse than without it.
+
+What remains per loop is 24 messages in and 24 out, 2,200 bytes each way, 9 hashes of peers' frames and one step. No
+function of the protocol has more than 4 % of the instructions. Two shorter formats were estimated and not built. A
+`STATUS` that refers to the observation saves 15 % of the bytes, and so well under 10 % of the time. A `RELAY` as a digest
+needs another hop when both relays contradict the direct status, which breaks the bound of 7Δ.
+
 ## A rare violation that predates these changes
 
 `swarm async async-short --first-seed 100000 --schedule-count 250000` on the code from before them exceeds the miss limit

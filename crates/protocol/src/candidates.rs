@@ -20,14 +20,20 @@ pub enum Priority {
     Decided,
 }
 
-/// Offers the candidates of `slot`, best first, until `schedule` returns false.
+/// Offers the candidates of `slot` that have at least `priority_min`, best first, until `schedule` returns false.
+/// Above [`Priority::Observed`], only the prepare of replica `index` in a recovery ballot is left.
 #[inline]
-pub fn select_candidates(slot: &Slot, index: usize, is_wide: bool, mut schedule: impl FnMut(&Value, Priority) -> bool) {
+pub fn select_candidates(
+    slot: &Slot,
+    index: usize,
+    priority_min: Priority,
+    mut schedule: impl FnMut(&Value, Priority) -> bool,
+) {
     let observation = slot.find_observation(index);
     let own = slot.votes.tallies.observations[index];
     if !slot.is_contested || (slot.recovery.is_none() && own.is_some() && own == slot.votes.tallies.observed_by_quorum)
     {
-        if let Some(value) = observation {
+        if let Some(value) = observation.filter(|_| priority_min <= Priority::Observed) {
             schedule(value, Priority::Observed);
         }
         return;
@@ -38,37 +44,33 @@ pub fn select_candidates(slot: &Slot, index: usize, is_wide: bool, mut schedule:
     };
     // With timely links every correct replica prepares the same value in a recovery ballot.
     let own_prepare = recovery.and_then(|recovery| recovery.find_prepare(index)).map(|(_, value)| value);
-    let values = [
-        (find_prepared(3, tallies.observed_by_quorum), Priority::PreparedByQuorum),
-        (own_prepare, Priority::PreparedByQuorum),
-        (find_prepared(2, tallies.observed_twice), Priority::PreparedTwice),
-        (observation, Priority::Observed),
-    ];
-    for (value, priority) in values {
+    let mut offer = |value: Option<&Value>, priority| {
         if let Some(value) = value.filter(|value| slot.frames.find_input(value).is_some()) {
             schedule(value, priority);
         }
+    };
+    if priority_min > Priority::Observed {
+        return offer(own_prepare, Priority::PreparedByQuorum);
     }
+    offer(find_prepared(3, tallies.observed_by_quorum), Priority::PreparedByQuorum);
+    offer(own_prepare, Priority::PreparedByQuorum);
+    offer(find_prepared(2, tallies.observed_twice), Priority::PreparedTwice);
+    offer(observation, Priority::Observed);
     // The alternatives only anticipate the result of rule V.
-    if let Some(observation) = observation.filter(|_| own_prepare.is_none()) {
-        select_alternatives(slot, observation, is_wide, schedule);
+    if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && own_prepare.is_none()) {
+        select_alternatives(slot, observation, schedule);
     }
 }
 
 /// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first.
-fn select_alternatives(
-    slot: &Slot,
-    observation: &Value,
-    is_wide: bool,
-    mut schedule: impl FnMut(&Value, Priority) -> bool,
-) {
+fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMut(&Value, Priority) -> bool) {
     let observations = slot.votes.get_observations().filter(|value| value.period == observation.period);
     if observations.clone().filter(|value| *value != observation).count() < 2 {
         return;
     }
     let expected = merge_observations(observations.clone(), slot.previous_period);
     let mut offer = |value: &Value| slot.frames.find_input(value).is_none() || schedule(value, Priority::Alternative);
-    if !offer(&expected) || !is_wide {
+    if !offer(&expected) {
         return;
     }
     let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {

@@ -122,8 +122,9 @@ impl ReplicaShard {
             self.estimates[step.loop_index].add_sample(step.duration);
             let estimate = self.estimates[step.loop_index];
             self.slow_loops.set_member(step.loop_index, estimate.is_slow());
+            let is_wide = estimate.allows_wide_speculation(self.replicas.len());
             self.store_input(step.loop_index, clock, effects, |replica| {
-                replica.set_speculation(estimate.allows_wide_speculation());
+                replica.set_speculation(is_wide);
                 replica.complete_step(&mut step.job);
             });
         }

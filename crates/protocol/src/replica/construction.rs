@@ -85,6 +85,7 @@ impl Replica {
                 needs_agreement: true,
                 needs_execution: false,
                 speculates_widely: true,
+                was_observation_discarded: false,
                 sends_short_votes: false,
                 origin: Default::default(),
                 has_rejoined: false,

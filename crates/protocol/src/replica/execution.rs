@@ -33,8 +33,8 @@ impl Replica {
         })
     }
 
-    /// With `is_wide` off, the only alternative candidate is the expected merge. That suits a step so short that
-    /// running it after the decision costs less than scheduling more candidates.
+    /// With `is_wide` off, no alternative is a candidate, and after a discarded observation not even the next. That
+    /// suits a step that fits in the two rounds between this replica's prepare and the decision.
     #[inline]
     pub fn set_speculation(&mut self, is_wide: bool) {
         self.speculates_widely = is_wide;
@@ -132,7 +132,8 @@ impl Replica {
     #[inline]
     fn schedule_candidates(&mut self) {
         if self.fast_path.is_active {
-            if let Some(value) = self.fast_path.take_candidate() {
+            let priority_min = self.get_candidate_priority_min();
+            if let Some(value) = self.fast_path.take_candidate().filter(|_| priority_min <= Priority::Observed) {
                 self.executor.schedule_candidate(value, Priority::Observed);
             }
         } else if std::mem::take(&mut self.window.slots[0].has_new_prepare) {
@@ -140,10 +141,20 @@ impl Replica {
         }
     }
 
+    /// What made a recovery ballot discard one observation usually persists.
+    #[inline]
+    fn get_candidate_priority_min(&self) -> Priority {
+        match (self.speculates_widely, self.was_observation_discarded) {
+            (true, _) => Priority::Alternative,
+            (false, false) => Priority::Observed,
+            (false, true) => Priority::PreparedByQuorum,
+        }
+    }
+
     #[inline(never)]
     fn reselect_candidates(&mut self) {
         self.executor.drop_queued_candidates();
-        select_candidates(&self.window.slots[0], self.index, self.speculates_widely, |value, priority| {
+        select_candidates(&self.window.slots[0], self.index, self.get_candidate_priority_min(), |value, priority| {
             self.executor.schedule_candidate(value, priority)
         });
     }

@@ -90,6 +90,8 @@ pub struct Replica {
     /// A finished step may yield an output, or a prepare a candidate.
     needs_execution: bool,
     speculates_widely: bool,
+    /// The last slot needed a recovery ballot, and decided another value than this replica observed.
+    was_observation_discarded: bool,
     sends_short_votes: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
@@ -404,8 +406,10 @@ impl Replica {
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
         let value = slot.find_decision().expect("the slot is decided");
         let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
+        let is_discarded = slot.get_ballot() > 0 && slot.find_observation(self.index) != Some(value);
         self.log.push_entry(value, is_voted, milestones).set_input(&input);
         self.note_decision(period);
+        self.was_observation_discarded = is_discarded;
     }
 
     #[inline]
@@ -415,7 +419,7 @@ impl Replica {
 
     #[inline]
     fn note_decision(&mut self, period: Period) {
-        self.has_voted_early = false;
+        (self.has_voted_early, self.was_observation_discarded) = (false, false);
         self.retransmission.note_decision(period, self.clock);
         self.postpone_alarm(self.period - period);
     }

@@ -169,3 +169,22 @@ fn waivers_are_renewed_only_while_no_running_replica_skips() {
     assert_eq!(run_late_rounds(&[1, 2, 3], 3), [true; 5]);
     assert_eq!(run_late_rounds(&[1, 2], 1), [true; 5]);
 }
+
+#[test]
+fn after_a_discarded_observation_a_short_step_does_not_run_on_the_next() {
+    for (is_wide, needs_ballot, expected_step_count) in [(false, true, 0), (false, false, 1), (true, true, 1)] {
+        let mut node = start_with_observations(if needs_ballot { &[(1, b"left"), (2, b"rite")] } else { &[] });
+        node.replica.set_speculation(is_wide);
+        node.receive_message(&[1, 2], 1, Body::Logged(create_input(BALLOT, b"left")));
+        node.apply_rules();
+        advance_time(&mut node, BALLOT + 1, 0);
+        node.step_count = 0;
+        node.replica.store_frame(BALLOT + 1, 0, b"true").unwrap();
+        node.apply_rules();
+        assert!(node.has_voted(2));
+        assert_eq!(node.step_count, expected_step_count, "is_wide={is_wide}, needs_ballot={needs_ballot}");
+        node.receive_decision(2, BALLOT + 1);
+        node.apply_rules();
+        assert_eq!((node.step_count, node.recorder.output_periods.last()), (1, Some(&(BALLOT + 1))));
+    }
+}

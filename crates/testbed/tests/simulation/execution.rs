@@ -108,6 +108,15 @@ fn the_candidate_limit_bounds_the_executions_of_a_slot() {
 }
 
 #[test]
+fn quick_steps_of_a_large_shard_run_no_alternatives() {
+    for (loop_count, expected) in [(4, 3..=9), (32, 1..=2)] {
+        let keys = format!("duration_ms = 60; loop_count = {loop_count}; shard_count = 1");
+        let run = Run::simulate(&keys, &[DIVERGENT_SOURCES, EQUIVOCATION]).expect_no_miss();
+        assert!(expected.contains(&run.report.candidate_count_max), "{run}");
+    }
+}
+
+#[test]
 fn speculation_never_delays_a_decided_step() {
     for worker_count in [1, 2, 3] {
         // With a limit of 1 or 2 the decided value is often no candidate, while candidates are still running.
