@@ -8,6 +8,7 @@ mod rejoin;
 use crate::ballots::find_ballot_timer;
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
+use crate::lateness::{Lateness, OBSERVATION_HOP_COUNT};
 use crate::log::{Entry, Log};
 use crate::membership::Membership;
 use crate::readings::ReadingsPolicy;
@@ -67,6 +68,7 @@ pub struct Replica {
     fence: Period,
     membership: Membership,
     suspicion: Suspicion,
+    lateness: Lateness,
     readings_policy: ReadingsPolicy,
     fast_path: FastPath,
     window: Window,
@@ -91,6 +93,8 @@ pub struct Replica {
     /// A finished step may yield an output, or a prepare a candidate.
     needs_execution: bool,
     speculates_widely: bool,
+    /// The last slot needed a recovery ballot, and decided another value than this replica observed.
+    was_observation_discarded: bool,
     sends_short_votes: bool,
     may_retry: bool,
     /// Period and signers of the checkpoint from which the state derives.
@@ -108,6 +112,9 @@ impl Replica {
         }
         let last_clock = std::mem::replace(&mut self.clock, clock);
         self.highest_time = self.highest_time.max(clock.now);
+        if self.lateness.waiver_count > 0 {
+            self.review_lateness(last_clock);
+        }
         if !self.interval.contains(&clock.now) || clock.get_offset() != last_clock.get_offset() {
             self.enter_interval(last_clock, effects);
         }
@@ -134,6 +141,25 @@ impl Replica {
         }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
+        }
+    }
+
+    /// Renews the waivers if the votes that were stored by 3Δ show that no correct replica skips the period. One
+    /// that does contests the slot and sends no observation.
+    #[cold]
+    fn review_lateness(&mut self, last_clock: Clock) {
+        let (window, period) = (&self.window, self.period);
+        let due_at = self.settings.timing.get_hop_time(period, OBSERVATION_HOP_COUNT);
+        if !(last_clock.now < due_at && due_at <= self.clock.now) {
+            return;
+        }
+        let is_decided = window.head_period == period;
+        let slot = if is_decided { window.previous.as_deref() } else { Some(window.get_open_slot()) };
+        let peers = self.membership.get_recent_voters(last_clock).remove_replicas(self.suspicion.suspects);
+        let is_joined = (slot.filter(|slot| slot.is_contested))
+            .map_or(is_decided, |slot| slot.has_observations(peers.add_replica(self.index), period));
+        if is_joined {
+            self.lateness = Lateness::default();
         }
     }
 
@@ -211,6 +237,11 @@ impl Replica {
             self.leave_fast_path();
         }
         self.local_frames.store_hashed_frame(period, source, readings, digest);
+        if self.fast_path.is_active {
+            self.fast_path.expand_short_value(&self.local_frames);
+        } else {
+            self.window.expand_local_values(&self.local_frames);
+        }
         self.needs_agreement = true;
         Ok(())
     }
@@ -395,23 +426,25 @@ impl Replica {
     #[inline(never)]
     fn log_decision(&mut self) {
         self.review_decided_slot();
-        // After a late contested decision, peers may decide up to Δ later. All must be able to join the next period.
-        let is_late = !self.settings.timing.is_proposal_timely(self.period, self.clock.now);
-        let joinable_period = self.period + 1 + Period::from(is_late);
-        let slot = self.window.get_open_slot();
+        let (slot, timing) = (self.window.get_open_slot(), self.settings.timing);
         let period = slot.find_decision().expect("the slot is decided").period;
-        // One late decision is usually a stall. A faulty replica gains only from a series of them.
-        let is_timely =
-            |entry: &Entry| self.settings.timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
-        let must_be_joinable = slot.is_contested && !self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
-        self.window.advance_head(period, if must_be_joinable { joinable_period } else { 0 });
+        let is_timely = |entry: &Entry| timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
+        let earliest_period = if slot.is_contested {
+            let was_timely = self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
+            self.lateness.note_decision(timing, period, self.clock.now, was_timely)
+        } else {
+            0
+        };
+        self.window.advance_head(period, earliest_period);
 
         let (is_voted, milestones) = (self.is_voting(), self.take_milestones());
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
         let value = slot.find_decision().expect("the slot is decided");
         let input = slot.frames.find_input(value).expect("a slot is decided only with its readings");
+        let is_discarded = slot.get_ballot() > 0 && slot.find_observation(self.index) != Some(value);
         self.log.push_entry(value, is_voted, milestones).set_input(&input);
         self.note_decision(period);
+        self.was_observation_discarded = is_discarded;
     }
 
     #[inline]
@@ -421,7 +454,7 @@ impl Replica {
 
     #[inline]
     fn note_decision(&mut self, period: Period) {
-        self.has_voted_early = false;
+        (self.has_voted_early, self.was_observation_discarded) = (false, false);
         self.retransmission.note_decision(period, self.clock);
         self.postpone_alarm(self.period - period);
     }
