@@ -22,7 +22,7 @@ use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU16, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use steps::StepBatch;
 
 /// Why a worker visits a lane, which decides the work that it takes.
@@ -45,14 +45,12 @@ struct Backlog {
     /// The tick of the first period that a loop with a quick step has not decided.
     busy_from: AtomicI64,
     background_at: AtomicI64,
-    /// The links of peers that every loop has caught lying. No deadline depends on them, so they are read last.
-    suspect_links: AtomicU16,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
         let [slow_step_at, busy_from, background_at] = [Time::MAX, 0, 0].map(AtomicI64::new);
-        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at, suspect_links: 0.into() }
+        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at }
     }
 }
 
@@ -71,8 +69,6 @@ struct ReplicaService {
     signed: DatagramBuffer,
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
-    /// A lane whose suspect has sent something.
-    deferred_lane: Option<usize>,
     is_speculating: bool,
 }
 
@@ -110,7 +106,6 @@ pub fn create_replica_workers<'a>(
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
-        deferred_lane: None,
         is_speculating: false,
     })
 }
@@ -280,11 +275,6 @@ impl Service for ReplicaService {
         self.stop_speculation();
         let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        let deferred_links = links & self.shared.backlogs[lane_index].suspect_links.load(Relaxed);
-        if deferred_links != 0 {
-            self.deferred_lane = Some(lane_index);
-        }
-        let links = links & !deferred_links;
         let has_read = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
         let has_work = has_read || lane.is_due(now) || self.unfinished_lane.is_some();
         if has_work {
@@ -303,17 +293,11 @@ impl Service for ReplicaService {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
-        let work = self.find_background_work(context, now);
-        let deferred_lane = self.deferred_lane.take().filter(|&index| !context.pool.lanes[index].is_locked());
-        let (lane_index, purpose) =
-            work.or_else(|wake_at| deferred_lane.map(|index| (index, Purpose::Urgent)).ok_or(wake_at))?;
+        let (lane_index, purpose) = self.find_background_work(context, now)?;
         // Timers may expire during any visit, and the rules require that all pending input is read first.
         let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        let has_read = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
-        if let (false, Err(wake_at)) = (has_read, work) {
-            return Err(wake_at);
-        }
+        context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
         self.visit_lane(context, lane_index, purpose, host);
         if self.unfinished_lane.is_none() {
             self.stop_speculation();

@@ -10,12 +10,15 @@ use super::steps::{StepBatch, StepEstimate};
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
-use crate::lane::{Lane, Link, get_datagram_rate};
-use crate::{Host, LinkSet, Node, Role, Shard};
+use crate::lane::{Lane, get_datagram_rate};
+use crate::{Host, Node, Role, Shard};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
 use quorumloop_wire::{BatchBuilder, LoopId, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
+/// A smaller shard stays in the cache, and a sleeping worker would wake for nothing.
+const WARMED_SHARD_SIZE_MIN: usize = 16;
+/// The undecided steps of a shard run in this many batches, unless those would be smaller than the minimum.
 const STEP_BATCH_COUNT: usize = 3;
 const STEP_BATCH_SIZE_MIN: usize = 8;
 /// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
@@ -46,8 +49,6 @@ pub struct ReplicaShard {
     step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
     decided_periods: Vec<Period>,
-    /// By loop.
-    suspects: Vec<ReplicaSet>,
     /// Each loop's next timer, and the earliest of them. These and the other times here are monotonic.
     wake_times: Vec<Time>,
     wake_at: Time,
@@ -84,7 +85,6 @@ impl ReplicaShard {
             admission: Admission::new(node),
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
-            suspects: vec![ReplicaSet::EMPTY; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             checkpoints_due_at: 0,
@@ -176,7 +176,7 @@ impl ReplicaShard {
             replica.set_retries(may_retry(self.first_loop_id + index as LoopId));
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
-            (self.decided_periods[index], self.suspects[index]) = (replica.get_head().1, replica.get_suspects());
+            self.decided_periods[index] = replica.get_head().1;
             self.admission.costly_loops.set_member(index, !replica.is_in_fast_path());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
@@ -190,7 +190,7 @@ impl ReplicaShard {
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
         self.outputs.loops |= effects.outputs;
-        if !effects.outputs.is_empty() {
+        if !effects.outputs.is_empty() && self.replicas.len() >= WARMED_SHARD_SIZE_MIN {
             self.warm_at = self.timing.get_hop_time(self.timing.get_period(clock.now) + 1, -1) - clock.get_offset();
         }
         if !had_checkpoints {
@@ -363,11 +363,6 @@ impl ReplicaShard {
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
         lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
-        let suspects =
-            ReplicaSet::from_bits(self.suspects.iter().fold(u8::MAX, |bits, suspects| bits & suspects.to_bits()));
-        let is_suspect = |link: &Link| matches!(link.role, Role::Replica(peer) if suspects.contains(peer));
-        let suspect_links = lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_suspect(link)) << index);
-        backlog.suspect_links.store(suspect_links.sum(), Relaxed);
         let pending = &self.pending;
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
         backlog
