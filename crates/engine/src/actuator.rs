@@ -1,6 +1,7 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
 use crate::budget::Budget;
+use crate::digest_cache::DigestCache;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::roots::RootCache;
@@ -12,8 +13,8 @@ use crate::{
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
 use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, MerkleTree, OutputStatement, Period, REPLICA_COUNT, Sample,
-    SignedBatch, Time, decode_floats, encode_floats,
+    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, REPLICA_COUNT, Sample, SignedBatch, Time,
+    decode_floats, encode_floats,
 };
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -58,7 +59,7 @@ struct SharedLane {
 struct ActuatorService {
     shared: Arc<[SharedLane]>,
     roots: RootCache,
-    tree: MerkleTree,
+    digests: DigestCache,
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
     last_link_index: usize,
@@ -93,7 +94,7 @@ pub fn create_actuator_workers(
     create_workers(node, lanes, |_| ActuatorService {
         shared: shared.clone(),
         roots: RootCache::new(),
-        tree: MerkleTree::default(),
+        digests: DigestCache::new(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
         surplus_links: vec![0; shared.len()],
@@ -207,7 +208,7 @@ impl ActuatorService {
             let vote = OutputStatement::parse(statement)?;
             let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
             if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
-                let root = batch.compute_root(&mut self.tree)?;
+                let root = self.digests.compute_root(&batch)?;
                 return self.roots.verify_root(node, link.peer, &root, Some(budget), host).map(|()| true);
             }
         }

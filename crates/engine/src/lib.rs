@@ -9,6 +9,7 @@ mod actuator;
 mod budget;
 mod cluster;
 mod commands;
+mod digest_cache;
 mod host;
 mod lane;
 mod link;

@@ -145,6 +145,14 @@ impl<'a> SignedBatch<'a> {
         self.proof.encode(output);
     }
 
+    /// Appends everything that determines the root's digest: all but the signature.
+    pub fn encode_unsigned(&self, output: &mut Vec<u8>) {
+        let Proof { leaf_count, first_index, path, .. } = self.proof;
+        output.extend([self.get_statements().len() as u8, self.statement_size as u8, leaf_count, first_index]);
+        output.extend_from_slice(self.statements);
+        output.extend_from_slice(path);
+    }
+
     pub fn get_statements(&self) -> std::slice::ChunksExact<'a, u8> {
         self.statements.chunks_exact(self.statement_size)
     }
