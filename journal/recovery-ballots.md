@@ -101,7 +101,7 @@ is against the one above. Rows 1 to 3 left the hash of all packets unchanged in 
 Row 1 is meant to save cache misses, which were 6 % of the samples of `perf`; the machine was too noisy to confirm that.
 Row 3 pays only when peers' messages arrive in separate visits, and in this replay they arrive together. With more
 visits, rows 1 to 3 saved 8,900 instead of 6,700. Also waiting for 3 relays or prepares gained nothing, and was dropped.
-A unanimous period costs 15,800, about 100 more than before.
+A unanimous period costs 15,950 instead of 15,890.
 
 Row 4 first asked whether the last slot had a ballot. The swarm refuted that: a liar can start one in a decided slot, and
 so delay the next step. The answer is now fixed at the decision, and needs an observation that lost.

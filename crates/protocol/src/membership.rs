@@ -45,15 +45,19 @@ impl Membership {
         self.fence_at = self.timing.get_tick(fence) + self.timing.period_ns / 2 - clock.get_offset();
     }
 
-    /// Returns true if the voters or the report of `peer` changed.
+    /// True if [`Self::store_report`] would change the voters or the report of `peer`.
     #[inline]
-    pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) -> bool {
-        let before = (std::mem::replace(&mut self.reported_voters[peer], voters), self.peer_voters);
+    pub fn is_report_new(&self, peer: usize, voters: ReplicaSet) -> bool {
+        self.reported_voters[peer] != voters || (voters.contains(peer) && !self.peer_voters.contains(peer))
+    }
+
+    #[inline]
+    pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) {
+        self.reported_voters[peer] = voters;
         if voters.contains(peer) {
             self.voting_until[peer] = clock.monotonic + STALL_PERIODS * self.timing.period_ns;
             self.peer_voters = self.peer_voters.add_replica(peer);
         }
-        before != (voters, self.peer_voters)
     }
 
     pub fn expire_voters(&mut self, clock: Clock) {

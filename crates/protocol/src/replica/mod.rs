@@ -230,8 +230,10 @@ impl Replica {
     /// `sender` must be an authenticated peer.
     #[inline(always)]
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        let is_report_new = self.membership.store_report(sender, message.voters, self.clock);
-        self.needs_agreement |= is_report_new && !self.fast_path.is_active;
+        if !self.fast_path.is_active {
+            self.needs_agreement |= self.membership.is_report_new(sender, message.voters);
+        }
+        self.membership.store_report(sender, message.voters, self.clock);
         let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
         let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {
             !is_unanimous && self.window.is_contested(message.slot)
