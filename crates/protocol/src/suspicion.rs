@@ -54,11 +54,12 @@ impl Suspicion {
         self.repeatedly_lying = self.repeatedly_lying.remove_replicas(peers);
     }
 
-    /// Call once per period.
+    /// Call once per period. `head_period` is the last decided one: a loop that has stalled may need the peer.
     #[inline]
-    pub fn update_suspects(&mut self, period: Period) {
+    pub fn update_suspects(&mut self, period: Period, head_period: Period) {
+        let is_stalled = period - head_period > SUSPICION_PERIODS;
         self.suspects = ReplicaSet::from_predicate(|peer| {
-            let is_repeated = self.repeatedly_lying.contains(peer);
+            let is_repeated = self.repeatedly_lying.contains(peer) && !is_stalled;
             let period_count = if is_repeated { REPEATED_SUSPICION_PERIODS } else { SUSPICION_PERIODS };
             (1..=period_count).contains(&(period - self.proof_periods[peer]))
         });

@@ -136,7 +136,7 @@ impl Replica {
         if std::mem::replace(&mut self.period, period) != period {
             self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < 2;
             self.review_decided_slot();
-            self.suspicion.update_suspects(period);
+            self.suspicion.update_suspects(period, self.window.head_period);
             self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
         }
         if self.has_clock_stepped_back() {
@@ -249,8 +249,10 @@ impl Replica {
     /// `sender` must be an authenticated peer.
     #[inline(always)]
     pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        let is_report_new = self.membership.store_report(sender, message.voters, self.clock);
-        self.needs_agreement |= is_report_new && !self.fast_path.is_active;
+        if !self.fast_path.is_active {
+            self.needs_agreement |= self.membership.is_report_new(sender, message.voters);
+        }
+        self.membership.store_report(sender, message.voters, self.clock);
         if !message.voters.contains(sender) {
             self.suspicion.forgive_lies(ReplicaSet::from_replica(sender));
         }

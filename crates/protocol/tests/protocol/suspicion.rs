@@ -81,11 +81,20 @@ fn run_two_lies() -> Node {
 }
 
 #[test]
-fn a_repeated_liar_stays_a_suspect_for_64_periods() {
-    let mut node = run_two_lies();
-    for period in EPOCH + 3..=EPOCH + 67 {
-        node.set_time(period, 0);
-        assert_eq!(node.replica.get_suspects().contains(3), period < EPOCH + 67, "period={period}");
+fn a_repeated_liar_stays_a_suspect_for_64_periods_unless_the_loop_stalls() {
+    for (is_stalled, last_slot) in [(false, 66), (true, 6)] {
+        let mut node = run_two_lies();
+        for slot in 3..=67 {
+            node.set_time(EPOCH + slot, 0);
+            assert_eq!(
+                node.replica.get_suspects().contains(3),
+                slot <= last_slot,
+                "slot={slot}, is_stalled={is_stalled}"
+            );
+            if !is_stalled {
+                node.run_slots(slot..=slot);
+            }
+        }
     }
 }
 
@@ -99,6 +108,7 @@ fn a_truthful_vote_or_a_restart_ends_the_longer_suspicion() {
         for period in EPOCH + 4..=EPOCH + 7 {
             node.set_time(period, 0);
             assert_eq!(node.replica.get_suspects().contains(3), period < EPOCH + 7, "period={period}, body={body:?}");
+            node.run_slots(period - EPOCH..=period - EPOCH);
         }
     }
 }
