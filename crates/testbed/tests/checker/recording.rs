@@ -47,7 +47,7 @@ fn the_report_is_the_same_inline_on_threads_and_from_the_directory() {
 #[test]
 fn a_manifest_without_shard_size_has_shards_of_up_to_64_loops() {
     let trace = Trace::simulate_text(&(format_scenario(2, 512, &[]) + "shard_count = 1"));
-    assert_eq!(trace.setup.cluster.shards.len(), 4);
+    assert_eq!(trace.setup.cluster.shards.len(), 6);
     let released = trace.edit_manifest(|manifest| {
         let mut json = serde_json::to_value(&*manifest).unwrap();
         json.as_object_mut().unwrap().remove("shard_size").unwrap();
