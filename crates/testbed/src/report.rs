@@ -135,7 +135,7 @@ impl MissCause {
             Self::Recovery => "the loop was recovering from more faults than it tolerates",
             Self::NodeStall => "a correct node was stalled or starting",
             Self::Dropped => "a correct node dropped datagrams",
-            Self::SlowStep => "the control step took too long",
+            Self::SlowStep => "the control step took too long or waited for a busy worker",
             Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
             Self::SensorDown => "the sensor node was stopped",
             Self::LiarAndRestart => "a faulty replica withheld its votes while another was rejoining",

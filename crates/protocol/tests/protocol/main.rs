@@ -5,6 +5,7 @@ mod agreement;
 mod ballots;
 mod cluster;
 mod early_votes;
+mod fast_path;
 mod fixture;
 mod overload;
 mod readings;
