@@ -1,10 +1,12 @@
-# An independent audit of the promises
+# Independent audits of the promises
+
+## First audit, for version 0.1.0
 
 **Problem.** The checker shares its authors and its code with the system, and it excuses a miss or a slow rejoin that has
 a recorded cause. The audit used only the binary, the docs and a checker of its own, written in Python from
 `docs/wire-format.md` and `docs/recordings.md`. The source was read afterwards, to explain what that flagged.
 
-## Promises and checks
+### Promises and checks
 
 | Promise | Check on the export |
 |---|---|
@@ -22,7 +24,7 @@ a recorded cause. The audit used only the binary, the docs and a checker of its 
 Ten of those assertions alter a valid export, and the audit's checker detects each. With two liars, both checkers report
 a false value. Not checked independently: the signatures of checkpoints, which the export lacks, and the step itself.
 
-## Runs
+### Runs
 
 The suite has 31 scenarios of 200 loops and 1,500 periods, with most faults at period 650: liars, a crash, a pause of 150
 periods, each disk state followed by another replica's crash, partitions, two and four restarts, a restart with a replica
@@ -47,7 +49,7 @@ Ten minutes of `run` at `6cf23f7`, with 200 loops, hybrid polling, no recording 
 `memory_mib_max` 80.9, `memory_growth_mib_max` 0.5, and a launcher of 205.6 MiB at both 1 and 9 minutes. It missed 28.8%
 of its deadlines, at load averages of 31 to 66.
 
-## Findings
+### Findings
 
 | | Finding | Outcome |
 |---|---|---|
@@ -60,7 +62,7 @@ of its deadlines, at load averages of 31 to 66.
 
 A sensor node whose clock steps back by 30 periods sends those periods again with other readings. The replicas tolerate it.
 
-### Huge pages for a faster start: rejected
+#### Huge pages for a faster start: rejected
 
 A replica of 200 loops touches 60 MiB of heap before it votes. Three restarts with glibc's huge-page tunable took 14 to 18
 periods instead of 34 to 37, so `7f1d601` advised huge pages for the heap. That sample was too small. The suite then showed
@@ -73,3 +75,114 @@ rejoins of 146 and 149 periods, and ten alternating restarts gave:
 
 The kernel counted no compaction stall, so my guess is that the hypervisor has to back some free huge pages first. The
 promise is about the worst case, so `e72e0dc` reverts it. Not tried: building the shards on several threads, or allocating less.
+
+## Second audit, at `08c409a`
+
+**Problem.** The fast path, short votes, early recovery ballots, longer suspicion, the actuator's suspects, the sensor delay,
+large shards and the rules for overload came after the first audit. That one had also verified only 8 of 200 loops, and no
+checkpoint signature.
+
+### Method
+
+The promises are those of the first table, and three more: an upgrade from `75e0dbc` misses no period, its files still
+open, and service resumes after an overload. A new checker in Python reads `recording.bin` and the deployed nodes' segments
+directly, for **every loop**. It shares no code with the project, but its record layouts come from `record/writer.rs`. It adds:
+
+- The Merkle proof and signature of every recorded vote, needed or not. A correct replica signs only the decided value.
+- The signatures, the quorum and the state digest of every recorded certificate, whose state the loop must have had.
+- Each replica executes consecutive slots from a certificate that it installed. After a restart it signs nothing within
+  its fence, and the actuator has no vote from it before it rejoins.
+
+It detects each of 16 alterations of a valid recording, and two liars. Only the project's checker re-executes the step.
+Both checkers depend on what the nodes record about themselves.
+
+The suite has 51 scenarios of 1,500 periods, 38 of them within the fault limit, with most faults at period 650. To most of
+the first audit's it adds the quiet liar, a repaired liar followed by a crash or another liar, late frames within a sensor
+delay, shards of 100 and 200 loops, and overload alone, with a liar and with a restart. The new code did run:
+
+| Feature | Evidence |
+|---|---|
+| Short votes | A wrapper around `send` counted 97 million short observations in the second pass at 20 ms, in 49 of its 51 runs |
+| Early ballots | 2.5 million decisions of that pass needed a recovery ballot and came before 3Δ |
+| The actuator's suspects | In `simulate`, it verified a liar's false vote about twice per loop in 850 periods |
+| Fast path, longer suspicion, admission | With coverage counters and 6 loops, the suite runs 96% of the lines of `protocol` and `engine`: 96, 95 and 100% of these three files |
+
+### One machine
+
+Each `run` had a virtual machine with 8 AMD EPYC vCPUs to itself. It used 2 sleeping workers per replica, and all times
+of a scenario scale with its period. Every run and every `check` exited with 0, and the two checkers agree on the counts of
+applications and misses in each. The last three columns cover the 38 scenarios.
+
+| Suite | Votes | Certificates | Missed | Runs without a miss | Longest rejoin |
+|---|---|---|---|---|---|
+| `simulate`, 200 loops, 2 ms | 35.0 million | 164,339 | 78 of 11.4 million: finding 8 | 37 | 15 periods |
+| `run`, 200 loops, 20 ms | 33.9 million | 164,858 | 4.1% | 23 | 13 |
+| The same, second pass, on other machines | 34.7 million | 164,771 | 0.16% | 32 | 7 |
+| `run`, 200 loops, 10 ms | 33.1 million | 165,285 | 7.4% | 17 | 19 |
+| `run`, 4 loops, 2 ms | 640,448 | 3,329 | 12.9% | 9 | 13 |
+
+Most of those misses come from two of six machines, which lost 14 and 4% of their time to their hosts. The other four missed
+at most 1.4% in any row. In the second pass, 9,501 misses are from one run on a machine that lost 6%, and 8,558 are finding 7.
+In `simulate`, 2,000 random scenarios of 3 loops had no violation, and no miss in the 1,000 within the fault limit. There,
+misses end within 13 periods of the end of an overload of 250 periods. A replica that restarted during one needed 213 to rejoin.
+
+No run broke promise 1, 2, 3, 4b or 5a. The checker flagged one run of the first pass, for a vote on a period that had ended
+before the replica rejoined. The record shows that it rejoined first, and then signed the right value 1 ms after that period's
+end. The rule was wrong, so it now compares the vote's arrival with the rejoin. That recording passes it, as do the second
+pass, a repeat of `simulate` and the deployments below. The other rows were checked under the first rule only.
+
+### Separate machines
+
+Two deployments ran side by side for 5,694 periods on six virtual machines with 4 vCPUs, with sleeping workers and chrony. The
+network is tunnelled, so **the period is 80 ms**. Deployment A has 200 loops and Δ = 10 ms. `75e0dbc` created its keys, configuration and
+data directories, and first ran all its nodes. B has 400 loops in shards of 200, Δ = 9 ms, a sensor delay of 8 ms, and short
+and early votes.
+
+| Event, in order | Missed periods, A | B |
+|---|---|---|
+| A's replicas are upgraded, 25 to 40 s apart. With 1 new, an old one is killed for 5 s; with 2 new, it is paused for 5 s | 0 | 0 |
+| A's sensor and actuator nodes are upgraded | 1: the actuator's restart | |
+| `short_votes = true` on A's replicas, one after another | 0 | |
+| SIGKILL of one replica, and a restart without its checkpoints | 0 | 0 |
+| Power loss of one replica for 4 s | 1, on 50 loops, with late hops | The same one, on 38 loops |
+| One replica is cut off for 6 s; another is paused for 12 s | 0 | 0 |
+| 2 replicas are cut off from the other 2 for 5 s | 64 | 63 |
+| Power loss of all 4 replicas for about 6 s | 140, until a new epoch | 140 |
+
+A single restart took at most 9 periods. Neither checker found a violation in 10.2 million votes and 40,026 certificates,
+and both count 41,050 and 81,238 misses. The last power loss took the records of one period's decisions in A, so its 200
+applications have verified signatures but no decision to compare with. The project's checker lacked records for 32,353 checks.
+
+Three recordings of `75e0dbc`, of 8, 200 and 600 loops, give the same output in the old and the new `check`. For the loops
+tried, so do `export` and `replay`.
+
+### Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 7 | One liar can make sleeping or hybrid workers miss deadlines, against promise 4a. See below | Open |
+| 8 | In `simulate`, a liar that equivocates, replays and forges costs one shard of 200 loops 78 of 300,000 deadlines at 2 ms. Hops between correct replicas exceed Δ. Shards of 50 miss nothing. At `b97a69b`, shards of 100 and 128 missed nothing either, and the report named `slow_step` as the cause, for a step of 1.5 us | Open |
+| 9 | The long campaign fails on `large-shard` seed 1758: a recovery ballot on 255 loops takes hops of 1,000 us with Δ = 800 us, and 24 loops miss one period. With shards of 128 the same file misses nothing | Open; documented |
+
+The swarm and the search pass. Against the earlier table, four maxima are worse: decisions under overload are up to 92 periods
+apart instead of 83, and 139 instead of 136 with restarts; a restart with a replica down misses 93 instead of 91; and recovery
+after a liar's removal takes 95 instead of 86.
+
+#### A throttled link stops a sleeping worker from watching the others
+
+With divergent sensors and a liar that equivocates, replays and forges, `run` missed 3 to 5% at 20 ms on quiet machines, where
+`75e0dbc` missed 0 to 0.03% and `simulate` nothing. My first guess was too few cores, but the nodes used 2 of 8. The late hops
+all took a little more than Δ, which suggested a wait for the next timer. While one link is over its receive budget,
+`run_worker` sleeps without watching any socket, so correct peers and sensors wait too. Missed of 120,000, with 200 loops:
+
+| Variant | That liar | A liar that equivocates and floods |
+|---|---|---|
+| 2 sleeping workers | 6,449, 2,292, 9,560, 5,322 | 34,050, 28,250, 40,000, 33,400 |
+| The same, with that sleep limited to 100 us as an experiment | 0, 0, 0, 0 | 3,750, 6,100 |
+| The same at `75e0dbc` | | 1,200, 450 |
+| 1 sleeping worker | 11,194, 8,749 | |
+| 1 hybrid worker | 1,563, 3,115 | |
+| 1 busy worker | 0, 0 | 0, 4,250 |
+
+`75e0dbc` sleeps in the same way. Why it suffers less was not established: its liar is weaker, and its ballots have other
+timers. `simulate` cannot show this, because it does not use `run_worker`.
