@@ -170,10 +170,13 @@ after a liar's removal takes 95 instead of 86.
 
 #### A throttled link stops a sleeping worker from watching the others
 
-With divergent sensors and a liar that equivocates, replays and forges, `run` missed 3 to 5% at 20 ms on quiet machines, where
-`75e0dbc` missed 0 to 0.03% and `simulate` nothing. My first guess was too few cores, but the nodes used 2 of 8. The late hops
-all took a little more than Δ, which suggested a wait for the next timer. While one link is over its receive budget,
-`run_worker` sleeps without watching any socket, so correct peers and sensors wait too. Missed of 120,000, with 200 loops:
+With divergent sensors and a liar that equivocates, replays and forges, `run` missed 12,968 to 42,431 of 300,000 deadlines at
+20 ms in each of 9 runs. Alternating with those, `75e0dbc` missed none in 6 runs, and 102, 1,108 and 52,107 in the others; the
+last was not examined. `simulate` misses nothing.
+
+My first guess was too few cores, but the nodes used 2 of 8. The late hops all took a little more than Δ, which suggested a
+wait for the next timer. While one link is over its receive budget, `run_worker` sleeps without watching any socket, so
+correct peers and sensors wait too. Missed of 120,000, with 200 loops:
 
 | Variant | That liar | A liar that equivocates and floods |
 |---|---|---|
