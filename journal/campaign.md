@@ -53,3 +53,6 @@ No case had a shard of over 64 loops, so the family `large-shard` was added. Its
 violation, and put the misses under `slow_step` and `late_hop`. In the simulator 255 steps take 380 us, and a recovery ballot
 leaves 400 us for steps and signing. So a shard of that size does not mask every fault at 2 ms. The family now has 4 times
 the period and the delay bound, and still requires that nothing is missed.
+
+The long campaign still failed 1 of 2,500 such scenarios, with 255 loops in one ballot, and the audit saw a liar cause misses
+on one shard of 200 loops at 2 ms. Large shards had [gained nothing](overload.md) either, so the limit is 128 again.

@@ -32,7 +32,8 @@ Together with the fast path, 1,000 loops went from 52% missed to 0 to 300 ppm wi
   another replica had crashed, for up to 151 misses. It now lapses when the loop has stalled for 4 periods.
 - **Larger shards** were to spread the system calls over more loops, and the limit went up to 255. But 1,400 loops with a
   liar missed 25,000 to 447,000 ppm in shards of 140, and 1,700 to 13,900 in shards of 93, for no less work. On a busier
-  host, shards of 93, 56, 47 and 31 missed 32,000, 100,000, 164,000 and 370,000. A scenario now uses at most 100.
+  host, shards of 93, 56, 47 and 31 missed 32,000, 100,000, 164,000 and 370,000. A scenario now uses at most 100, and the
+  limit is 128 again.
 - **6 workers per replica**, with 3 each for sensors and actuators, held 2,000 loops no better than 5.
 
 ## What is left

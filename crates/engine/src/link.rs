@@ -2,20 +2,14 @@
 
 use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
-use crate::{
-    BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, SHARD_SIZE_MAX, WITNESS_PERIODS,
-};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
 use quorumloop_protocol::{Clock, SLOT_WINDOW, allocate_bytes};
 use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Returns the number of datagrams read from one link per visit, so that a busy link cannot delay the others. A period's
-/// frames must stay below it, or they count as a backlog: the inverter's fill one datagram per 6 loops.
-const fn get_visit_datagram_count(loop_count: usize) -> usize {
-    if loop_count > 128 { 64 } else { 32 }
-}
-
+/// Datagrams read from one link per visit, so that a busy link cannot delay the others.
+const VISIT_DATAGRAM_COUNT: usize = 32;
 /// Reads that empty a full socket buffer.
 const DISCARD_READ_COUNT_MAX: usize = 4096;
 
@@ -46,9 +40,9 @@ pub struct Inbox {
 impl Inbox {
     pub fn new() -> Self {
         Self {
-            bytes: allocate_bytes(8 * RECEIVE_SIZE_MAX),
+            bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
             used_size: 0,
-            datagrams: Vec::with_capacity(LINK_COUNT_MAX * (get_visit_datagram_count(SHARD_SIZE_MAX) + 128)),
+            datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
             read_counts: [0; _],
             caused_at: [Time::MAX; _],
             polled_at: 0,
@@ -115,8 +109,7 @@ impl Inbox {
     /// Reads once. Returns false if the link is empty, or has had its share of the visit.
     fn read_link<State>(&mut self, node: &Node, lane: &Lane<State>, link_index: usize, host: &mut dyn Host) -> bool {
         let (link, start) = (&lane.links[link_index], self.used_size);
-        let has_used_share = self.read_counts[link_index] >= get_visit_datagram_count(lane.shard.loops.len());
-        if has_used_share || self.bytes.len() - start < RECEIVE_SIZE_MAX {
+        if self.read_counts[link_index] >= VISIT_DATAGRAM_COUNT || self.bytes.len() - start < RECEIVE_SIZE_MAX {
             self.unfinished_links |= 1 << link_index;
             return false;
         }

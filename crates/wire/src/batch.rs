@@ -7,8 +7,7 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 
-/// The largest leaf count that a [`Proof`] can encode.
-pub const BATCH_SIZE_MAX: usize = u8::MAX as usize;
+pub const BATCH_SIZE_MAX: usize = 128;
 const SIGNATURE_SIZE: usize = 64;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// The replicas are the nodes 0 to 3.
 pub const SENSORS: NodeId = 4;
 pub const ACTUATOR: NodeId = 5;
-const LOOP_COUNT: usize = 255;
+const LOOP_COUNT: usize = 128;
 const TIMING: Timing = Timing::new(2_000_000, 200_000);
 const POLL_INTERVAL: Time = 50_000;
 const HOUR: Time = 3_600_000_000_000;

@@ -52,7 +52,7 @@ fn each_mistake_in_the_file_gets_one_line() {
         (&second_key, &first_key, "replica0 and replica1 have the same public key"),
         (&second_key, &second_key[2..], "has 126 characters"),
         ("loop_count = 200", "loop_count = 0", "loop_count of site site0 is 0"),
-        ("loop_count = 200", "loop_count = 200\nshard_size = 256", "shard_size of site site0 is 256"),
+        ("loop_count = 200", "loop_count = 200\nshard_size = 129", "shard_size of site site0 is 129"),
         ("\"sensor0\"", "\"sensor0\"\nsources = [\"ac\"]", "no sensor node supplies the source"),
         ("\"replica1\"", "\"replica1\"\nworker_count = 1\ncores = [1, 2]", "cores has 2 entries"),
     ] {
@@ -128,12 +128,8 @@ fn loops_are_spread_evenly_over_distinct_hosts() {
 fn a_site_has_shards_of_up_to_64_loops_unless_it_sets_shard_size() {
     let (_directory, configuration) = initialize_directory(&create_blueprint(4, 1, 512));
     assert_eq!(configuration.cluster.shards.len(), 8);
-    for (shard_size, shard_count) in [(128, 4), (255, 3)] {
-        let text =
-            configuration.text.replacen("loop_count = 512", &format!("loop_count = 512\nshard_size = {shard_size}"), 1);
-        let cluster = Configuration::parse(&text, &configuration.path, &create_registry()).unwrap().cluster;
-        assert_eq!(cluster.shards.len(), shard_count);
-    }
+    let text = configuration.text.replacen("loop_count = 512", "loop_count = 512\nshard_size = 128", 1);
+    assert_eq!(Configuration::parse(&text, &configuration.path, &create_registry()).unwrap().cluster.shards.len(), 4);
 }
 
 #[test]

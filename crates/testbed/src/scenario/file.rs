@@ -15,7 +15,7 @@ use std::path::Path;
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
 /// The loop counts between which the default sensor delay rises from 0 to its maximum.
-const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [250, 2000];
+const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [250, 1000];
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 /// With 1,400 loops, shards of 64 and of 140 both missed more deadlines; see `journal/overload.md`.

@@ -161,10 +161,10 @@ fn a_loop_recovers_when_a_liar_that_it_depends_on_stops_lying() {
 }
 
 #[test]
-fn a_shard_of_255_loops_takes_commands_and_a_restarted_replica_rejoins_it() {
+fn a_shard_of_128_loops_takes_commands_and_a_restarted_replica_rejoins_it() {
     let faults = ["at_ms = 20, kind = 'restart', node = 'replica0', disk = 'empty'"];
-    let settings = "shard_count = 1\nshard_size = 255\ncommand = [{ at_ms = 140, loops = [254], values = [0, 0, 0] }]";
-    let trace = Trace::simulate_text(&(format_scenario(160, 255, &faults) + settings));
+    let settings = "shard_count = 1\nshard_size = 128\ncommand = [{ at_ms = 140, loops = [127], values = [0, 0, 0] }]";
+    let trace = Trace::simulate_text(&(format_scenario(160, 128, &faults) + settings));
     assert_eq!(trace.setup.cluster.shards.len(), 1);
     assert_eq!(trace.expect_clean().missed_count, 0);
     let actuations = trace.get_actuations();

@@ -12,7 +12,7 @@ fn parse_scenario(text: &str) -> Result<Scenario, String> {
 fn the_default_sensor_delay_follows_the_loop_count() {
     for (text, expected_us) in [
         ("loop_count = 250", 0),
-        ("loop_count = 1125", 200),
+        ("loop_count = 625", 200),
         ("loop_count = 2000", 400),
         ("loop_count = 9000", 400),
         ("loop_count = 2000\ndelay_bound_us = 240", 80),
@@ -38,7 +38,7 @@ fn an_error_names_the_file_the_key_and_the_value() {
         "sensor_delay_us = -1",
         "candidate_limit = 65",
         "worker_count = 0",
-        "shard_size = 256",
+        "shard_size = 129",
         "execution = 'lazy'",
         "controller = 'boiler'",
     ];

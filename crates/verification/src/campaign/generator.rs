@@ -8,7 +8,7 @@ use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
-/// The promises assume that a shard's work fits its hops and the rest of the period, so 4 times the loops get 4 times the
+/// The promises assume that a shard's work fits its hops and the rest of the period, so a large shard gets 4 times the
 /// period and delay bound. `journal/campaign.md` has the misses without that.
 const LARGE_SHARD_PERIOD_US: i64 = 4 * PERIOD_US;
 /// Between the end of one replica's fault and the start of another's.
@@ -95,7 +95,7 @@ impl Generator {
     fn new(mut random: Random, family: Family) -> Self {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = match family {
-            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 129, SHARD_SIZE_MAX]),
+            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, SHARD_SIZE_MAX]),
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };
