@@ -54,6 +54,8 @@ pub struct SystemHost {
     worker_index: usize,
     /// The last reading of both clocks, whose offset holds until the shared clock steps.
     clock: Clock,
+    /// By lane: the links that had a datagram at this worker's last poll.
+    polled_links: Vec<LinkSet>,
 }
 
 impl SystemHost {
@@ -66,8 +68,9 @@ impl SystemHost {
         let replicated = node.get_shards().filter(|shard| shard.replicas.contains(&node.get_id()));
         let size_max = Certificate::get_size_max(node.cluster.settings.state_size);
         let store = CheckpointStore::new(replicated.flat_map(|shard| shard.loops.clone()), size_max);
+        let polled_links = vec![0; node.get_shards().count()];
         let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers });
-        Ok(Self { resources, worker_index: 0, clock: read_system_clock() })
+        Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links })
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
@@ -90,24 +93,35 @@ impl SystemHost {
         &self.resources.store
     }
 
-    /// Returns a function that sleeps for a duration, or until the worker is woken or, if asked, a datagram arrives.
-    pub(crate) fn create_sleep(&self) -> impl FnMut(Time, bool) + '_ {
+    /// After an idle poll, these are the links that the worker left unread.
+    pub(crate) fn get_polled_links(&self) -> &[LinkSet] {
+        &self.polled_links
+    }
+
+    /// Returns a function that sleeps for a duration, or until the worker is woken or a datagram arrives. Its second
+    /// argument has each lane's throttled links, if there are any. They would end the sleep at once, so only they are
+    /// not watched: a flooding peer must not delay the datagrams of the others.
+    pub(crate) fn create_sleep(&self) -> impl FnMut(Time, Option<&[LinkSet]>) + '_ {
         let Resources { node, network, sleepers, .. } = &*self.resources;
         let sleeper = &sleepers[self.worker_index];
-        let mut descriptors = Vec::with_capacity(1 + network.get_lane_descriptors().count());
-        move |duration, watches_network| {
-            // A worker that sleeps wakes for its own lanes. One that is awake may be busy, so its lanes are watched
-            // too.
-            let is_watched = |lane_index| {
-                let usual_worker = node.get_usual_worker(lane_index);
-                watches_network
-                    && (usual_worker == self.worker_index || !sleepers[usual_worker].is_sleeping.load(SeqCst))
-            };
+        let mut descriptors = Vec::with_capacity(1 + LinkSet::BITS as usize * self.polled_links.len());
+        move |duration, throttled_links| {
             sleeper.is_sleeping.store(true, SeqCst);
             descriptors.clear();
             descriptors.push(PollFd::new(&sleeper.wake_event, PollFlags::IN));
-            let lanes = network.get_lane_descriptors().enumerate().filter(|(index, _)| is_watched(*index));
-            descriptors.extend(lanes.map(|(_, lane)| PollFd::from_borrowed_fd(lane, PollFlags::IN)));
+            let mut watch = |descriptor| descriptors.push(PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+            for (lane_index, lane) in network.get_lane_descriptors().enumerate() {
+                let usual_worker = node.get_usual_worker(lane_index);
+                match (throttled_links, usual_worker == self.worker_index) {
+                    (Some(links), true) => {
+                        network.get_link_descriptors(lane_index, !links[lane_index]).for_each(&mut watch)
+                    }
+                    (None, true) => watch(lane),
+                    // A worker that is awake may be busy, so its lanes are watched too.
+                    (None, false) if !sleepers[usual_worker].is_sleeping.load(SeqCst) => watch(lane),
+                    (_, false) => {}
+                }
+            }
             let timeout = Timespec { tv_sec: duration / 1_000_000_000, tv_nsec: duration % 1_000_000_000 };
             // An interrupted wait only ends the sleep early.
             _ = rustix::event::poll(&mut descriptors, Some(&timeout));
@@ -137,7 +151,10 @@ impl Host for SystemHost {
 
     #[inline]
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
-        self.resources.network.poll_links(shard)
+        let network = &self.resources.network;
+        let links = network.poll_links(shard);
+        self.polled_links[network.get_lane_index(shard)] = links;
+        links
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {

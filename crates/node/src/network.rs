@@ -165,6 +165,17 @@ impl Network {
         self.lanes.iter().map(|lane| lane.epoll.as_fd())
     }
 
+    /// The sockets of those of a lane's links that are in `links`.
+    pub(crate) fn get_link_descriptors(
+        &self,
+        lane_index: usize,
+        links: LinkSet,
+    ) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let selected =
+            self.lanes[lane_index].links.iter().enumerate().filter(move |(index, _)| links >> index & 1 == 1);
+        selected.map(|(_, link)| link.socket.as_fd())
+    }
+
     #[inline]
     fn get_link(&self, shard: ShardId, peer: NodeId) -> &Link {
         let mut links = self.lanes[self.get_lane_index(shard)].links.iter();

@@ -199,7 +199,7 @@ fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Pollin
             };
         }
         if duration > 0 {
-            sleep(duration, !is_throttled);
+            sleep(duration, is_throttled.then(|| host.get_polled_links()));
         }
     }
 }
