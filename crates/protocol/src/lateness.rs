@@ -5,8 +5,8 @@
 //! decisions come from a stall or a slow hop, and skipping would double their cost. So a few are waived, and the waivers
 //! are renewed only by a period that no correct replica skips. See `journal/late-decisions.md`.
 
-use crate::{Slot, Timing};
-use quorumloop_wire::{Period, ReplicaSet, Time};
+use crate::Timing;
+use quorumloop_wire::{Period, Time};
 
 /// A decision within this many hops of the tick leaves time for the step and the vote.
 const DECISION_HOP_COUNT: i64 = 7;
@@ -39,12 +39,6 @@ impl Lateness {
             (self.waiver_count, self.waiver_period) = (self.waiver_count + 1, period);
         }
         waived_period
-    }
-}
-
-impl Slot {
-    pub(crate) fn has_observations(&self, replicas: ReplicaSet, period: Period) -> bool {
-        replicas.iter().all(|replica| self.find_observation(replica).is_some_and(|value| value.period == period))
     }
 }
 

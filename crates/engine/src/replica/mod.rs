@@ -2,7 +2,6 @@
 //! and then sends, signs or executes without the lock.
 
 mod admission;
-mod input;
 mod loop_set;
 mod outbox;
 mod output_queue;

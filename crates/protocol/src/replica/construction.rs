@@ -2,6 +2,7 @@
 
 use super::Replica;
 use super::fast_path::FastPath;
+use super::timers::get_period_interval;
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
 use crate::log::Log;
@@ -59,7 +60,7 @@ impl Replica {
                 checkpoint_phase,
                 clock,
                 period: settings.timing.get_period(clock.now),
-                interval: super::get_period_interval(settings.timing, clock.now),
+                interval: get_period_interval(settings.timing, clock.now),
                 wake_at: clock.now,
                 highest_time: clock.now,
                 fence: 0,

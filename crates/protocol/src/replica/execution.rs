@@ -1,10 +1,28 @@
 //! Connects agreement to the executor: candidates before the decision, the kept result after it.
 
-use super::{Output, Replica};
+use super::Replica;
 use crate::candidates::select_candidates;
 use crate::executor::Outcome;
 use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
-use quorumloop_wire::Period;
+use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SlotIndex};
+
+/// Setpoints that the replica vouches for.
+#[derive(Clone, Copy, Debug)]
+pub struct Output<'a> {
+    pub epoch: Epoch,
+    pub period: Period,
+    /// The undecided slot, in an early vote.
+    pub early_slot: Option<SlotIndex>,
+    pub setpoints: &'a [f32],
+}
+
+impl Output<'_> {
+    /// Appends the statement to sign.
+    #[inline]
+    pub fn encode(&self, loop_id: LoopId, bytes: &mut Vec<u8>) {
+        OutputStatement::encode(loop_id, self.epoch, self.period, self.early_slot, self.setpoints, bytes);
+    }
+}
 
 impl Replica {
     /// The state after the last executed slot.

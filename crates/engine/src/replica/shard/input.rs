@@ -1,12 +1,14 @@
-//! Decodes the frames and messages of a visit, and gives each to its loop.
+//! Gives the loops of a shard their input: a worker's results, and the frames and messages of a visit.
 
-use super::outbox::VisitEffects;
-use super::shard::ReplicaShard;
+use super::ReplicaShard;
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
+use crate::replica::outbox::VisitEffects;
+use crate::replica::signatures::Verifier;
+use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use arrayvec::ArrayVec;
-use quorumloop_protocol::{Clock, FRAME_PERIODS};
+use quorumloop_protocol::{Clock, FRAME_PERIODS, Replica};
 use quorumloop_wire::{Digest, Kind, Message, Reader, Sample};
 
 /// Visits in a row that may only store input, while a backlog is read.
@@ -15,6 +17,55 @@ const DEFERRAL_COUNT_MAX: u32 = 64;
 const FRAME_GROUP_SIZE: usize = 48;
 
 impl ReplicaShard {
+    /// Has `store` give input to a loop's replica, and notes if that may have enabled a rule.
+    #[inline(always)]
+    pub(super) fn store_input<T>(
+        &mut self,
+        loop_index: usize,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        store: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
+        let replica = &mut self.replicas[loop_index];
+        replica.set_clock(clock, effects);
+        let result = store(replica);
+        if replica.needs_rules() {
+            self.pending.input.add_member(loop_index);
+        }
+        result
+    }
+
+    /// Takes what the worker computed without the lock.
+    pub fn store_results(
+        &mut self,
+        steps: &mut StepBatch,
+        verifier: &mut Verifier,
+        clock: Clock,
+        effects: &mut VisitEffects,
+    ) {
+        for step in steps.get_steps() {
+            self.estimates[step.loop_index].add_sample(step.duration);
+            let estimate = self.estimates[step.loop_index];
+            self.slow_loops.set_member(step.loop_index, estimate.is_slow());
+            let is_wide = estimate.allows_wide_speculation(self.replicas.len());
+            self.store_input(step.loop_index, clock, effects, |replica| {
+                replica.set_speculation(is_wide);
+                replica.complete_step(&mut step.job);
+            });
+        }
+        // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
+        for (signature, proof) in verifier.get_signatures() {
+            _ = self.store_input(signature.loop_index, clock, effects, |replica| {
+                replica.store_signature(signature.signer, signature.checkpoint, proof)
+            });
+        }
+        for (loop_index, certificate) in verifier.get_certificates() {
+            _ = self.store_input(loop_index, clock, effects, |replica| replica.store_certificate(certificate));
+        }
+        steps.clear();
+        verifier.clear();
+    }
+
     pub fn store_datagrams(
         &mut self,
         lane: &Lane<Self>,

@@ -1,28 +1,25 @@
-//! The replicas of one shard: everything that a visit does while it holds the lock.
+//! The replicas of one shard, and which of them have which work. A visit uses this only while it holds the lock.
+
+mod input;
+mod tasks;
 
 use super::Backlog;
 use super::admission::Admission;
 use super::loop_set::LoopSet;
 use super::outbox::VisitEffects;
 use super::output_queue::OutputQueue;
-use super::signatures::Verifier;
-use super::steps::{StepBatch, StepEstimate};
+use super::steps::StepEstimate;
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
 use crate::lane::{Lane, get_datagram_rate};
-use crate::{Host, Node, Role, Shard};
+use crate::{Host, Node, Shard};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
-use quorumloop_wire::{BatchBuilder, LoopId, Period, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A smaller shard stays in the cache, and a sleeping worker would wake for nothing.
 const WARMED_SHARD_SIZE_MIN: usize = 16;
-/// The undecided steps of a shard run in this many batches, unless those would be smaller than the minimum.
-const STEP_BATCH_COUNT: usize = 3;
-const STEP_BATCH_SIZE_MIN: usize = 8;
-/// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
-const REPLY_DATAGRAM_COUNT: usize = 12;
 
 /// Which loops have which work, so that a visit touches only those.
 #[derive(Default)]
@@ -40,7 +37,7 @@ struct Pending {
 pub struct ReplicaShard {
     pub replicas: Vec<Replica>,
     first_loop_id: LoopId,
-    pub(super) timing: Timing,
+    timing: Timing,
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_loops: LoopSet,
@@ -62,7 +59,7 @@ pub struct ReplicaShard {
     /// By peer: the loop after the last one answered.
     reply_cursors: [usize; REPLICA_COUNT],
     /// See [`Self::store_datagrams`].
-    pub(super) deferral_count: u32,
+    deferral_count: u32,
     commands: CommandOffers,
 }
 
@@ -101,55 +98,6 @@ impl ReplicaShard {
     /// When this visit should have happened, on the shared clock: earlier than now if a timer is overdue.
     pub fn get_cause_time(&self, clock: Clock) -> Time {
         self.wake_at.min(clock.monotonic) + clock.get_offset()
-    }
-
-    /// Has `store` give input to a loop's replica, and notes if that may have enabled a rule.
-    #[inline(always)]
-    pub(super) fn store_input<T>(
-        &mut self,
-        loop_index: usize,
-        clock: Clock,
-        effects: &mut VisitEffects,
-        store: impl FnOnce(&mut Replica) -> T,
-    ) -> T {
-        let replica = &mut self.replicas[loop_index];
-        replica.set_clock(clock, effects);
-        let result = store(replica);
-        if replica.needs_rules() {
-            self.pending.input.add_member(loop_index);
-        }
-        result
-    }
-
-    /// Takes what the worker computed without the lock.
-    pub fn store_results(
-        &mut self,
-        steps: &mut StepBatch,
-        verifier: &mut Verifier,
-        clock: Clock,
-        effects: &mut VisitEffects,
-    ) {
-        for step in steps.get_steps() {
-            self.estimates[step.loop_index].add_sample(step.duration);
-            let estimate = self.estimates[step.loop_index];
-            self.slow_loops.set_member(step.loop_index, estimate.is_slow());
-            let is_wide = estimate.allows_wide_speculation(self.replicas.len());
-            self.store_input(step.loop_index, clock, effects, |replica| {
-                replica.set_speculation(is_wide);
-                replica.complete_step(&mut step.job);
-            });
-        }
-        // A rejected checkpoint is validly signed, but for a future period or another loop. It has no effect.
-        for (signature, proof) in verifier.get_signatures() {
-            _ = self.store_input(signature.loop_index, clock, effects, |replica| {
-                replica.store_signature(signature.signer, signature.checkpoint, proof)
-            });
-        }
-        for (loop_index, certificate) in verifier.get_certificates() {
-            _ = self.store_input(loop_index, clock, effects, |replica| replica.store_certificate(certificate));
-        }
-        steps.clear();
-        verifier.clear();
     }
 
     /// Applies the rules of every loop that has input or an expired timer.
@@ -220,141 +168,6 @@ impl ReplicaShard {
             priority.is_some_and(|priority| (Priority::Observed..Priority::Decided).contains(&priority)),
         );
         pending.alternative_steps.set_member(index, priority == Some(Priority::Alternative));
-    }
-
-    /// The loops that have a step of at least `priority_min`, the most important first.
-    fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> impl Iterator<Item = usize> + use<> {
-        let classes = [
-            (Priority::Decided, self.pending.decided_steps),
-            (Priority::Observed, self.pending.likely_steps),
-            (Priority::Alternative, self.pending.alternative_steps),
-        ];
-        let slow_loops = self.slow_loops;
-        let classes = classes.into_iter().filter(move |(priority, _)| *priority >= priority_min);
-        classes.flat_map(move |(_, loops)| loops.filter_by_membership(slow_loops, is_slow))
-    }
-
-    fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
-        self.get_waiting_loops(is_slow, priority_min).next().is_some()
-    }
-
-    fn take_step(&mut self, index: usize, steps: &mut StepBatch) {
-        steps.add_step(index, self.estimates[index], |job| self.replicas[index].claim_step(job));
-        self.update_pending_step(index);
-    }
-
-    pub fn take_quick_steps(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
-        // A part of the steps fills the wait for each round, instead of all of them delaying the second.
-        let count_max = self.replicas.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN);
-        for index in self.get_waiting_loops(false, priority_min) {
-            if steps.is_full() || (steps.get_step_count() >= count_max && !self.pending.decided_steps.contains(index)) {
-                break;
-            }
-            self.take_step(index, steps);
-        }
-        !steps.is_empty()
-    }
-
-    pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
-        if let Some(index) = self.get_waiting_loops(true, priority_min).next() {
-            self.take_step(index, steps);
-        }
-        !steps.is_empty()
-    }
-
-    /// Outputs wait for the quick steps that are already decided, to share their signature, but not for long.
-    fn get_flush_time(&self) -> Time {
-        self.outputs.get_flush_time(|| self.get_flush_delay(Priority::Decided))
-    }
-
-    /// Returns when the oldest of the outputs became ready, on the shared clock.
-    pub fn take_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> Option<Time> {
-        if clock.monotonic < self.get_flush_time() {
-            return None;
-        }
-        for index in self.outputs.take_loops(clock.monotonic) {
-            if let Some(output) = self.replicas[index].find_output() {
-                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
-            }
-        }
-        (!batch.is_empty()).then_some(self.outputs.oldest_at + clock.get_offset())
-    }
-
-    /// Early outputs wait for the quick steps of all likely values in the same way.
-    fn get_early_flush_time(&self) -> Time {
-        self.early_outputs.get_flush_time(|| self.get_flush_delay(Priority::Observed))
-    }
-
-    fn get_flush_delay(&self, priority_min: Priority) -> Time {
-        if self.has_waiting_step(false, priority_min) { self.timing.delay_bound_ns / 2 } else { 0 }
-    }
-
-    pub fn take_early_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
-        if clock.monotonic < self.get_early_flush_time() {
-            return false;
-        }
-        for index in self.early_outputs.take_loops(clock.monotonic) {
-            if let Some(output) = self.replicas[index].take_early_output() {
-                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
-            }
-        }
-        !batch.is_empty()
-    }
-
-    pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
-        if clock.monotonic >= self.checkpoints_due_at {
-            for index in std::mem::take(&mut self.pending.unsigned_checkpoints) {
-                if let Some(checkpoint) = self.replicas[index].take_unsigned_checkpoint() {
-                    batch.add_statement(|bytes| checkpoint.encode(bytes));
-                }
-            }
-        }
-        !batch.is_empty()
-    }
-
-    /// Takes cache misses off the next period's critical path.
-    pub fn warm_cache(&mut self, clock: Clock) {
-        if clock.monotonic >= self.warm_at {
-            self.warm_at = Time::MAX;
-            self.replicas.iter().for_each(Replica::warm_cache);
-        }
-    }
-
-    /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
-    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
-        let peer = self.pending.certificates.iter().position(|loops| !loops.is_empty())?;
-        while verifier.has_room_for_certificate()
-            && let Some(index) = self.pending.certificates[peer].next()
-        {
-            if let Some(certificate) = self.replicas[index].take_unverified_certificate(peer) {
-                verifier.push_certificate(index, certificate);
-            }
-        }
-        lane.links.iter().position(|link| link.role == Role::Replica(peer))
-    }
-
-    /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
-    pub fn answer_requests(&mut self, clock: Clock, effects: &mut VisitEffects) -> bool {
-        let is_ready = |peer: usize| clock.monotonic >= self.get_reply_time(peer);
-        let peers = ReplicaSet::from_predicate(is_ready);
-        for peer in peers.iter() {
-            let (requests, cursor) = (self.pending.requests[peer], self.reply_cursors[peer]);
-            for index in requests.filter(|&index| index >= cursor).chain(requests.filter(|&index| index < cursor)) {
-                self.replicas[index].set_clock(clock, effects);
-                self.replicas[index].answer_request(peer, effects);
-                self.update_pending_background_work(index);
-                self.reply_cursors[peer] = index + 1;
-                if effects.outbox.get_datagram_count(peer) >= REPLY_DATAGRAM_COUNT {
-                    break;
-                }
-            }
-            self.reply_budgets[peer].spend_tokens(effects.outbox.get_datagram_count(peer), clock.monotonic);
-        }
-        !peers.is_empty()
-    }
-
-    fn get_reply_time(&self, peer: usize) -> Time {
-        if self.pending.requests[peer].is_empty() { Time::MAX } else { self.reply_budgets[peer].get_ready_time() }
     }
 
     /// Tells the other workers when this lane has which work.
