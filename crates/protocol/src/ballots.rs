@@ -3,7 +3,7 @@
 
 use crate::votes::count_votes;
 use crate::{Context, Slot, Timing};
-use quorumloop_wire::{Ballot, Period, ReplicaSet, Time};
+use quorumloop_wire::{Ballot, Period, QUORUM_SIZE, ReplicaSet, Time};
 
 /// Ballot `b` is due this many hops after `T(b)`: the time that ballot 0 needs.
 const START_HOP_COUNT: i64 = 3;
@@ -52,7 +52,7 @@ impl Slot {
     fn is_observation_quorum_possible(&self, context: &Context) -> bool {
         let observations = &self.votes.tallies.observations;
         let pending = ReplicaSet::from_predicate(|i| observations[i].is_none()).remove_replicas(context.suspects);
-        observations.iter().flatten().any(|&id| count_votes(observations, id) + pending.len() >= 3)
+        observations.iter().flatten().any(|&id| count_votes(observations, id) + pending.len() >= QUORUM_SIZE)
     }
 
     /// Absolute, so that a faulty replica cannot make one replica's timer expire before another's.

@@ -7,7 +7,7 @@ use crate::Slot;
 use crate::choice::merge_observations;
 use crate::quorum::filter_repeated;
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Digest, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
+use quorumloop_wire::{Digest, QUORUM_SIZE, REPLICA_COUNT, SOURCE_COUNT_MAX, Value, WEAK_QUORUM_SIZE};
 
 /// The order in which steps run; the greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,9 +52,9 @@ pub fn select_candidates(
     if priority_min > Priority::Observed {
         return offer(own_prepare, Priority::PreparedByQuorum);
     }
-    offer(find_prepared(3, tallies.observed_by_quorum), Priority::PreparedByQuorum);
+    offer(find_prepared(QUORUM_SIZE, tallies.observed_by_quorum), Priority::PreparedByQuorum);
     offer(own_prepare, Priority::PreparedByQuorum);
-    offer(find_prepared(2, tallies.observed_twice), Priority::PreparedTwice);
+    offer(find_prepared(WEAK_QUORUM_SIZE, tallies.observed_twice), Priority::PreparedTwice);
     offer(observation, Priority::Observed);
     // The alternatives only anticipate the result of rule V.
     if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && own_prepare.is_none()) {
@@ -65,7 +65,7 @@ pub fn select_candidates(
 /// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first.
 fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMut(&Value, Priority) -> bool) {
     let observations = slot.votes.get_observations().filter(|value| value.period == observation.period);
-    if observations.clone().filter(|value| *value != observation).count() < 2 {
+    if observations.clone().filter(|value| *value != observation).count() < WEAK_QUORUM_SIZE {
         return;
     }
     let expected = merge_observations(observations.clone(), slot.previous_period);
@@ -76,7 +76,7 @@ fn select_alternatives(slot: &Slot, observation: &Value, mut schedule: impl FnMu
     let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {
         let own = observation.frames[source];
         let frames: ArrayVec<_, REPLICA_COUNT> = observations.clone().map(|value| value.frames[source]).collect();
-        if frames.iter().filter(|&&frame| frame != own).count() < 2 {
+        if frames.iter().filter(|&&frame| frame != own).count() < WEAK_QUORUM_SIZE {
             return [own].into_iter().collect();
         }
         let mut options = ArrayVec::new();

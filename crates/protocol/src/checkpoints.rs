@@ -1,9 +1,11 @@
 //! Signatures on checkpoints, and the newest certified one.
 
+use crate::quorum::find_matching;
 use crate::{Rejection, allocate_bytes, allocate_vector};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet,
+    WEAK_QUORUM_SIZE,
 };
 
 #[derive(Clone)]
@@ -151,7 +153,7 @@ impl Checkpoints {
     /// True if 2 replicas signed a `RESET` for one period above `period`.
     pub fn has_reset_pair(&self, period: Period) -> bool {
         let periods = self.resets.each_ref().map(|reset| reset.as_ref().map(|reset| reset.checkpoint.period));
-        crate::quorum::find_matching(&periods.map(|reset| reset.filter(|&reset| reset > period)), 2).is_some()
+        find_matching(&periods.map(|reset| reset.filter(|&reset| reset > period)), WEAK_QUORUM_SIZE).is_some()
     }
 
     /// `proof` must have been verified.
@@ -173,7 +175,7 @@ impl Checkpoints {
     fn certify_snapshot(&mut self) {
         let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
         let of_snapshot = signed.map(|checkpoint| checkpoint.filter(|checkpoint| checkpoint.id == self.snapshot.id));
-        if let Some(&checkpoint) = crate::quorum::find_matching(&of_snapshot, 2)
+        if let Some(&checkpoint) = find_matching(&of_snapshot, WEAK_QUORUM_SIZE)
             && self.compare_snapshot(checkpoint)
         {
             self.certify_checkpoint(checkpoint);

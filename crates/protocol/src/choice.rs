@@ -1,17 +1,24 @@
 //! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
 
+use crate::membership::DEGRADED_VOTER_COUNT;
 use crate::quorum::filter_repeated;
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Ballot, Digest, History, Period, REPLICA_COUNT, ReplicaSet, Status, Value};
+use quorumloop_wire::{
+    Ballot, Digest, History, Period, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Status, Value, WEAK_QUORUM_SIZE,
+};
 
 type StatusVector<'a> = [Option<Status<'a>>; REPLICA_COUNT];
 
 pub fn choose_value(vector: &StatusVector, previous_period: Period, voters: ReplicaSet) -> Option<Value> {
     // In degraded mode the restarted replica is the one fault, so the 2 voters are trusted.
-    let is_degraded = voters.len() == 2
+    let is_degraded = voters.len() == DEGRADED_VOTER_COUNT
         && vector.contains(&Some(Status::UNKNOWN))
         && voters.iter().all(|voter| vector[voter].is_some_and(|status| status != Status::UNKNOWN));
-    let (origins, quorum, support_min) = if is_degraded { (voters, 2, 1) } else { (ReplicaSet::ALL, 3, 2) };
+    let (origins, quorum, support_min) = if is_degraded {
+        (voters, QUORUM_SIZE - 1, WEAK_QUORUM_SIZE - 1)
+    } else {
+        (ReplicaSet::ALL, QUORUM_SIZE, WEAK_QUORUM_SIZE)
+    };
     let (mut histories, mut history_count) = (<[History; REPLICA_COUNT]>::default(), 0);
     for status in origins.iter().filter_map(|origin| vector[origin]) {
         history_count += usize::from(status.decode_into(&mut histories[history_count]));

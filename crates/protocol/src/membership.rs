@@ -1,8 +1,10 @@
 //! Who may vote: this replica's fence, and which peers claim to be voting.
 
 use crate::{Clock, STALL_PERIODS, Timing};
-use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Time};
 
+/// One voter short of a quorum. With fewer, only a new epoch restores service.
+pub const DEGRADED_VOTER_COUNT: usize = QUORUM_SIZE - 1;
 /// A correct replica sends a message within this many periods while its peers decide, even if it skips them.
 const RECENT_PERIODS: Period = 2;
 
@@ -78,6 +80,8 @@ impl Membership {
     /// True if the voters are 2 peers that both see only each other voting.
     #[inline]
     pub fn is_degraded(&self, voters: ReplicaSet) -> bool {
-        voters.len() == 2 && !voters.contains(self.index) && voters.iter().all(|i| self.reported_voters[i] == voters)
+        voters.len() == DEGRADED_VOTER_COUNT
+            && !voters.contains(self.index)
+            && voters.iter().all(|i| self.reported_voters[i] == voters)
     }
 }

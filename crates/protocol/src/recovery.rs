@@ -7,7 +7,7 @@ use crate::statuses::StatusTable;
 use crate::{Context, Slot};
 use quorumloop_wire::{
     Ballot, Body, Field, History, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX,
-    STATUS_SIZE_MAX, Status, Value,
+    STATUS_SIZE_MAX, Status, Value, WEAK_QUORUM_SIZE,
 };
 
 /// The recovery state of one slot. The fields that every rule reads come first.
@@ -153,7 +153,7 @@ impl Recovery {
                     let is_counted = sender != origin && relay_senders.contains(sender);
                     self.statuses.find_location(origin, sender, self.ballot).filter(|_| is_counted)
                 });
-                find_matching(&copies, 2).map(|&location| self.statuses.get_status(location))
+                find_matching(&copies, WEAK_QUORUM_SIZE).map(|&location| self.statuses.get_status(location))
             })
         })
     }

@@ -1,7 +1,7 @@
 //! Protocol constants, timing and the settings that all replicas of a loop share.
 
 use crate::FrameLayout;
-use quorumloop_wire::{Period, SlotIndex, Time};
+use quorumloop_wire::{Period, QUORUM_SIZE, SlotIndex, Time, WEAK_QUORUM_SIZE};
 
 /// Slots from the open one for which messages are stored.
 pub const SLOT_WINDOW: SlotIndex = 32;
@@ -19,7 +19,7 @@ pub const RESET_PERIODS: Period = 8;
 pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
 /// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
 /// `COMMIT`s as a decision guarantees.
-pub const EARLY_VOTE_QUORUM: usize = 3;
+pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -128,6 +128,6 @@ pub struct Settings {
 impl Settings {
     /// The number of matching final votes on which an actuator applies.
     pub fn get_vote_quorum(&self) -> usize {
-        if self.mode == ExecutionMode::Unreplicated { 1 } else { 2 }
+        if self.mode == ExecutionMode::Unreplicated { 1 } else { WEAK_QUORUM_SIZE }
     }
 }

@@ -4,7 +4,7 @@
 //! Quorums are counted as votes arrive, which leaves the rules nothing to compare.
 
 use crate::suspicion::Evidence;
-use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet, Value};
+use quorumloop_wire::{Ballot, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
 use std::num::NonZeroU8;
 
 /// One more than an index into the values of one [`Votes`], so that an optional vote takes one byte.
@@ -129,8 +129,8 @@ impl Votes {
         tallies.has_conflict |= has_other_vote(&tallies.observations, id);
         tallies.observations[sender] = Some(id);
         match count_votes(&tallies.observations, id) {
-            2 => _ = tallies.observed_twice.get_or_insert(id),
-            3 => tallies.observed_by_quorum = Some(id),
+            WEAK_QUORUM_SIZE => _ = tallies.observed_twice.get_or_insert(id),
+            QUORUM_SIZE => tallies.observed_by_quorum = Some(id),
             _ => {}
         }
     }
@@ -153,7 +153,7 @@ impl Votes {
         let tallies = &mut self.tallies;
         tallies.has_conflict |= has_other_vote(&tallies.decisions, id);
         let first = *tallies.decisions[sender].get_or_insert(id);
-        if count_votes(&tallies.decisions, id) + usize::from(first != id) >= 2 {
+        if count_votes(&tallies.decisions, id) + usize::from(first != id) >= WEAK_QUORUM_SIZE {
             tallies.decided = Some(id);
         } else if tallies.decided != Some(first) {
             self.tallies.commit_ballots.into_iter().for_each(|ballot| self.count_commits(ballot, first));
@@ -166,7 +166,7 @@ impl Votes {
         let Tallies { commits, commit_ballots, decisions, decided, .. } = &mut self.tallies;
         let has_voted =
             |&i: &usize| (commits[i] == Some(id) && commit_ballots[i] == ballot) || decisions[i] == Some(id);
-        if (0..REPLICA_COUNT).filter(has_voted).count() >= 3 {
+        if (0..REPLICA_COUNT).filter(has_voted).count() >= QUORUM_SIZE {
             *decided = Some(id);
         }
     }

@@ -2,7 +2,8 @@
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    DecodeError, Digest, Epoch, LoopId, PROOF_SIZE_MAX, Period, Proof, REPLICA_COUNT, Reader, ReplicaSet, SlotIndex,
+    DecodeError, Digest, Epoch, LoopId, PROOF_SIZE_MAX, Period, Proof, QUORUM_SIZE, REPLICA_COUNT, Reader, ReplicaSet,
+    SlotIndex, WEAK_QUORUM_SIZE,
 };
 
 /// A position in a loop's history. Later positions compare greater.
@@ -42,7 +43,7 @@ impl Checkpoint {
 
     /// Two signers include a correct one. An epoch needs three, so that any two quorums share a correct replica.
     pub fn get_quorum(&self) -> usize {
-        if self.is_reset() { 3 } else { 2 }
+        if self.is_reset() { QUORUM_SIZE } else { WEAK_QUORUM_SIZE }
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

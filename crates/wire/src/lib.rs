@@ -49,7 +49,12 @@ pub type LoopId = u32;
 pub type NodeId = u16;
 pub type ShardId = u16;
 
+/// `3f + 1`, for `f = 1` faulty replica.
 pub const REPLICA_COUNT: usize = 4;
+/// `2f + 1`. Any two sets of this size share a correct replica.
+pub const QUORUM_SIZE: usize = 3;
+/// `f + 1`. Any set of this size includes a correct replica.
+pub const WEAK_QUORUM_SIZE: usize = 2;
 /// Up to 4 sensor units and the operator's command.
 pub const SOURCE_COUNT_MAX: usize = 5;
 /// Bytes of readings in one frame. A whole [`Input`] fits in one datagram.

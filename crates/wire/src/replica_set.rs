@@ -61,7 +61,7 @@ impl ReplicaSet {
         (0x4332_3221_3221_2110_u64 >> (4 * self.0) & 0xf) as usize
     }
 
-    /// True for 3 or 4 replicas. Any two such sets share a correct one.
+    /// True for at least [`QUORUM_SIZE`](crate::QUORUM_SIZE) replicas, which leaves at most one absent.
     #[inline]
     pub fn has_quorum(self) -> bool {
         let absent = Self::ALL.0 ^ self.0;

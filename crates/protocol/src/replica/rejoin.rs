@@ -1,7 +1,7 @@
 //! Catching up and helping peers to: checkpoints, restarts, new epochs and replies to `FETCH`.
 
 use super::Replica;
-use crate::membership::Membership;
+use crate::membership::{DEGRADED_VOTER_COUNT, Membership};
 use crate::retransmission::Retransmission;
 use crate::transfer::split_certificate;
 use crate::{ALARM_PERIODS, Effects, Event, RESET_PERIODS, Rejection, RestartCause, SLOT_WINDOW};
@@ -130,7 +130,7 @@ impl Replica {
     /// With fewer than 2 voters no fenced slot can be decided, so the replicas start a new epoch.
     #[inline]
     fn apply_reset_rules(&mut self) {
-        if self.get_voters().len() >= 2 || self.is_unreplicated() {
+        if self.get_voters().len() >= DEGRADED_VOTER_COUNT || self.is_unreplicated() {
             return;
         }
         let head_period = self.window.head_period;

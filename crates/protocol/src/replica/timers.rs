@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::ballots::find_ballot_timer;
 use crate::lateness::{Lateness, OBSERVATION_HOP_COUNT};
+use crate::membership::DEGRADED_VOTER_COUNT;
 use crate::{Clock, Effects, RestartCause, Timing};
 use quorumloop_wire::Time;
 use std::ops::Range;
@@ -37,7 +38,7 @@ impl Replica {
         self.needs_agreement = true;
         let period = timing.get_period(clock.now);
         if std::mem::replace(&mut self.period, period) != period {
-            self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < 2;
+            self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < DEGRADED_VOTER_COUNT;
             self.review_decided_slot();
             self.suspicion.update_suspects(period, self.window.head_period);
             self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);

@@ -4,7 +4,7 @@ use super::{Context, Slot};
 use crate::readings::SentObservation;
 use crate::recovery::RecoveryPool;
 use crate::votes::{Tallies, ValueId};
-use quorumloop_wire::{Body, ReplicaSet};
+use quorumloop_wire::{Body, QUORUM_SIZE, ReplicaSet};
 
 impl Slot {
     /// Rule D. Returns true once a value is decided and its readings are here.
@@ -149,7 +149,9 @@ impl Slot {
             return false;
         }
         let id = match &self.recovery {
-            Some(recovery) if ballot > 0 => recovery.find_prepared_value(3).map(|value| self.votes.intern_value(value)),
+            Some(recovery) if ballot > 0 => {
+                recovery.find_prepared_value(QUORUM_SIZE).map(|value| self.votes.intern_value(value))
+            }
             _ => self.votes.tallies.observed_by_quorum.filter(|_| !self.is_fenced(context)),
         };
         let Some(id) = id else { return false };

@@ -8,7 +8,7 @@ pub use crate::html::draw_sweeps;
 pub use cases::{Case, create_cases};
 pub use row::{Row, RowWriter, read_rows};
 
-use crate::launcher::{MemorySeries, Plan, RunResult, run_scenario};
+use crate::launcher::{LOOP_COUNT_PER_CHECKER_THREAD, MemorySeries, Plan, RunResult, run_scenario};
 use crate::report::{Report, Stage};
 use crate::scenario::Scenario;
 use anyhow::{Context, Result};
@@ -25,8 +25,6 @@ pub const TABLE_HEADER: &str = "\
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 /// The memory of a run is summarized by its peak in each of this many equal intervals.
 const MEMORY_INTERVAL_COUNT: usize = 6;
-/// The probe takes one of the cores without a worker, and the checker needs one for each of this many loops.
-const LOOP_COUNT_PER_CHECKER_CORE: usize = 400;
 
 pub struct Measurement {
     pub row: Row,
@@ -78,7 +76,8 @@ fn measure_scenario(
     is_interrupted: &AtomicBool,
 ) -> Result<(RunResult, Option<ProbeResult>)> {
     let plan = Plan { reports_scheduling: false, ..Plan::new(scenario, core_count) };
-    let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_CORE));
+    let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD));
+    // The probe needs a core that neither a worker nor the checker uses.
     let has_probe = plan.polling == Polling::Busy && plan.total_worker_count + checker_core_count < plan.core_count;
     let (is_finished, mut origin) = (AtomicBool::new(false), None);
     let (result, stalls) = std::thread::scope(|scope| {

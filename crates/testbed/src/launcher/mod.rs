@@ -33,7 +33,7 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
 use work_meter::WORK_TIME_WORD;
 
-const LOOPS_PER_CHECKER_THREAD: usize = 400;
+pub(crate) const LOOP_COUNT_PER_CHECKER_THREAD: usize = 400;
 const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
@@ -69,7 +69,7 @@ pub fn run_scenario(
         Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
     let setup = Setup::new_trusted(manifest, registry)?;
     // After the reservation, only the cores without a worker are counted.
-    let checker_thread_count = scenario.loop_count.div_ceil(LOOPS_PER_CHECKER_THREAD).min(count_cores());
+    let checker_thread_count = scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD).min(count_cores());
     let monitor = Monitor::new(&setup, Some(output_directory), checker_thread_count)?;
     let rings = (0..secret_keys.len() as NodeId).map(|node| RecordRings::create(&setup.cluster, node));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;

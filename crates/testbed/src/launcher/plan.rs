@@ -38,7 +38,7 @@ pub struct Plan {
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
         0 => LOOP_COUNT_PER_SHARED_CORE * core_count,
-        worker_count => (100 * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
+        worker_count => (LOOP_COUNT_PER_REPLICA_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
 
