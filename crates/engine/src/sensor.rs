@@ -27,7 +27,7 @@ struct Loop {
 }
 
 struct SensorShard {
-    layout: Layout,
+    sampling_plan: SamplingPlan,
     loops: Vec<Loop>,
     /// The setpoints of all loops, in loop order.
     applied: Vec<f32>,
@@ -37,7 +37,7 @@ struct SensorShard {
 }
 
 /// What sampling needs of the controller's description, so that no period searches that.
-struct Layout {
+struct SamplingPlan {
     setpoint_count: usize,
     channel_count: usize,
     /// Channel index and setpoint index.
@@ -69,7 +69,7 @@ impl FramePlan {
     }
 }
 
-impl Layout {
+impl SamplingPlan {
     fn new(node: &Node, shard: &Shard) -> Self {
         let Description { channels, setpoints, sources, .. } = node.cluster.program.get_description();
         let sources = sources.iter().enumerate().filter(|(index, _)| shard.sources[*index] == node.get_id());
@@ -96,12 +96,12 @@ pub fn create_sensor_workers(
     let (program, timing) = (&node.cluster.program, node.cluster.settings.timing);
     let create_lane = |shard: &Shard| {
         let create_loop = |loop_id| Loop { device: create_device(loop_id), feedback_period: 0, has_readings: false };
-        let layout = Layout::new(&node, shard);
+        let sampling_plan = SamplingPlan::new(&node, shard);
         let state = SensorShard {
             loops: shard.loops.clone().map(create_loop).collect(),
             applied: program.get_default_setpoints().repeat(shard.loops.len()),
-            channels: vec![0.0; layout.channel_count * shard.loops.len()],
-            layout,
+            channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
+            sampling_plan,
             // The process before a restart may have sent other readings for the current period.
             sampled_period: timing.get_period(started_at),
         };
@@ -120,7 +120,8 @@ impl SensorShard {
         while !reader.is_empty() {
             let sample = Sample::decode(reader)?;
             let loop_index = lane.shard.find_loop_index(sample.loop_id).ok_or(DropReason::OutOfRange)?;
-            let applied = &mut self.applied[loop_index * self.layout.setpoint_count..][..self.layout.setpoint_count];
+            let applied = &mut self.applied[loop_index * self.sampling_plan.setpoint_count..]
+                [..self.sampling_plan.setpoint_count];
             if sample.values.len() != size_of_val(applied) {
                 return Err(DropReason::Malformed);
             }
@@ -131,8 +132,8 @@ impl SensorShard {
     }
 
     fn sample_loops(&mut self, node: &Node, period: Period) {
-        let applied = self.applied.chunks_exact_mut(self.layout.setpoint_count);
-        let channels = self.channels.chunks_exact_mut(self.layout.channel_count);
+        let applied = self.applied.chunks_exact_mut(self.sampling_plan.setpoint_count);
+        let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
             // A silent actuator applies nothing, and what it holds is unknown.
             let has_feedback = (self.sampled_period - state.feedback_period).abs() < FRAME_PERIODS;
@@ -140,7 +141,7 @@ impl SensorShard {
                 node.cluster.program.write_safe_setpoints(applied);
             }
             state.has_readings = state.device.read_channels(period, applied, channels);
-            for &(channel, setpoint) in &self.layout.feedback_channels {
+            for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
                 channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
             }
         }
@@ -149,9 +150,9 @@ impl SensorShard {
 
     /// Appends the frames of this node's sources to `buffer`, and passes each to `record`.
     fn encode_frames(&self, shard: &Shard, buffer: &mut DatagramBuffer, mut record: impl FnMut(Sample)) {
-        let loops = shard.loops.clone().zip(self.channels.chunks_exact(self.layout.channel_count));
+        let loops = shard.loops.clone().zip(self.channels.chunks_exact(self.sampling_plan.channel_count));
         for (_, (loop_id, channels)) in self.loops.iter().zip(loops).filter(|(state, _)| state.has_readings) {
-            for plan in &self.layout.frames {
+            for plan in &self.sampling_plan.frames {
                 let key = (loop_id, self.sampled_period, plan.source);
                 let write_readings = |readings: &mut _| plan.write_readings(channels, readings);
                 if let Some(sample) =

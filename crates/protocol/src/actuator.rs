@@ -104,7 +104,7 @@ impl Actuator {
         }
         let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
         (self.open_period, self.applied_period) = (period + 1, period);
-        if let Some(replica) = tally.find_dissenter(voters) {
+        if let Some(replica) = tally.find_differing_voter(voters) {
             self.suspects = ReplicaSet::from_replica(replica);
             self.suspected_until = period + ACTUATOR_SUSPICION_PERIODS;
         } else if period >= self.suspected_until {

@@ -24,7 +24,8 @@ pub fn choose_value(vector: &StatusVector, previous_period: Period, voters: Repl
         history_count += usize::from(status.decode_into(&mut histories[history_count]));
     }
     let histories = &histories[..history_count];
-    let count_histories = |predicate: &dyn Fn(&History) -> bool| histories.iter().filter(|x| predicate(x)).count();
+    let count_histories =
+        |predicate: &dyn Fn(&History) -> bool| histories.iter().filter(|history| predicate(history)).count();
 
     if count_histories(&|history| history.commit.is_none()) >= quorum {
         return Some(merge_observations(histories.iter().map(|history| &history.observation), previous_period));

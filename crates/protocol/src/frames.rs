@@ -1,6 +1,6 @@
 //! Storage of sensor readings: by period as received from the sources, and by digest within a slot.
 
-use crate::memory::{allocate_interleaved, touch_bytes};
+use crate::memory::{allocate_interleaved, prefetch_bytes};
 use crate::{Rejection, allocate_bytes};
 use quorumloop_wire::{Digest, Frames, Input, Period, SOURCE_COUNT_MAX, ShortValue, Value};
 use std::ops::Range;
@@ -76,8 +76,8 @@ impl InputBuffer {
     }
 
     #[inline]
-    pub fn warm_cache(&self) {
-        touch_bytes(&self.bytes);
+    pub fn prefetch_readings(&self) {
+        prefetch_bytes(&self.bytes);
     }
 
     #[inline]

@@ -12,7 +12,7 @@ mod choice;
 mod effects;
 mod executor;
 mod frames;
-mod lateness;
+mod late_joins;
 mod log;
 mod membership;
 mod memory;

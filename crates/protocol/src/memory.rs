@@ -14,7 +14,7 @@ pub fn allocate_vector(capacity: usize) -> Vec<u8> {
 
 /// Reads a byte of each cache line of `bytes`, which brings them into the cache.
 #[inline]
-pub(crate) fn touch_bytes(bytes: &[u8]) {
+pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     std::hint::black_box(bytes.iter().step_by(64).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
 }
 

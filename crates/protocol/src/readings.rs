@@ -56,7 +56,7 @@ impl ReadingsPolicy {
     }
 
     /// Call once per period, with the last decided slot.
-    pub fn review_slot(&mut self, slot: Option<&Slot>, index: usize) {
+    pub fn update_recipients(&mut self, slot: Option<&Slot>, index: usize) {
         let differing_peers = slot.map_or(ReplicaSet::EMPTY, |slot| slot.find_differing_observers(index));
         for (peer, age) in self.ages.iter_mut().enumerate() {
             *age = if differing_peers.contains(peer) { 0 } else { (*age + 1).min(u32::MAX - 1) };

@@ -67,7 +67,9 @@ impl StatusTable {
     #[cold]
     fn drop_replaced_statuses(&mut self) {
         let old = std::mem::take(self);
-        for (origin, sender) in (0..REPLICA_COUNT).flat_map(|origin| (0..REPLICA_COUNT).map(move |x| (origin, x))) {
+        for (origin, sender) in
+            (0..REPLICA_COUNT).flat_map(|origin| (0..REPLICA_COUNT).map(move |sender| (origin, sender)))
+        {
             let ballot = old.ballots[origin][sender];
             self.store_status(origin, sender, ballot, old.find_status(origin, sender, ballot));
         }

@@ -18,7 +18,7 @@ pub struct Evidence {
     /// Cast a vote that no correct replica could have cast.
     pub faulty: ReplicaSet,
     /// Committed or announced the decided value.
-    pub truthful: ReplicaSet,
+    pub agreeing: ReplicaSet,
 }
 
 #[derive(Clone, Default)]
@@ -26,9 +26,9 @@ pub struct Evidence {
 pub struct Suspicion {
     pub suspects: ReplicaSet,
     /// The peers whose last lie no truthful vote or restart has followed.
-    lying: ReplicaSet,
-    /// Those of `lying` that have lied in more than one slot.
-    repeatedly_lying: ReplicaSet,
+    proven_faulty: ReplicaSet,
+    /// Those of `proven_faulty` that have lied in more than one slot.
+    proven_faulty_twice: ReplicaSet,
     /// Per peer: the period of the last slot that proved it faulty.
     proof_periods: [Period; REPLICA_COUNT],
 }
@@ -37,21 +37,21 @@ impl Suspicion {
     /// Takes effect with the next [`Self::update_suspects`]. A slot may be reported more than once.
     #[inline]
     pub fn store_evidence(&mut self, evidence: Evidence, decided_period: Period) {
-        self.forgive_lies(evidence.truthful.remove_replicas(evidence.faulty));
+        self.reset_proof_counts(evidence.agreeing.remove_replicas(evidence.faulty));
         for peer in evidence.faulty.iter() {
             let is_new_proof = std::mem::replace(&mut self.proof_periods[peer], decided_period) != decided_period;
-            if is_new_proof && self.lying.contains(peer) {
-                self.repeatedly_lying = self.repeatedly_lying.add_replica(peer);
+            if is_new_proof && self.proven_faulty.contains(peer) {
+                self.proven_faulty_twice = self.proven_faulty_twice.add_replica(peer);
             }
-            self.lying = self.lying.add_replica(peer);
+            self.proven_faulty = self.proven_faulty.add_replica(peer);
         }
     }
 
     /// `peers` may have been repaired, so their suspicion ends as after a single lie.
     #[inline]
-    pub fn forgive_lies(&mut self, peers: ReplicaSet) {
-        self.lying = self.lying.remove_replicas(peers);
-        self.repeatedly_lying = self.repeatedly_lying.remove_replicas(peers);
+    pub fn reset_proof_counts(&mut self, peers: ReplicaSet) {
+        self.proven_faulty = self.proven_faulty.remove_replicas(peers);
+        self.proven_faulty_twice = self.proven_faulty_twice.remove_replicas(peers);
     }
 
     /// Call once per period. `head_period` is the last decided one: a loop that has stalled may need the peer.
@@ -59,7 +59,7 @@ impl Suspicion {
     pub fn update_suspects(&mut self, period: Period, head_period: Period) {
         let is_stalled = period - head_period > SUSPICION_PERIODS;
         self.suspects = ReplicaSet::from_predicate(|peer| {
-            let is_repeated = self.repeatedly_lying.contains(peer) && !is_stalled;
+            let is_repeated = self.proven_faulty_twice.contains(peer) && !is_stalled;
             let period_count = if is_repeated { REPEATED_SUSPICION_PERIODS } else { SUSPICION_PERIODS };
             (1..=period_count).contains(&(period - self.proof_periods[peer]))
         });

@@ -120,7 +120,7 @@ impl Tally {
 
     /// Returns a replica whose final vote differs from the quorum of `voters`.
     #[inline]
-    pub fn find_dissenter(&self, voters: ReplicaSet) -> Option<usize> {
+    pub fn find_differing_voter(&self, voters: ReplicaSet) -> Option<usize> {
         ReplicaSet::ALL.remove_replicas(voters).iter().find(|&replica| self.final_votes.positions[replica].is_some())
     }
 

@@ -41,6 +41,6 @@ impl UnanimousVotes {
     #[inline]
     pub fn collect_evidence(&self) -> Evidence {
         let faulty = if self.observers.has_quorum() { self.other_committer } else { ReplicaSet::EMPTY };
-        Evidence { faulty, truthful: self.committers }
+        Evidence { faulty, agreeing: self.committers }
     }
 }

@@ -98,7 +98,7 @@ impl Votes {
         });
         Evidence {
             faulty,
-            truthful: ReplicaSet::from_predicate(|i| commits[i] == decision || decisions[i] == decision),
+            agreeing: ReplicaSet::from_predicate(|i| commits[i] == decision || decisions[i] == decision),
         }
     }
 

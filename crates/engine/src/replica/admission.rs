@@ -16,21 +16,21 @@ const GROUP_SIZE: LoopId = 16;
 
 pub struct Admission {
     /// The loops that are not in the fast path.
-    pub costly_loops: LoopSet,
+    pub slow_path_loops: LoopSet,
     /// The shard's share of the ballots that a worker can run in a period.
-    costly_count_max: u32,
+    slow_path_count_max: u32,
 }
 
 impl Admission {
     pub fn new(node: &Node) -> Self {
         let lane_count = node.get_shards().count().div_ceil(node.worker_count) as Time;
         let count_max = node.cluster.settings.timing.period_ns / BALLOT_DURATION / lane_count;
-        Self { costly_loops: LoopSet::EMPTY, costly_count_max: count_max.try_into().unwrap_or(u32::MAX) }
+        Self { slow_path_loops: LoopSet::EMPTY, slow_path_count_max: count_max.try_into().unwrap_or(u32::MAX) }
     }
 
     /// Returns whether a loop may retry in `period`. The clock selects the loops, so all their replicas select the same.
-    pub fn create_filter(&self, period: Period) -> impl Fn(LoopId) -> bool + use<> {
-        let is_overloaded = self.costly_loops.get_member_count() > self.costly_count_max;
+    pub fn create_retry_filter(&self, period: Period) -> impl Fn(LoopId) -> bool + use<> {
+        let is_overloaded = self.slow_path_loops.get_member_count() > self.slow_path_count_max;
         move |loop_id| !is_overloaded || (period + Period::from(loop_id / GROUP_SIZE)) % RETRY_PERIODS == 0
     }
 }

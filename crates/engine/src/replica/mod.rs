@@ -204,7 +204,7 @@ impl ReplicaService {
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
         if purpose == Purpose::Background {
-            state.warm_cache(clock);
+            state.prefetch_next_period(clock);
         }
         state.publish_status(lane, &self.shared.backlogs[lane_index], clock);
         lane.record_block(block, host);

@@ -90,7 +90,7 @@ impl Replica {
 
     /// Call at each tick, and before the slot leaves the window, because votes keep arriving until then.
     #[inline]
-    pub(super) fn review_decided_slot(&mut self) {
+    pub(super) fn update_evidence(&mut self) {
         let collect_from_slot = || self.window.previous.as_ref().map(|slot| slot.votes.collect_evidence());
         if let Some(evidence) = self.fast_path.collect_evidence().or_else(collect_from_slot) {
             self.suspicion.store_evidence(evidence, self.window.head_period);
@@ -99,13 +99,13 @@ impl Replica {
 
     #[inline(never)]
     fn log_decision(&mut self) {
-        self.review_decided_slot();
+        self.update_evidence();
         let (slot, timing) = (self.window.get_open_slot(), self.settings.timing);
         let period = slot.find_decision().expect("the slot is decided").period;
         let is_timely = |entry: &Entry| timing.is_proposal_timely(entry.value.period, entry.milestones.decided_at);
         let earliest_period = if slot.is_contested {
             let was_timely = self.log.find_entry(self.window.head.slot).is_some_and(is_timely);
-            self.lateness.note_decision(timing, period, self.clock.now, was_timely)
+            self.late_join_budget.note_decision(timing, period, self.clock.now, was_timely)
         } else {
             0
         };

@@ -5,6 +5,7 @@ use super::fast_path::FastPath;
 use super::timers::get_period_interval;
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
+use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::readings::ReadingsPolicy;
@@ -66,7 +67,7 @@ impl Replica {
                 fence: 0,
                 membership: Membership::new(settings.timing, index, clock),
                 suspicion: Suspicion::default(),
-                lateness: Default::default(),
+                late_join_budget: LateJoinBudget::default(),
                 readings_policy: ReadingsPolicy::new(settings.readings_periods),
                 fast_path: FastPath::default(),
                 window: Window::new(settings.frame_layout),

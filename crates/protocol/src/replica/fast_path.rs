@@ -13,7 +13,7 @@ use quorumloop_wire::{Body, Input, Message, Period, ShortValue, SlotIndex, Value
 
 /// Where the open slot's value came from.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Origin {
+enum ValueOrigin {
     #[default]
     None,
     /// A peer's short observation, which arrived before the frames. Only the short value is known.
@@ -28,7 +28,7 @@ pub struct FastPath {
     /// The replica is voting, and the open slot's votes are here.
     pub is_active: bool,
     is_disabled: bool,
-    origin: Origin,
+    origin: ValueOrigin,
     /// The observation has not been scheduled as a candidate.
     has_new_observation: bool,
     /// A peer's observation in the open slot carried the readings.
@@ -38,7 +38,7 @@ pub struct FastPath {
     decided_votes: Option<UnanimousVotes>,
     /// The period of the slot before that one.
     previous_period: Period,
-    /// That of [`Origin::Peer`].
+    /// That of [`ValueOrigin::Peer`].
     short_value: ShortValue,
     value: Value,
     /// By slot index modulo 2: the value of [`UnanimousVotes::other_committer`].
@@ -48,17 +48,17 @@ pub struct FastPath {
 impl FastPath {
     /// Forgets every vote.
     pub fn clear(&mut self) {
-        (self.is_active, self.origin, self.has_new_observation) = (false, Origin::None, false);
+        (self.is_active, self.origin, self.has_new_observation) = (false, ValueOrigin::None, false);
         (self.open_votes, self.decided_votes, self.has_peer_readings) = Default::default();
     }
 
     /// Call after storing a frame. As [`Slot::expand_local_values`].
     #[inline]
     pub fn expand_short_value(&mut self, local_frames: &LocalFrames) {
-        if self.origin == Origin::Peer
+        if self.origin == ValueOrigin::Peer
             && let Some(value) = local_frames.expand_value(&self.short_value)
         {
-            (self.origin, self.value) = (Origin::Local, *value);
+            (self.origin, self.value) = (ValueOrigin::Local, *value);
         }
     }
 
@@ -88,7 +88,7 @@ impl FastPath {
     /// The period whose local frames are the open slot's readings.
     #[inline]
     pub fn find_readings_period(&self) -> Option<Period> {
-        (self.origin == Origin::Local).then_some(self.value.period)
+        (self.origin == ValueOrigin::Local).then_some(self.value.period)
     }
 }
 
@@ -107,12 +107,12 @@ impl Replica {
 
     /// Loads the two buffers that the next period will write. They were last used 8 and 64 periods ago.
     #[inline]
-    pub fn warm_cache(&self) {
+    pub fn prefetch_next_period(&self) {
         let (local, entry) =
             (self.local_frames.get_local_value(self.window.head_period + 1), self.log.get_next_entry());
         std::hint::black_box((local.value, entry.value, entry.milestones));
-        local.input.warm_cache();
-        entry.input.warm_cache();
+        local.input.prefetch_readings();
+        entry.input.prefetch_readings();
     }
 
     /// Call when no rule is enabled.
@@ -149,13 +149,13 @@ impl Replica {
         window.open_slot(0);
         let (slot, votes) = (&mut window.slots[0], fast_path.open_votes);
         match fast_path.origin {
-            Origin::None => {}
-            Origin::Peer => {
+            ValueOrigin::None => {}
+            ValueOrigin::Peer => {
                 let mut store = |sender, body| slot.store_message(sender, &body, &mut window.recovery_pool);
                 votes.observers.iter().for_each(|sender| store(sender, Body::ShortObservation(fast_path.short_value)));
                 votes.committers.iter().for_each(|sender| store(sender, Body::ShortCommit));
             }
-            Origin::Local => {
+            ValueOrigin::Local => {
                 // A slot holds the readings only if a peer sent them or this replica observed them.
                 let has_readings = fast_path.has_peer_readings || votes.observers.contains(self.index);
                 let input =
@@ -223,23 +223,23 @@ impl Replica {
         }
         // No rule can use it before the local frames are complete or their cutoff has passed.
         let is_current = short_value.period == self.period && self.period > self.window.head_period;
-        if self.fast_path.origin == Origin::None && is_current {
-            (self.fast_path.origin, self.fast_path.short_value) = (Origin::Peer, *short_value);
+        if self.fast_path.origin == ValueOrigin::None && is_current {
+            (self.fast_path.origin, self.fast_path.short_value) = (ValueOrigin::Peer, *short_value);
         }
-        self.fast_path.origin == Origin::Peer && self.fast_path.short_value == *short_value
+        self.fast_path.origin == ValueOrigin::Peer && self.fast_path.short_value == *short_value
     }
 
     /// Returns true if the open slot's value is, or now becomes, the complete local one.
     #[inline(always)]
     fn select_local_value(&mut self) -> bool {
         let fast_path = &mut self.fast_path;
-        if fast_path.origin == Origin::None
+        if fast_path.origin == ValueOrigin::None
             && self.period > self.window.head_period
             && let Some(local) = self.local_frames.find_complete_value(self.period)
         {
-            (fast_path.origin, fast_path.value) = (Origin::Local, local.value);
+            (fast_path.origin, fast_path.value) = (ValueOrigin::Local, local.value);
         }
-        fast_path.origin == Origin::Local
+        fast_path.origin == ValueOrigin::Local
     }
 
     /// Applies the rules in the general order. May leave the fast path, with rules still enabled.
@@ -269,13 +269,13 @@ impl Replica {
     #[inline]
     fn is_observation_due(&mut self) -> bool {
         let (timing, period) = (self.settings.timing, self.period);
-        if self.fast_path.origin == Origin::None && period <= self.window.head_period {
+        if self.fast_path.origin == ValueOrigin::None && period <= self.window.head_period {
             return false;
         }
         let is_current = match self.fast_path.origin {
-            Origin::None => true,
-            Origin::Peer => self.fast_path.short_value.period == period,
-            Origin::Local => self.fast_path.value.period == period,
+            ValueOrigin::None => true,
+            ValueOrigin::Peer => self.fast_path.short_value.period == period,
+            ValueOrigin::Local => self.fast_path.value.period == period,
         };
         if is_current && !self.local_frames.is_complete(period) && self.clock.now < timing.get_hop_time(period, 1) {
             return false;
@@ -363,12 +363,13 @@ impl Replica {
     /// Rule D.
     #[inline]
     fn decide_unanimous_value(&mut self) {
-        self.review_decided_slot();
+        self.update_evidence();
         let (has_votes, milestones) = (!self.is_unreplicated(), self.take_milestones());
         let Self { fast_path, window, log, local_frames, .. } = self;
         let period = fast_path.value.period;
         fast_path.decided_votes = Some(std::mem::take(&mut fast_path.open_votes)).filter(|_| has_votes);
-        (fast_path.origin, fast_path.has_new_observation, fast_path.has_peer_readings) = (Origin::None, false, false);
+        (fast_path.origin, fast_path.has_new_observation, fast_path.has_peer_readings) =
+            (ValueOrigin::None, false, false);
         fast_path.previous_period = window.head_period;
         window.skip_slot(period);
         log.push_entry(&fast_path.value, true, milestones).copy_from(&local_frames.get_local_value(period).input);

@@ -48,7 +48,7 @@ impl Replica {
         }
         self.membership.store_report(sender, message.voters, self.clock);
         if !message.voters.contains(sender) {
-            self.suspicion.forgive_lies(ReplicaSet::from_replica(sender));
+            self.suspicion.reset_proof_counts(ReplicaSet::from_replica(sender));
         }
         let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
         let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {

@@ -12,7 +12,7 @@ pub use execution::Output;
 
 use crate::checkpoints::Checkpoints;
 use crate::executor::Executor;
-use crate::lateness::Lateness;
+use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::readings::ReadingsPolicy;
@@ -48,7 +48,7 @@ pub struct Replica {
     fence: Period,
     membership: Membership,
     suspicion: Suspicion,
-    lateness: Lateness,
+    late_join_budget: LateJoinBudget,
     readings_policy: ReadingsPolicy,
     fast_path: FastPath,
     window: Window,
@@ -99,7 +99,7 @@ impl Replica {
     /// Without `may_retry`, a loop that has missed a period sends no `FETCH` and starts no ballot, so its last ballot goes
     /// on. An overloaded caller lets its loops take turns in this way. A change takes effect by the next tick.
     #[inline]
-    pub fn set_retries(&mut self, may_retry: bool) {
+    pub fn set_retries_allowed(&mut self, may_retry: bool) {
         self.may_retry = may_retry;
     }
 

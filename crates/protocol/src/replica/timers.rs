@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::ballots::find_ballot_timer;
-use crate::lateness::{Lateness, OBSERVATION_HOP_COUNT};
+use crate::late_joins::{LateJoinBudget, OBSERVATION_HOP_COUNT};
 use crate::membership::DEGRADED_VOTER_COUNT;
 use crate::{Clock, Effects, RestartCause, Timing};
 use quorumloop_wire::Time;
@@ -16,8 +16,8 @@ impl Replica {
         }
         let last_clock = std::mem::replace(&mut self.clock, clock);
         self.highest_time = self.highest_time.max(clock.now);
-        if self.lateness.waiver_count > 0 {
-            self.review_lateness(last_clock);
+        if self.late_join_budget.used_count > 0 {
+            self.refill_late_join_budget(last_clock);
         }
         if !self.interval.contains(&clock.now) || clock.get_offset() != last_clock.get_offset() {
             self.enter_interval(last_clock, effects);
@@ -39,9 +39,9 @@ impl Replica {
         let period = timing.get_period(clock.now);
         if std::mem::replace(&mut self.period, period) != period {
             self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < DEGRADED_VOTER_COUNT;
-            self.review_decided_slot();
+            self.update_evidence();
             self.suspicion.update_suspects(period, self.window.head_period);
-            self.readings_policy.review_slot(self.window.previous.as_deref(), self.index);
+            self.readings_policy.update_recipients(self.window.previous.as_deref(), self.index);
         }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
@@ -51,7 +51,7 @@ impl Replica {
     /// Renews the waivers if the votes that were stored by 3Δ show that no correct replica skips the period. One
     /// that does contests the slot and sends no observation.
     #[cold]
-    fn review_lateness(&mut self, last_clock: Clock) {
+    fn refill_late_join_budget(&mut self, last_clock: Clock) {
         let (window, period) = (&self.window, self.period);
         let due_at = self.settings.timing.get_hop_time(period, OBSERVATION_HOP_COUNT);
         if !(last_clock.now < due_at && due_at <= self.clock.now) {
@@ -60,10 +60,10 @@ impl Replica {
         let is_decided = window.head_period == period;
         let slot = if is_decided { window.previous.as_deref() } else { Some(window.get_open_slot()) };
         let peers = self.membership.get_recent_voters(last_clock).remove_replicas(self.suspicion.suspects);
-        let is_joined = (slot.filter(|slot| slot.is_contested))
+        let have_all_joined = (slot.filter(|slot| slot.is_contested))
             .map_or(is_decided, |slot| slot.has_observations(peers.add_replica(self.index), period));
-        if is_joined {
-            self.lateness = Lateness::default();
+        if have_all_joined {
+            self.late_join_budget = LateJoinBudget::default();
         }
     }
 

@@ -19,7 +19,7 @@ pub struct Context<'a> {
     /// The peers that get the observation with its readings.
     pub readings_recipients: ReplicaSet,
     pub sends_short_votes: bool,
-    /// See [`Replica::set_retries`](crate::Replica::set_retries).
+    /// See [`Replica::set_retries_allowed`](crate::Replica::set_retries_allowed).
     pub may_retry: bool,
     /// `voters` is exactly 2 peers, and both report the same set.
     pub is_degraded: bool,

@@ -49,7 +49,7 @@ impl Device {
 }
 
 #[test]
-fn only_the_latest_dissenter_is_suspected_and_only_until_a_miss_or_the_expiry() {
+fn only_the_latest_differing_voter_is_suspected_and_only_until_a_miss_or_the_expiry() {
     let mut device = Device::start_at(START, 0);
     let mut deliver_votes = |period, votes: &[(usize, &[u8; 4])]| {
         device.deliver_votes(period, 4, votes);

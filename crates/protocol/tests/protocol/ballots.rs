@@ -139,12 +139,12 @@ fn only_the_second_late_decision_in_a_row_skips_a_period() {
     }
 }
 
-/// Runs 5 rounds of a timely slot and a slot that is decided a period late, all contested by `contester`. Returns
+/// Runs 5 rounds of a timely slot and a slot that is decided a period late, all contested by `contested_sender`. Returns
 /// whether replica 0 joined the period of each late decision.
-fn run_late_rounds(observers: &[usize], contester: usize) -> [bool; 5] {
+fn run_late_rounds(observers: &[usize], contested_sender: usize) -> [bool; 5] {
     let mut node = Node::start_voting(0);
     let decide_slot = |node: &mut Node, slot| {
-        node.receive_message(&[contester], slot, Body::Contested);
+        node.receive_message(&[contested_sender], slot, Body::Contested);
         node.receive_decision(slot, EPOCH + slot);
         node.apply_rules();
     };
@@ -164,7 +164,7 @@ fn run_late_rounds(observers: &[usize], contester: usize) -> [bool; 5] {
 
 /// A replica that skips a period contests the slot without observing. A faulty one then controls every decision.
 #[test]
-fn waivers_are_renewed_only_while_no_running_replica_skips() {
+fn the_late_join_budget_is_refilled_only_while_no_running_replica_skips() {
     assert_eq!(run_late_rounds(&[1, 2], 3), [true, true, true, false, false]);
     assert_eq!(run_late_rounds(&[1, 2, 3], 3), [true; 5]);
     assert_eq!(run_late_rounds(&[1, 2], 1), [true; 5]);

@@ -4,7 +4,7 @@ use crate::fixture::{EPOCH, Node, TIMING};
 use quorumloop_wire::{Body, Status};
 
 /// Replica 0 observes `hop_count` hops after the tick, in a slot that a peer has contested.
-fn observe_at(hop_count: i64) -> Node {
+fn start_with_delayed_observation(hop_count: i64) -> Node {
     let mut node = Node::start_voting(0);
     node.set_time(EPOCH + 1, hop_count);
     node.replica.store_frame(EPOCH + 1, 0, b"true").unwrap();
@@ -20,7 +20,7 @@ fn has_sent_status(node: &Node) -> bool {
 #[test]
 fn a_late_observer_starts_a_ballot_only_after_a_peer() {
     for (hop_count, is_timely) in [(1, true), (2, false)] {
-        let mut node = observe_at(hop_count);
+        let mut node = start_with_delayed_observation(hop_count);
         node.set_time(EPOCH + 1, 3);
         node.apply_rules();
         assert_eq!(has_sent_status(&node), is_timely, "hop_count={hop_count}");
@@ -32,10 +32,10 @@ fn a_late_observer_starts_a_ballot_only_after_a_peer() {
 
 #[test]
 fn a_stalled_loop_is_silent_until_it_may_retry() {
-    let mut node = observe_at(2);
+    let mut node = start_with_delayed_observation(2);
     node.recorder.sent.clear();
     for (period, may_retry) in [(EPOCH + 2, false), (EPOCH + 3, false), (EPOCH + 4, true)] {
-        node.replica.set_retries(may_retry);
+        node.replica.set_retries_allowed(may_retry);
         node.set_time(period, 0);
         node.apply_rules();
         assert_eq!((has_sent_status(&node), node.recorder.sent.is_empty()), (may_retry, !may_retry), "period={period}");
@@ -44,8 +44,8 @@ fn a_stalled_loop_is_silent_until_it_may_retry() {
 
 #[test]
 fn a_stalled_loop_wakes_only_for_its_timers() {
-    let mut node = observe_at(0);
-    node.replica.set_retries(false);
+    let mut node = start_with_delayed_observation(0);
+    node.replica.set_retries_allowed(false);
     let mut wake_times = Vec::new();
     node.set_time(EPOCH + 2, 0);
     while node.replica.get_wake_time() < TIMING.get_tick(EPOCH + 3) {

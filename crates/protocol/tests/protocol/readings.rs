@@ -58,7 +58,7 @@ fn a_dissenter_gets_the_readings_once() {
 }
 
 #[test]
-fn a_dissenter_gets_readings_for_readings_periods() {
+fn a_differing_observer_gets_readings_for_readings_periods() {
     let mut node = start_with_digests();
     node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"else")));
     for slot in 1..=4 {

@@ -99,7 +99,7 @@ fn a_repeated_liar_stays_a_suspect_for_64_periods_unless_the_loop_stalls() {
 }
 
 #[test]
-fn a_truthful_vote_or_a_restart_ends_the_longer_suspicion() {
+fn a_vote_for_the_decision_or_a_restart_ends_the_longer_suspicion() {
     let commit = Body::Commit(0, create_input(EPOCH + 3, b"true").compute_value());
     for (voters, body) in [(ReplicaSet::ALL, commit), (ReplicaSet::ALL.remove_replica(3), Body::Contested)] {
         let mut node = run_two_lies();

@@ -6,6 +6,7 @@
 mod actuation;
 mod attribution;
 mod coverage;
+mod digest_cache;
 mod epoch_log;
 mod faults;
 mod findings;
@@ -15,7 +16,6 @@ mod liveness;
 mod probe;
 mod recovery;
 mod replica;
-mod root_cache;
 mod shard;
 mod signatures;
 mod statistics;

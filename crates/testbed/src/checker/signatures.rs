@@ -3,7 +3,7 @@
 //! Ed25519 would take half of the checker's time, so the roots of votes are verified many at a time. See
 //! `journal/checker.md`.
 
-use super::root_cache::RootCache;
+use super::digest_cache::DigestCache;
 use crate::manifest::Setup;
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -55,7 +55,7 @@ pub struct SignatureVerifier {
     /// By replica index.
     signers: Vec<Signer>,
     tree: MerkleTree,
-    root_cache: RootCache,
+    digest_cache: DigestCache,
     queue: Vec<QueuedRoot>,
 }
 
@@ -83,14 +83,14 @@ impl SignatureVerifier {
             cluster_id: cluster.id,
             signers,
             tree: MerkleTree::default(),
-            root_cache: RootCache::default(),
+            digest_cache: DigestCache::default(),
             queue: Vec::new(),
         })
     }
 
     /// Returns false if `batch` has no root. Otherwise [`Self::take_invalid_roots`] gives the verdict.
     pub fn queue_votes(&mut self, replica: usize, period: Period, batch: &SignedBatch) -> bool {
-        let root = self.root_cache.compute_root(batch, &mut self.tree);
+        let root = self.digest_cache.compute_root(batch, &mut self.tree);
         let (Some(signer), Some(root)) = (self.signers.get_mut(replica), root) else {
             return false;
         };

@@ -69,7 +69,7 @@ struct Lie {
 }
 
 /// The faults that rewrite messages, looked up once for all messages of a send.
-struct Plan {
+struct RewritePlan {
     /// The recipient's replica index.
     peer: usize,
     lies: Vec<Lie>,
@@ -80,7 +80,7 @@ struct Plan {
     echo_mask: u16,
 }
 
-impl Plan {
+impl RewritePlan {
     fn new(outgoing: &Outgoing) -> Self {
         let [own, peer] = [outgoing.node.get_id(), outgoing.peer].map(|id| outgoing.find_replica(id).unwrap_or(0));
         let find_lie = |fault: &Fault| {
@@ -152,7 +152,7 @@ pub struct Equivocator {
 impl Equivocator {
     /// Rewrites the messages of one send.
     pub fn rewrite_messages<'a>(&mut self, payloads: impl Iterator<Item = &'a [u8]> + Clone, outgoing: &mut Outgoing) {
-        let (plan, mut storage) = (Plan::new(outgoing), std::mem::take(&mut self.first_readings));
+        let (plan, mut storage) = (RewritePlan::new(outgoing), std::mem::take(&mut self.first_readings));
         let claim_count = self.claims[plan.peer].len().max(outgoing.shard.loops.end as usize);
         self.claims[plan.peer].resize(claim_count, Value::default());
         let mut observations = plan.select_observations(payloads.clone(), outgoing);

@@ -31,7 +31,8 @@ fn the_worker_counts_follow_the_loops_and_the_cores() {
 
 #[test]
 fn every_replica_worker_has_the_same_shard_count() {
-    for (loop_count, node_count) in [200, 600, 2000, 3000].into_iter().flat_map(|loops| [4, 8, 16].map(|n| (loops, n)))
+    for (loop_count, node_count) in
+        [200, 600, 2000, 3000].into_iter().flat_map(|loops| [4, 8, 16].map(|nodes| (loops, nodes)))
     {
         let scenario = parse_scenario(&format!("loop_count = {loop_count}\nreplica_node_count = {node_count}"));
         let worker_count = Plan::new(&scenario, 32).replica_worker_count;

@@ -46,7 +46,7 @@ impl ReplicaShard {
         for step in steps.get_steps() {
             self.estimates[step.loop_index].add_sample(step.duration);
             let estimate = self.estimates[step.loop_index];
-            self.slow_loops.set_member(step.loop_index, estimate.is_slow());
+            self.slow_step_loops.set_member(step.loop_index, estimate.is_slow());
             let is_wide = estimate.allows_wide_speculation(self.replicas.len());
             self.store_input(step.loop_index, clock, effects, |replica| {
                 replica.set_speculation(is_wide);

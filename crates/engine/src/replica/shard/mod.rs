@@ -19,7 +19,7 @@ use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A smaller shard stays in the cache, and a sleeping worker would wake for nothing.
-const WARMED_SHARD_SIZE_MIN: usize = 16;
+const PREFETCH_SHARD_SIZE_MIN: usize = 16;
 
 /// Which loops have which work, so that a visit touches only those.
 #[derive(Default)]
@@ -40,7 +40,7 @@ pub struct ReplicaShard {
     timing: Timing,
     pending: Pending,
     estimates: Vec<StepEstimate>,
-    slow_loops: LoopSet,
+    slow_step_loops: LoopSet,
     admission: Admission,
     /// What `pending` holds of each loop's waiting step.
     step_priorities: Vec<Option<Priority>>,
@@ -51,7 +51,7 @@ pub struct ReplicaShard {
     wake_at: Time,
     checkpoints_due_at: Time,
     /// When to load what the next period needs; [`Time::MAX`] once that is done.
-    warm_at: Time,
+    prefetch_at: Time,
     outputs: OutputQueue,
     early_outputs: OutputQueue,
     /// By peer, in datagrams.
@@ -78,14 +78,14 @@ impl ReplicaShard {
             timing: settings.timing,
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
-            slow_loops: LoopSet::EMPTY,
+            slow_step_loops: LoopSet::EMPTY,
             admission: Admission::new(node),
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
             wake_at: clock.monotonic,
             checkpoints_due_at: 0,
-            warm_at: Time::MAX,
+            prefetch_at: Time::MAX,
             outputs: OutputQueue::new(Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST)),
             early_outputs: OutputQueue::new(Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST)),
             reply_budgets: std::array::from_fn(|_| Budget::new(reply_rate, settings.timing.period_ns, 8 * reply_rate)),
@@ -116,16 +116,16 @@ impl ReplicaShard {
         }
         self.outputs.start_visit(clock.monotonic);
         self.early_outputs.start_visit(clock.monotonic);
-        let may_retry = self.admission.create_filter(self.timing.get_period(clock.now));
+        let may_retry = self.admission.create_retry_filter(self.timing.get_period(clock.now));
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
             replica.set_clock(clock, effects);
-            replica.set_retries(may_retry(self.first_loop_id + index as LoopId));
+            replica.set_retries_allowed(may_retry(self.first_loop_id + index as LoopId));
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
-            self.admission.costly_loops.set_member(index, !replica.is_in_fast_path());
+            self.admission.slow_path_loops.set_member(index, !replica.is_in_fast_path());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
@@ -138,8 +138,8 @@ impl ReplicaShard {
         }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
         self.outputs.loops |= effects.outputs;
-        if !effects.outputs.is_empty() && self.replicas.len() >= WARMED_SHARD_SIZE_MIN {
-            self.warm_at = self.timing.get_hop_time(self.timing.get_period(clock.now) + 1, -1) - clock.get_offset();
+        if !effects.outputs.is_empty() && self.replicas.len() >= PREFETCH_SHARD_SIZE_MIN {
+            self.prefetch_at = self.timing.get_hop_time(self.timing.get_period(clock.now) + 1, -1) - clock.get_offset();
         }
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
@@ -183,14 +183,14 @@ impl ReplicaShard {
             .store(if self.has_waiting_step(true, Priority::Decided) { slow_step_at } else { Time::MAX }, Relaxed);
         backlog.has_slow_candidate.store(self.has_waiting_step(true, Priority::Alternative), Relaxed);
         let quick_periods =
-            self.decided_periods.iter().enumerate().filter(|(index, _)| !self.slow_loops.contains(*index));
+            self.decided_periods.iter().enumerate().filter(|(index, _)| !self.slow_step_loops.contains(*index));
         let decided_period = quick_periods.map(|(_, &period)| period).min().unwrap_or(Period::MAX - 1);
         backlog.busy_from.store(self.timing.get_tick(decided_period + 1) - clock.get_offset(), Relaxed);
         let is_ready = self.has_waiting_step(false, Priority::Alternative)
             || pending.certificates.iter().any(|loops| !loops.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };
         let background_at =
-            (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at.min(self.warm_at), Time::min);
+            (0..REPLICA_COUNT).map(|peer| self.get_reply_time(peer)).fold(sign_at.min(self.prefetch_at), Time::min);
         backlog.background_at.store(if is_ready { Time::MIN } else { background_at }, Relaxed);
     }
 }

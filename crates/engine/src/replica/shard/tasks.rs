@@ -23,9 +23,9 @@ impl ReplicaShard {
             (Priority::Observed, self.pending.likely_steps),
             (Priority::Alternative, self.pending.alternative_steps),
         ];
-        let slow_loops = self.slow_loops;
+        let slow_step_loops = self.slow_step_loops;
         let classes = classes.into_iter().filter(move |(priority, _)| *priority >= priority_min);
-        classes.flat_map(move |(_, loops)| loops.filter_by_membership(slow_loops, is_slow))
+        classes.flat_map(move |(_, loops)| loops.filter_by_membership(slow_step_loops, is_slow))
     }
 
     pub(super) fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
@@ -107,10 +107,10 @@ impl ReplicaShard {
     }
 
     /// Takes cache misses off the next period's critical path.
-    pub fn warm_cache(&mut self, clock: Clock) {
-        if clock.monotonic >= self.warm_at {
-            self.warm_at = Time::MAX;
-            self.replicas.iter().for_each(Replica::warm_cache);
+    pub fn prefetch_next_period(&mut self, clock: Clock) {
+        if clock.monotonic >= self.prefetch_at {
+            self.prefetch_at = Time::MAX;
+            self.replicas.iter().for_each(Replica::prefetch_next_period);
         }
     }
 

@@ -3,8 +3,7 @@
 use crate::random::Random;
 use crate::swarm::packet::Class;
 use crate::swarm::schedule::{HOP, Schedule};
-use quorumloop_protocol::STALL_PERIODS;
-use quorumloop_protocol::Timing;
+use quorumloop_protocol::{STALL_PERIODS, Timing};
 use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 

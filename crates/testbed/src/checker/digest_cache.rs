@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 const CAPACITY: usize = 12;
 
 #[derive(Default)]
-pub struct RootCache {
+pub struct DigestCache {
     /// The encoding of each recent batch with a signature of zeros, and its root. The newest is first.
     entries: VecDeque<(Vec<u8>, Digest)>,
     unsigned_bytes: Vec<u8>,
 }
 
-impl RootCache {
+impl DigestCache {
     /// Returns the same as [`SignedBatch::compute_root`], but may leave `tree` unchanged.
     pub fn compute_root(&mut self, batch: &SignedBatch, tree: &mut MerkleTree) -> Option<Root> {
         let mut unsigned_batch = *batch;
@@ -41,7 +41,7 @@ mod tests {
         // 2 statements of 3 bytes, which are the first half of a batch.
         let mut payload = vec![2, 3, 1, 2, 3, 1, 5, 6];
         Proof { leaf_count: 4, first_index: 0, signature: &[7; _], path: &[8; Digest::SIZE] }.encode(&mut payload);
-        let (mut cache, tree) = (RootCache::default(), &mut MerkleTree::default());
+        let (mut cache, tree) = (DigestCache::default(), &mut MerkleTree::default());
         for byte_index in 0..payload.len() {
             let mut changed = payload.clone();
             changed[byte_index] ^= 2;

@@ -13,17 +13,17 @@ const DECISION_HOP_COUNT: i64 = 7;
 /// A replica that has observed within this many hops of the tick is in time for that period's ballot.
 pub const OBSERVATION_HOP_COUNT: i64 = 3;
 /// Each waiver lets a faulty replica cause more misses. With 2, slow hops miss more.
-const WAIVER_COUNT_MAX: u8 = 3;
+const LATE_JOIN_COUNT_MAX: u8 = 3;
 
 #[derive(Clone, Default)]
-pub struct Lateness {
+pub struct LateJoinBudget {
     /// The periods with a waiver, since the last one that all correct replicas joined in time.
-    pub waiver_count: u8,
+    pub used_count: u8,
     /// The last of them. A replica that catches up decides many slots in it.
-    waiver_period: Period,
+    last_used_period: Period,
 }
 
-impl Lateness {
+impl LateJoinBudget {
     /// Call when a contested slot decides `decided_period`. Returns the earliest period of the next slot.
     /// `was_timely`: the slot before was decided at least Δ before its deadline.
     pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, was_timely: bool) -> Period {
@@ -31,14 +31,14 @@ impl Lateness {
         let strict_period = period + 1 + Period::from(now > timing.get_hop_time(period, DECISION_HOP_COUNT));
         // Peers may decide up to Δ later, and must be able to join too. A single late decision is exempt even from that.
         let joinable_period = period + 1 + Period::from(!timing.is_proposal_timely(period, now));
-        let waived_period = if was_timely { decided_period + 1 } else { joinable_period };
-        if waived_period < strict_period && period != self.waiver_period {
-            if self.waiver_count == WAIVER_COUNT_MAX {
+        let relaxed_period = if was_timely { decided_period + 1 } else { joinable_period };
+        if relaxed_period < strict_period && period != self.last_used_period {
+            if self.used_count == LATE_JOIN_COUNT_MAX {
                 return strict_period;
             }
-            (self.waiver_count, self.waiver_period) = (self.waiver_count + 1, period);
+            (self.used_count, self.last_used_period) = (self.used_count + 1, period);
         }
-        waived_period
+        relaxed_period
     }
 }
 
@@ -48,12 +48,12 @@ mod tests {
 
     /// In a period of 10Δ, a decision at 9Δ can miss the deadline although it leaves time to join the next period.
     #[test]
-    fn decisions_after_seven_hops_skip_a_period_once_the_waivers_are_used() {
+    fn decisions_after_seven_hops_skip_a_period_once_the_budget_is_used() {
         let timing = Timing::new(10, 1);
         for (hop_count, expected) in [(7, [1; 5]), (8, [1, 1, 1, 2, 2]), (9, [1, 1, 1, 2, 2])] {
-            let mut lateness = Lateness::default();
+            let mut late_join_budget = LateJoinBudget::default();
             let distances = [1, 2, 3, 4, 5].map(|period| {
-                lateness.note_decision(timing, period, timing.get_hop_time(period, hop_count), true) - period
+                late_join_budget.note_decision(timing, period, timing.get_hop_time(period, hop_count), true) - period
             });
             assert_eq!(distances, expected, "hop_count={hop_count}");
         }
