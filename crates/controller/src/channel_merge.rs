@@ -8,7 +8,7 @@ use crate::{Description, SOURCE_COUNT_MAX};
 /// Bytes of state per channel: its value and its age.
 pub(crate) const CHANNEL_STATE_SIZE: usize = size_of::<F32>() + size_of::<U16>();
 
-/// The `f32` in a vector register that every 64-bit processor has.
+/// The number of `f32` in a vector register that every 64-bit processor has.
 const VECTOR_LENGTH: usize = 4;
 
 /// The channels' part of a loop's state: all values, then all ages.

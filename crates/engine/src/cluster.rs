@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
 /// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
 pub const DEFAULT_SHARD_SIZE: usize = 64;
-/// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that makes
-/// observations differ must not cause them for long.
+/// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that
+/// makes observations differ must not cause them for long.
 const LARGE_SHARD_READINGS_PERIODS: u32 = 2;
 pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
@@ -96,8 +96,9 @@ pub struct Cluster {
     pub fingerprint: Fingerprint,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
-    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Version 0.1.0 does not
-    /// understand them, so they are off in a configuration without the key. See `journal/short-votes.md`.
+    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Version 0.1.0 does
+    /// not understand them, so they are off in a configuration without the key. [`Self::new`] turns them on. See
+    /// `journal/short-votes.md`.
     pub short_votes: bool,
 }
 
@@ -251,8 +252,8 @@ impl Node {
     }
 }
 
-/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and spreads
-/// those evenly over `replica_nodes`. The result depends only on the arguments, so every node computes it alone.
+/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and
+/// spreads those evenly over `replica_nodes`. The result depends only on the arguments, so each node can compute it.
 pub fn place_loops(
     loop_count: usize,
     shard_size: usize,

@@ -12,7 +12,8 @@ const LONG_BALLOT_INTERVAL: Period = 32;
 const LONG_BALLOT_PERIODS: Period = 16;
 const LONG_TIMEOUT_PERIODS: Period = 5;
 
-/// Returns the next time in `period` at which a ballot is due or one of its rounds times out. Long ones use the same.
+/// Returns the next time in `period` at which a ballot is due or one of its rounds times out. A long ballot times
+/// out whole periods after it is due, so it needs no other time.
 pub fn find_ballot_timer(timing: Timing, period: Period, now: Time) -> Option<Time> {
     (0..=2).map(|round| timing.get_hop_time(period, START_HOP_COUNT + round)).find(|&time| time > now)
 }
@@ -22,6 +23,7 @@ impl Slot {
         ballot % LONG_BALLOT_INTERVAL == 0 && ballot >= self.previous_period + LONG_BALLOT_INTERVAL
     }
 
+    /// The ballot that this replica should be in. A stalled slot that may not retry stays in its last one.
     pub(crate) fn get_running_ballot(&self, context: &Context) -> Ballot {
         if !context.may_retry && self.previous_period + 1 < context.period {
             return self.get_ballot();
@@ -41,8 +43,8 @@ impl Slot {
             return true;
         }
         let has_passed = |hop_count| context.now >= context.timing.get_hop_time(context.period, hop_count);
-        // A replica that observed late or missed the first round has stalled or is overloaded, and its peers may be too.
-        // Ballot 0 is then the faster and much cheaper way, unless one of them has abandoned it.
+        // A replica that observed late or missed the first round has stalled or is overloaded, and its peers may be
+        // too. Ballot 0 is then the faster and much cheaper way, unless one of them has abandoned it.
         let is_late = self.sent_observation.is_late || has_passed(START_HOP_COUNT + 1);
         let has_peer_started = || self.recovery.as_ref().is_some_and(|recovery| recovery.has_status(context.period));
         has_passed(START_HOP_COUNT) && (!is_late || has_peer_started())

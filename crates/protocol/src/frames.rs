@@ -100,7 +100,7 @@ impl InputBuffer {
 pub struct LocalValue {
     pub input: InputBuffer,
     pub value: Value,
-    /// Computed on first use.
+    /// Computed on first use, and reset by each new frame.
     short_value: OnceLock<ShortValue>,
 }
 
@@ -283,7 +283,7 @@ impl FrameTable {
         row < Self::ROW_COUNT
     }
 
-    /// Takes the frames of `value` that are missing from `local`, where they match. Returns true if none is missing then.
+    /// Copies the missing frames of `value` from `local`, where they match. Returns true if none is missing then.
     #[inline]
     pub fn complete_value(&mut self, value: &Value, local: &LocalFrames) -> bool {
         let mut is_complete = true;

@@ -2,8 +2,8 @@
 //!
 //! If only 2 correct replicas join a period, a faulty one chooses when each decides, and so who joins the next. That
 //! costs no further deadline if a replica joins only after a decision by 7Δ, which meets its own. But most later
-//! decisions come from a stall or a slow hop, and skipping would double their cost. So a few are waived, and the waivers
-//! are renewed only by a period that no correct replica skips. See `journal/late-decisions.md`.
+//! decisions come from a stall or a slow hop, and skipping would double their cost. So a replica has a budget of *late
+//! joins*, which is refilled only by a period that no correct replica skips. See `journal/late-decisions.md`.
 
 use crate::Timing;
 use quorumloop_wire::{Period, Time};
@@ -12,12 +12,12 @@ use quorumloop_wire::{Period, Time};
 const DECISION_HOP_COUNT: i64 = 7;
 /// A replica that has observed within this many hops of the tick is in time for that period's ballot.
 pub const OBSERVATION_HOP_COUNT: i64 = 3;
-/// Each waiver lets a faulty replica cause more misses. With 2, slow hops miss more.
+/// Each late join lets a faulty replica cause more misses. With a limit of 2, slow hops cause more.
 const LATE_JOIN_COUNT_MAX: u8 = 3;
 
 #[derive(Clone, Default)]
 pub struct LateJoinBudget {
-    /// The periods with a waiver, since the last one that all correct replicas joined in time.
+    /// The periods with a late join, since the last one that all correct replicas joined in time.
     pub used_count: u8,
     /// The last of them. A replica that catches up decides many slots in it.
     last_used_period: Period,
@@ -29,7 +29,7 @@ impl LateJoinBudget {
     pub fn note_decision(&mut self, timing: Timing, decided_period: Period, now: Time, was_timely: bool) -> Period {
         let period = timing.get_period(now);
         let strict_period = period + 1 + Period::from(now > timing.get_hop_time(period, DECISION_HOP_COUNT));
-        // Peers may decide up to Δ later, and must be able to join too. A single late decision is exempt even from that.
+        // Peers may decide up to Δ later, and must be able to join too. A single late decision is exempt from that.
         let joinable_period = period + 1 + Period::from(!timing.is_proposal_timely(period, now));
         let relaxed_period = if was_timely { decided_period + 1 } else { joinable_period };
         if relaxed_period < strict_period && period != self.last_used_period {

@@ -19,6 +19,7 @@ pub fn find_matching<T: PartialEq>(entries: &[Option<T>], count_min: usize) -> O
     candidates.into_iter().find_map(|(index, entry)| {
         let entry = entry.as_ref()?;
         let later = entries[index + 1..].iter().flatten();
+        // The first count compares no entry, and often saves the second.
         (later.clone().count() + 1 >= count_min && later.filter(|other| *other == entry).count() + 1 >= count_min)
             .then_some(entry)
     })

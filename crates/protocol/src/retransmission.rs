@@ -54,7 +54,7 @@ impl Retransmission {
     /// The time on the shared clock from which a `FETCH` is due.
     #[inline]
     pub fn get_fetch_time(&self, head_period: Period, clock: Clock) -> Time {
-        // Timers are polled at multiples of Δ. Half of Δ absorbs the jitter of those polls.
+        // The wake time is rounded up to a multiple of Δ. Half of Δ keeps jitter from moving it to the next one.
         let offset = clock.get_offset() - self.timing.delay_bound_ns / 2;
         self.timing.get_hop_time(head_period + 1, 2).max(self.fetch_at.saturating_add(offset))
     }

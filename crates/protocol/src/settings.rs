@@ -117,8 +117,9 @@ pub struct Settings {
     /// saves one hop for one more signature per replica and one more verification, so it pays where hops are slow. It
     /// is off by default; see `journal/early-votes.md`.
     pub early_votes: bool,
-    /// For this many periods after a peer's observation differed, it gets observations with readings instead of digests.
-    /// `u32::MAX` always sends readings, which costs about 50 us at 200 loops; see `journal/readings-or-digests.md`.
+    /// For this many periods after a peer's observation differed, it gets observations with readings instead of
+    /// digests. `u32::MAX` always sends readings, which costs about 50 us at 200 loops; see
+    /// `journal/readings-or-digests.md`.
     pub readings_periods: u32,
     pub frame_layout: FrameLayout,
     pub state_size: usize,

@@ -1,4 +1,4 @@
-//! Ignores the dissent of a peer that has been caught lying.
+//! Keeps a peer that is proven faulty from contesting slots.
 //!
 //! Any conflict contests a slot, and a contested slot abandons ballot 0 at 3Δ. A persistent liar would so turn every
 //! late hop between correct replicas into a recovery ballot. Once its own vote proves it faulty, dropping its messages
@@ -9,7 +9,8 @@ use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet};
 
 /// Short, because the peer may be repaired and then needed.
 const SUSPICION_PERIODS: Period = 4;
-/// For a peer that keeps lying, until it votes truthfully or restarts. One that lags yields a proof only now and then.
+/// After a second proof, until the peer votes for a decided value or restarts. One that lags yields a proof only in
+/// some periods.
 const REPEATED_SUSPICION_PERIODS: Period = STALL_PERIODS;
 
 /// What a decided slot shows about the replicas.
@@ -25,9 +26,9 @@ pub struct Evidence {
 #[repr(C)]
 pub struct Suspicion {
     pub suspects: ReplicaSet,
-    /// The peers whose last lie no truthful vote or restart has followed.
+    /// The peers that have neither voted for a decided value nor restarted since their last proof.
     proven_faulty: ReplicaSet,
-    /// Those of `proven_faulty` that have lied in more than one slot.
+    /// Those of `proven_faulty` with proofs in more than one slot.
     proven_faulty_twice: ReplicaSet,
     /// Per peer: the period of the last slot that proved it faulty.
     proof_periods: [Period; REPLICA_COUNT],
@@ -47,7 +48,7 @@ impl Suspicion {
         }
     }
 
-    /// `peers` may have been repaired, so their suspicion ends as after a single lie.
+    /// `peers` may have been repaired, so their suspicion ends [`SUSPICION_PERIODS`] after their last proof.
     #[inline]
     pub fn reset_proof_counts(&mut self, peers: ReplicaSet) {
         self.proven_faulty = self.proven_faulty.remove_replicas(peers);

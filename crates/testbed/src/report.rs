@@ -250,7 +250,7 @@ impl Report {
     }
 }
 
-/// The width of an interval of [`Report::miss_histogram_ms`]. It grows by factors of 10, so that the interval count is bounded.
+/// The width of an interval of [`Report::miss_histogram_ms`]. It grows by factors of 10, to bound the interval count.
 pub(crate) fn get_miss_interval_ms(scenario: &Scenario) -> i64 {
     let mut interval_ms = MISS_INTERVAL_MS_MIN;
     while scenario.duration > MISS_INTERVAL_COUNT_MAX * interval_ms * 1_000_000 {

@@ -32,8 +32,9 @@ impl Digest {
         Self::compute(&[&period.to_le_bytes(), &[source as u8], readings])
     }
 
-    /// Writes [`Self::compute_for_frame`] of each of `frames` to `digests`, which has the same length. From 16 frames on,
-    /// it can take less than half the time. A frame has 1 to [`FRAME_SIZE_MAX`](crate::FRAME_SIZE_MAX) bytes of values.
+    /// Writes [`Self::compute_for_frame`] of each of `frames` to `digests`, which has the same length. From 16 frames
+    /// on, it can take less than half the time. A frame has 1 to [`FRAME_SIZE_MAX`](crate::FRAME_SIZE_MAX) bytes of
+    /// values.
     pub fn compute_for_frames(frames: &[Sample], digests: &mut [Self]) {
         compute_digests(digests, |index, message| {
             let Sample { period, source, values, .. } = frames[index];

@@ -1,7 +1,7 @@
 //! Ed25519 verification, optionally with a table per key.
 //!
 //! A signature `(R, s)` is valid if `s` is canonical and `R` is the encoding of `[s]B - [k]A`. A general verifier
-//! spends most of its time on the 253 doublings in that sum. An actuator verifies the same few keys forever, so it can
+//! spends most of its time on the 253 doublings in that sum. A node verifies the same few keys forever, so it can
 //! precompute the multiples of `A` as well as of `B`, which leaves 64 additions. All inputs are public, so variable
 //! time is safe. Both paths check the same equation and reach the same verdict on every input.
 

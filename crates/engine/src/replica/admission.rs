@@ -1,7 +1,8 @@
-//! Limits how many stalled loops a worker recovers at once.
+//! Admission control: limits how many stalled loops a worker recovers at once.
 //!
-//! A recovery ballot costs 6 times as much as a usual period, and the next one supersedes it a period later. If a loaded
-//! worker ran one for every loop, none would finish, and the overload would never end. See `journal/overload.md`.
+//! A recovery ballot costs 6 times as much as a usual period, and the next one supersedes it a period later. If a
+//! loaded worker ran one for every loop, none would finish, and the overload would never end. See
+//! `journal/overload.md`.
 
 use super::loop_set::LoopSet;
 use crate::Node;
@@ -28,7 +29,7 @@ impl Admission {
         Self { slow_path_loops: LoopSet::EMPTY, slow_path_count_max: count_max.try_into().unwrap_or(u32::MAX) }
     }
 
-    /// Returns whether a loop may retry in `period`. The clock selects the loops, so all their replicas select the same.
+    /// Returns whether a loop may retry in `period`. The clock selects the loops, so their replicas agree.
     pub fn create_retry_filter(&self, period: Period) -> impl Fn(LoopId) -> bool + use<> {
         let is_overloaded = self.slow_path_loops.get_member_count() > self.slow_path_count_max;
         move |loop_id| !is_overloaded || (period + Period::from(loop_id / GROUP_SIZE)) % RETRY_PERIODS == 0

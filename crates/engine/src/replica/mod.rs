@@ -31,7 +31,7 @@ enum Purpose {
     Urgent,
     /// One slow step of at least this priority.
     SlowStep(Priority),
-    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
+    /// Replies to `FETCH`, checkpoints, quick steps of alternative values, and prefetching.
     Background,
 }
 

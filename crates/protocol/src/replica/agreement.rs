@@ -88,7 +88,8 @@ impl Replica {
         is_decided
     }
 
-    /// Call at each tick, and before the slot leaves the window, because votes keep arriving until then.
+    /// Stores what the last decided slot proves about the peers. Call at each tick, and before the slot leaves the
+    /// window, because votes keep arriving until then.
     #[inline]
     pub(super) fn update_evidence(&mut self) {
         let collect_from_slot = || self.window.previous.as_ref().map(|slot| slot.votes.collect_evidence());

@@ -38,7 +38,7 @@ pub struct FastPath {
     decided_votes: Option<UnanimousVotes>,
     /// The period of the slot before that one.
     previous_period: Period,
-    /// That of [`ValueOrigin::Peer`].
+    /// Valid if `origin` is [`ValueOrigin::Peer`].
     short_value: ShortValue,
     value: Value,
     /// By slot index modulo 2: the value of [`UnanimousVotes::other_committer`].
@@ -79,7 +79,7 @@ impl FastPath {
         self.open_votes.committers.contains(index).then_some(&self.value)
     }
 
-    /// That of the last decided slot, if it was decided here.
+    /// Returns the evidence of the last decided slot, if it was decided in the fast path.
     #[inline]
     pub fn collect_evidence(&self) -> Option<Evidence> {
         self.decided_votes.map(|votes| votes.collect_evidence())
@@ -99,7 +99,8 @@ impl Replica {
         self.fast_path.is_disabled = true;
     }
 
-    /// False while the loop costs several times the usual time.
+    /// True if the last slot was decided in the fast path and the open one is there too. Otherwise a period takes
+    /// several times the CPU time.
     #[inline]
     pub fn is_in_fast_path(&self) -> bool {
         self.fast_path.is_active && self.fast_path.decided_votes.is_some()
@@ -306,7 +307,7 @@ impl Replica {
         }
     }
 
-    /// A replica that is late decides on its peers' votes alone, and still owes them its own.
+    /// A replica that is late decides on its peers' votes alone, and must still send its own.
     #[inline(always)]
     fn vote_in_decided_slot(&mut self, effects: &mut impl Effects) {
         if let Some(votes) = self.fast_path.decided_votes.filter(|votes| !votes.committers.contains(self.index)) {

@@ -48,6 +48,7 @@ impl Replica {
         }
         self.membership.store_report(sender, message.voters, self.clock);
         if !message.voters.contains(sender) {
+            // A peer that is not voting has restarted, and may have been repaired.
             self.suspicion.reset_proof_counts(ReplicaSet::from_replica(sender));
         }
         let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;

@@ -28,9 +28,9 @@ use std::ops::Range;
 /// The state machine of one replica.
 ///
 /// Call order: [`set_clock`](Self::set_clock); then the `store_*` methods and [`complete_step`](Self::complete_step)
-/// for all pending input; then [`apply_rules`](Self::apply_rules). Repeat on new input and at
-/// [`get_wake_time`](Self::get_wake_time). After `apply_rules`, the caller takes the work that is too slow to do under
-/// a lock: steps to run, outputs and checkpoints to sign, certificates to verify and requests to answer.
+/// for all pending input; then [`apply_rules`](Self::apply_rules) if [`needs_rules`](Self::needs_rules), and in any
+/// case at [`get_wake_time`](Self::get_wake_time). After `apply_rules`, the caller takes the work that is too slow to
+/// do under a lock: steps to run, outputs and checkpoints to sign, certificates to verify and requests to answer.
 #[derive(Clone)]
 pub struct Replica {
     settings: Settings,
@@ -72,10 +72,12 @@ pub struct Replica {
     needs_agreement: bool,
     /// A finished step may yield an output, or a prepare a candidate.
     needs_execution: bool,
+    /// See [`Self::set_speculation`].
     speculates_widely: bool,
     /// The last slot needed a recovery ballot, and decided another value than this replica observed.
     was_observation_discarded: bool,
     sends_short_votes: bool,
+    /// See [`Self::set_retries_allowed`].
     may_retry: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
@@ -96,8 +98,8 @@ impl Replica {
         self.sends_short_votes = sends_short_votes;
     }
 
-    /// Without `may_retry`, a loop that has missed a period sends no `FETCH` and starts no ballot, so its last ballot goes
-    /// on. An overloaded caller lets its loops take turns in this way. A change takes effect by the next tick.
+    /// Without `may_retry`, a loop that has missed a period sends no `FETCH` and starts no ballot, so its last ballot
+    /// goes on. An overloaded caller lets its loops take turns in this way. A change takes effect by the next tick.
     #[inline]
     pub fn set_retries_allowed(&mut self, may_retry: bool) {
         self.may_retry = may_retry;
@@ -125,7 +127,7 @@ impl Replica {
         self.membership.get_voters(self.is_voting())
     }
 
-    /// The peers whose dissent is ignored, because a recent vote proved them faulty.
+    /// The peers that cannot contest a slot, because a recent vote proved them faulty.
     pub fn get_suspects(&self) -> ReplicaSet {
         self.suspicion.suspects
     }

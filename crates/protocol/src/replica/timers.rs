@@ -24,6 +24,7 @@ impl Replica {
         }
     }
 
+    /// Handles a new period or a step of the shared clock.
     #[inline(never)]
     fn enter_interval(&mut self, last_clock: Clock, effects: &mut impl Effects) {
         let (timing, clock) = (self.settings.timing, self.clock);
@@ -48,8 +49,8 @@ impl Replica {
         }
     }
 
-    /// Renews the waivers if the votes that were stored by 3Δ show that no correct replica skips the period. One
-    /// that does contests the slot and sends no observation.
+    /// Has an effect only if the votes that were stored by 3Δ show that no correct replica skips the period. One
+    /// that skips it contests the slot and sends no observation.
     #[cold]
     fn refill_late_join_budget(&mut self, last_clock: Clock) {
         let (window, period) = (&self.window, self.period);
@@ -73,7 +74,8 @@ impl Replica {
         self.wake_at
     }
 
-    /// A stalled loop wakes only for the timers that it has. Waking at every Δ would take most of a loaded worker's time.
+    /// The earliest of the next tick, the frames' cutoff, a ballot's timer and `FETCH`, each only if it can enable a
+    /// rule. Waking stalled loops at every Δ instead would take most of a loaded worker's time.
     #[inline]
     pub(super) fn find_next_timer(&self) -> Time {
         let (timing, now, period) = (self.settings.timing, self.clock.now, self.period);

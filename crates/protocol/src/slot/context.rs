@@ -14,7 +14,7 @@ pub struct Context<'a> {
     pub period: Period,
     pub fence: Period,
     pub voters: ReplicaSet,
-    /// Peers that have just been caught lying.
+    /// Peers that a recent vote has proved faulty.
     pub suspects: ReplicaSet,
     /// The peers that get the observation with its readings.
     pub readings_recipients: ReplicaSet,

@@ -1,4 +1,6 @@
-//! Computes the Merkle roots of batches of votes. Correct replicas usually sign the same batches, which are hashed once.
+//! Computes the Merkle root of a batch of votes once. Correct replicas usually sign the same batches.
+//!
+//! The actuator has a similar cache. This one shares no code with it, because the checker must catch its errors.
 
 use quorumloop_wire::{Digest, MerkleTree, Root, SignedBatch};
 use std::collections::VecDeque;

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use quorumloop_engine::Timing;
 use quorumloop_wire::Time;
 
-/// Timeouts in delay bounds from the end of the sensor delay: absent frames, `FETCH`, then the status, relay and vector of a ballot.
+/// In delay bounds after the sensor delay: absent frames, `FETCH`, then the status, relay and vector of a ballot.
 const TIMEOUT_HOP_COUNTS: [i64; 5] = [1, 2, 3, 4, 5];
 
 /// Returns 0, or a delay after which a datagram arrives within about a quarter of the delay bound of a later timeout.

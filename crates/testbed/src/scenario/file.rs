@@ -279,8 +279,8 @@ impl Scenario {
     }
 }
 
-/// One sensor node samples all of a scenario's loops, which takes longer the more there are. The limit of a fifth of the
-/// period leaves the rest of a long period to the step.
+/// One sensor node samples all of a scenario's loops, which takes longer the more there are. The limit of a fifth of
+/// the period leaves the rest of a long period to the step.
 fn compute_default_sensor_delay(timing: Timing, loop_count: usize) -> Time {
     let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
     let delay_max_us = timing.get_sensor_delay_max().clamp(0, timing.period_ns / 5) / 1000;

@@ -50,7 +50,7 @@ pub struct ReplicaShard {
     wake_times: Vec<Time>,
     wake_at: Time,
     checkpoints_due_at: Time,
-    /// When to load what the next period needs; [`Time::MAX`] once that is done.
+    /// When to prefetch the next period's buffers; [`Time::MAX`] once that is done.
     prefetch_at: Time,
     outputs: OutputQueue,
     early_outputs: OutputQueue,
@@ -58,7 +58,7 @@ pub struct ReplicaShard {
     reply_budgets: [Budget; REPLICA_COUNT],
     /// By peer: the loop after the last one answered.
     reply_cursors: [usize; REPLICA_COUNT],
-    /// See [`Self::store_datagrams`].
+    /// Visits in a row that found a backlog. While it is above 0, a visit stores input and applies no rule.
     deferral_count: u32,
     commands: CommandOffers,
 }
