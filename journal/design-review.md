@@ -41,6 +41,34 @@ without replica2` anywhere in the log, so an alarm from an earlier, slow restart
 the killed replica has expired. The log of the failed run was not kept, but with restarts of 1.3 s the code from before
 the review fails on the same assertion. The test should search only what was logged after the kill.
 
+## The code after 0.1.0
+
+A second model read the source changes from `75e0dbc` to `08c409a`, and part of their tests. The code was frozen for
+measurement, so it only moved, renamed and commented. It found no defect in behaviour.
+
+| Finding | Change |
+|---|---|
+| `protocol`'s `replica/mod.rs` (507 lines) held timers, input and agreement | Each has its file, and `Output` is beside the code that returns it |
+| `slot.rs` (443) held state, storage and rules; the engine's `shard.rs` (383) state, input and task selection | Each is a directory with a file per job |
+| A bare 2 meant `f + 1` in some rules and the voters of degraded mode in others, and a bare 3 `2f + 1` | `WEAK_QUORUM_SIZE`, `DEGRADED_VOTER_COUNT` and `QUORUM_SIZE` |
+| Suspicion was named in moral terms | `lying` is `proven_faulty`, `truthful` is `agreeing`, `forgive_lies` is `reset_proof_counts`, `find_dissenter` is `find_differing_voter` |
+| A *waiver* ([late-decisions.md](late-decisions.md)) did not say what it permits | It is a *late join*, and `Lateness` is `LateJoinBudget` |
+| Vague verbs and adjectives | `warm_cache` is `prefetch_*`, `costly_loops` is `slow_path_loops`, `review_*` is `update_*` or `refill_*` |
+| `RootCache`, `Plan` and `Origin` each named two unrelated types | The new ones are `DigestCache`, `RewritePlan` and `ValueOrigin` |
+| The loops per checker thread and per replica worker were each written twice | One constant each |
+| A comment still had timers polled at every Δ, and others were cryptic or over 120 columns | Rewritten or reflowed. Nothing was left of lane demotion or of reading a liar's link last |
+| The manual lacked the 2-period readings window of large shards and the retry limit in the ballot rules, misstated when speculation is narrow, and quoted an instruction count of an older build | Corrected |
+
+The release binaries from before and after have the same text size, and the same sizes of all 10,164 functions. They
+write the same recording and report for a simulation with a liar, divergent sensors, jitter, a restart and a pause. Every
+mutation still applies and compiles.
+
+A search for repeated runs of 6 lines found 4 pairs, all lists of fields. A search by name found no unused public item.
+
+One wrong guess: a restarted replica has all its loops outside the fast path, so the retry limit for overload was
+suspected of delaying its rejoin past 50 periods. With 100 loops per worker, which is above that limit, `simulate` showed
+at most 12 periods after a restart and after a pause.
+
 ## Left
 
 | Finding | Why |
@@ -51,4 +79,8 @@ the review fails on the same assertion. The test should search only what was log
 | Record types are bare numbers in both the writer and the reader | On the 2 ms path |
 | The checker repeats protocol constants and the Ed25519 equation | An independent checker should not import what it checks |
 | The testbed has three unrelated modules named `probe` | Each is private to its parent |
-| `protocol`: `needs_upkeep`, `has_new_chores`, `take_chore_notice`, `find_dissenters`, `uninformed`, `find_liars`; quorums as the literals 2 and 3; `allocate_bytes` in `settings.rs` | Under verification at the time, and `mutations.toml` patches the source text |
+| The fast path repeats rules O, C and D | The swarm runs each schedule with and without it, and compares the messages |
+| The actuator and the checker each have a `DigestCache` | The checker must catch the actuator's errors |
+| `get_faulty_loops` in the checker nearly equals `Loops::select_in_shard` | The checker iterates over its result, and the other may contain indexes beyond the shard |
+| `advance_agreement` has about 60 lines, and `store_unanimous_vote` about 40 | On the 2 ms path, and splitting them needs a measurement |
+| Mutation names keep `waivers`, `forgiven`, `dissent` and `chore` | `pinned-seeds.txt` and `docs/verification.md` cite them, and both were under audit |
