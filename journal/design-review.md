@@ -44,7 +44,8 @@ the review fails on the same assertion. The test should search only what was log
 ## The code after 0.1.0
 
 A second model read the source changes from `75e0dbc` to `08c409a`, and part of their tests. The code was frozen for
-measurement, so it only moved, renamed and commented. It found no defect in behaviour.
+measurement, so it only moved, renamed and commented. It found no defect in behaviour, and so missed the one that
+the [audit](audit.md) found meanwhile: a worker that slept beside a throttled link watched no other link.
 
 | Finding | Change |
 |---|---|
@@ -59,7 +60,7 @@ measurement, so it only moved, renamed and commented. It found no defect in beha
 | A comment still had timers polled at every Δ, and others were cryptic or over 120 columns | Rewritten or reflowed. Nothing was left of lane demotion or of reading a liar's link last |
 | The manual lacked the 2-period readings window of large shards and the retry limit in the ballot rules, misstated when speculation is narrow, and quoted an instruction count of an older build | Corrected |
 
-The release binaries from before and after have the same text size, and the same sizes of all 10,164 functions. They
+At `08c409a`, the release binaries from before and after have the same sizes of all 10,164 functions. They
 write the same recording and report for a simulation with a liar, divergent sensors, jitter, a restart and a pause. Every
 mutation still applies and compiles.
 

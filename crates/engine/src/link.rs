@@ -87,7 +87,7 @@ impl Inbox {
                 read_links |= LinkSet::from(self.read_link(node, lane, link_index, host)) << link_index;
             }
         }
-        // One read nearly always empties a link. A poll confirms that for all of them, and costs less than another read.
+        // One read nearly always empties a link. A poll confirms that for all links, and costs less than another read.
         if read_links != 0 {
             for (link_index, _) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
                 while self.read_link(node, lane, link_index, host) {}
