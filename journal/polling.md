@@ -25,3 +25,14 @@ After each `SIGCONT` of a paused replica, whole shards missed a period or two, w
 each worker to its own core (`c34b1e5`). The comparison that followed ran on a noisy host and proves nothing: 2,503, 500
 and 0 ppm pinned, against 1,573, 750 and 753 unpinned. Pinning stays because it rules the collision out. A second run on
 the same machine finds the cores reserved, and sleeps.
+
+## A throttled link
+
+A link over its receive budget stays readable, so a sleeping worker used to watch no socket until the budget had refilled.
+The second audit found that one liar could so delay the correct peers' votes. The worker now watches every socket that was
+empty at its last poll. 200 loops at 20 ms with divergent sources, 2 sleeping workers, missed of 60,000:
+
+| Liar | Before | After, with four runs sharing the machine as before | After, with two |
+|---|---|---|---|
+| Equivocates, forges and replays | 6,432, 6,614, 7,320 | 1,521, 31, 4,729 | 0, 0 |
+| Equivocates and floods | 10,200, 8,650, 9,300 | 1,450, 200, 850 | 0, 100 |

@@ -29,8 +29,17 @@ belongs to the worker, is renewed at every poll and lasts about a delay bound, s
 | Takeover only | `ea945d7` | 0, 0, 0 | 0, 41, 0 |
 | Owned shards | `f6ec2f9` | 0, 0, 0 | 84, 167, 0 |
 
-This does not separate them: the probe saw no stall in those runs. The comparison needs a busy host or much longer runs,
-and is still owed. Takeover stays, because eager execution of a slow step needs it anyway.
+This does not separate them: the probe saw no stall in those runs. The same three designs on the final code, alternating in
+runs of 10 s on a busier host, where the probe lost half a period in 600 to 3,200 ppm of periods:
+
+| Design | Missed ppm | Stale ppm |
+|---|---|---|
+| Takeover, and overdue work is repeated | 965, 0, 1,210 | 401, 100, 100 |
+| Takeover only | 483, 450, 1,539 | 252, 50, 1,314 |
+| Owned shards | 599, 399, 800 | 1,144, 698, 1,050 |
+
+Takeover cuts the stale inputs to about a fifth, so it works in the sensor node. It does not measurably cut the misses. It
+stays for the former, and because eager execution of a slow step needs it anyway.
 
 I expected the runtime to decide the miss rate. So far [the liar's effect on the timers](liar.md) mattered a hundred
 times more. What takeover cannot cover is a stall while the shard's lock is held, which I estimate at a tenth of a worker's time.
