@@ -160,9 +160,9 @@ tried, so do `export` and `replay`.
 
 | | Finding | Outcome |
 |---|---|---|
-| 7 | One liar can make sleeping or hybrid workers miss deadlines, against promise 4a. See below | Open |
-| 8 | In `simulate`, a liar that equivocates, replays and forges costs one shard of 200 loops 78 of 300,000 deadlines at 2 ms. Hops between correct replicas exceed Δ. Shards of 50 miss nothing. At `b97a69b`, shards of 100 and 128 missed nothing either, and the report named `slow_step` as the cause, for a step of 1.5 us | Open |
-| 9 | The long campaign fails on `large-shard` seed 1758: a recovery ballot on 255 loops takes hops of 1,000 us with Δ = 800 us, and 24 loops miss one period. With shards of 128 the same file misses nothing | Open; documented |
+| 7 | One liar can make sleeping or hybrid workers miss deadlines, against promise 4a. See below | Fixed in `3889478`; see the repeat below |
+| 8 | In `simulate`, a liar that equivocates, replays and forges costs one shard of 200 loops 78 of 300,000 deadlines at 2 ms. Hops between correct replicas exceed Δ. Shards of 50 miss nothing. At `b97a69b`, shards of 100 and 128 missed nothing either, and the report named `slow_step` as the cause, for a step of 1.5 us | Avoided: `0e5c648` limits shards to 128 loops. The cause `slow_step` was not rechecked |
+| 9 | The long campaign fails on `large-shard` seed 1758: a recovery ballot on 255 loops takes hops of 1,000 us with Δ = 800 us, and 24 loops miss one period. With shards of 128 the same file misses nothing | Avoided by the same limit |
 
 The swarm and the search pass. Against the earlier table, four maxima are worse: decisions under overload are up to 92 periods
 apart instead of 83, and 139 instead of 136 with restarts; a restart with a replica down misses 93 instead of 91; and recovery
@@ -189,3 +189,53 @@ correct peers and sensors wait too. Missed of 120,000, with 200 loops:
 
 `75e0dbc` sleeps in the same way. Why it suffers less was not established: its liar is weaker, and its ballots have other
 timers. `simulate` cannot show this, because it does not use `run_worker`.
+
+### Repeat at `3889478`
+
+Another auditor, who wrote none of the code, reran the same scripts on the binaries of this commit, with shards of at most
+128 loops. **Neither checker found a violation.** Later commits, which split and rename source files, were not audited.
+
+| Check | Result |
+|---|---|
+| The suite in `simulate`, 200 loops, 2 ms | 34.9 million votes, 164,504 certificates. No miss in the 38 scenarios within the fault limit |
+| The suite in `run`, 200 loops, 20 ms, one pass on ten machines | 34.7 million votes, 164,997 certificates. 35 of the 38 missed nothing; the others 50, 50 and 130 of 300,000 |
+| 2,000 random scenarios of 3 loops | None flagged |
+| `swarm`: 236,400 schedules, and 960,000 asynchronous ones | No failure |
+| `campaign`: 2,500 seeds of each of the 8 families | No failure. `large-shard` now draws 65 to 128 loops, so its seed 1758 is another scenario |
+
+Not repeated: `run` at 10 and 2 ms, the campaign in the dev profile, mutations, fuzzing, coverage, the checker's self-test
+and the old recordings. The exhaustive search was stopped unfinished after 4 minutes.
+
+**Finding 7** ran on 13 virtual machines with 8 vCPUs, with divergent sensors and 2 sleeping workers. Only the project's
+checker read these runs. A run counts as quiet if its host took under 0.48 CPU-seconds from it, a threshold chosen after
+seeing the results. Missed of 120,000:
+
+| Liar | Quiet runs | Other runs |
+|---|---|---|
+| None | 0 in all 13 | 0 in all 13 |
+| Equivocates, replays and forges | 0 in all 15 | 0 in 11; 6, 42, 909, 1,340, 1,846, 2,000, 7,223, 14,120 |
+| Equivocates and floods | 0 in all 13 | 0 in 4; 100, 100, 150, 150, 250, 300, 550, 550, 650, 1,300, 1,650, 2,550, 3,050, 3,200, 4,450, 4,550, 20,600 |
+| The same at `75e0dbc`, alternating | 0 in 7; 100, 100, 100, 500 | 0 in 8; 50, six times 100, 150, 150, 550, 650, 750, 2,450, 3,298, 10,650 |
+
+With one sleeping, hybrid or busy worker, 17 of 20 runs missed nothing, and the others 45, 50 and 100. The 30 s scenario
+missed 0, 0, 0, 50 and 50 of 300,000. So the misses in every run are gone, although the unfixed binary did not run on these
+machines as a control. Beside a liar, a stall of any correct replica is a second fault, which may explain the rest. But
+under the flood this commit missed 44,150 in total and `75e0dbc` 20,098, in 34 runs each, and the cause was not established.
+
+**Separate machines** ran deployments A and B twice, at 80 ms, B with shards of at most 128 loops. In the first run, A was
+upgraded from `75e0dbc` node by node, without a recorded miss. Missed loop periods:
+
+| Event | First run, A | B | Second run, A and B |
+|---|---|---|---|
+| SIGKILL of replica1, and a restart without its checkpoints | 0 | 0 | 0 |
+| Power loss of replica2 for 4 s | 5,840 | 14,162 | 0 |
+| replica3 is cut off for 6 s | 9,009 | 17,671 | 0 |
+| replica0 is paused for 12 s | 23,642 | 41,457 | 0 |
+| 2 replicas are cut off from the other 2 for 5 s | 12,838 | 25,200 | Not run |
+| Power loss of all 4 replicas, until a new epoch, and one later period | 36,408 | 72,900 | Not run |
+| Deadlines in all | 400,000 | 800,000 | 457,600 |
+
+**The first run missed most periods in which a replica other than replica1 was down**, with late hops in each such interval.
+The machine of replica1 lost 13% of its time to its host, and those of the others at most 2%. To test that explanation,
+the second run used the machines that had lost least in the suite, which have 8 vCPUs instead of 4 and lost at most 3.4%.
+The project's checker lacked records for 3,950 checks of the first run and 1,351 of the second.
