@@ -41,3 +41,6 @@ Together with the fast path, 1,000 loops went from 52% missed to 0 to 300 ppm wi
 A replica that falls more than a period behind leaves the fast path, which slows it further. It catches up only if its
 worker has time to spare. Above about 80% load the last shard of a worker can lag for hundreds of periods, and the other
 three replicas then carry it without redundancy.
+
+The default sensor delay first reached its maximum at 2,000 loops. With the 171 us that it gave 1,000 loops, runs of 3 s with a
+liar missed 25,083, 21,069 and 37,958 ppm. With the full 400 us, on a busier host, they missed 10,331, 2,617 and 200.
