@@ -44,3 +44,8 @@ three replicas then carry it without redundancy.
 
 The default sensor delay first reached its maximum at 2,000 loops. With the 171 us that it gave 1,000 loops, runs of 3 s with a
 liar missed 25,083, 21,069 and 37,958 ppm. With the full 400 us, on a busier host, they missed 10,331, 2,617 and 200.
+
+The one-minute runs of 200 loops then met a busy host and missed up to 83,873 ppm, where version 0.1.0 had missed 50 on a quiet
+one. To rule out a regression I alternated the two twice. `docs/performance.md` has one series. In the other, of 8 s runs,
+0.1.0 missed 150, 625 and 0 ppm without a fault and 626, 63 and 125 with a liar; the new code 0, 313 and 0, and 188, 0 and 313.
+Neither host was as busy as the first, so the worst runs are not explained.
