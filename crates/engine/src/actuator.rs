@@ -11,7 +11,7 @@ use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
 };
 use quorumloop_controller::HeldSetpoints;
-use quorumloop_protocol::{Action, Actuator, Clock, allocate_vector};
+use quorumloop_protocol::{Action, Actuator, Clock, Timing, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, REPLICA_COUNT, Sample, SignedBatch, Time,
     decode_floats, encode_floats,
@@ -339,7 +339,10 @@ fn store_votes(
 
 impl Service for ActuatorService {
     type State = Vec<Loop>;
-    const TAKEOVER_PERCENT: Time = 100;
+
+    fn get_lease_duration(timing: Timing) -> Time {
+        timing.delay_bound_ns
+    }
 
     fn serve_lane(
         &mut self,

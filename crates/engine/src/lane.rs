@@ -27,6 +27,8 @@ pub struct Lane<State> {
     pub shard: Shard,
     pub links: Vec<Link>,
     state: CachePadded<SpinMutex<State>>,
+    /// See [`Self::try_claim_input`].
+    claimed_until: CachePadded<AtomicI64>,
     /// The next timer; [`Time::MIN`] if work is ready. This and the other times here are monotonic.
     pub wake_at: AtomicI64,
     pub visited_at: AtomicI64,
@@ -59,6 +61,7 @@ impl<State> Lane<State> {
             shard: shard.clone(),
             links: links.collect(),
             state: SpinMutex::new(state).into(),
+            claimed_until: AtomicI64::new(Time::MIN).into(),
             wake_at: AtomicI64::new(Time::MIN),
             visited_at: AtomicI64::new(Time::MAX),
             needs_repeat: AtomicBool::new(false),
@@ -69,6 +72,21 @@ impl<State> Lane<State> {
 
     pub fn is_locked(&self) -> bool {
         self.state.is_locked()
+    }
+
+    /// Returns true if the caller may read the links: no other worker has claimed them within the last `timeout`.
+    ///
+    /// All idle workers see a datagram of an unattended lane at once. If each read one link, they would then queue for
+    /// the lock, and the first would run timers without the input that the others hold.
+    #[inline]
+    pub fn try_claim_input(&self, now: Time, timeout: Time) -> bool {
+        self.claimed_until.fetch_update(Relaxed, Relaxed, |until| (until <= now).then_some(now + timeout)).is_ok()
+    }
+
+    /// Call once the input has been stored or dropped.
+    #[inline]
+    pub fn release_input(&self) {
+        self.claimed_until.store(Time::MIN, Relaxed);
     }
 
     /// Returns the state and a clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then

@@ -4,14 +4,15 @@ use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{BlockWriter, Host, Node, Poll, Worker};
 use crossbeam_utils::CachePadded;
+use quorumloop_protocol::Timing;
 use quorumloop_wire::Time;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 const LEASE_RENEWAL_INTERVAL: Time = 20_000;
-/// How soon to look again at a lane that another worker has locked.
-const LOCK_RETRY_DELAY: Time = 20_000;
+/// How soon to look again at a lane that another worker has locked or claimed.
+pub const LOCK_RETRY_DELAY: Time = 20_000;
 
 /// A worker's claim on its usual lanes and on its unfinished work. Every poll renews it. Times are monotonic.
 struct Lease {
@@ -53,10 +54,20 @@ pub struct LaneAssignment {
     /// The lanes that this worker usually serves.
     pub usual_lanes: Vec<usize>,
     other_lanes: Vec<usize>,
+    lease_duration: Time,
     has_announced_work: bool,
 }
 
 impl LaneAssignment {
+    /// Call at each poll and after a long part of one, so that only a stall loses the lease.
+    #[inline]
+    pub fn renew_lease<State>(&self, pool: &WorkerPool<State>, now: Time) {
+        let (expires_at, renewed_until) = (&pool.leases[self.index].expires_at, now + self.lease_duration);
+        if renewed_until > expires_at.load(Relaxed) + LEASE_RENEWAL_INTERVAL {
+            expires_at.store(renewed_until, Relaxed);
+        }
+    }
+
     /// Asks the other workers to repeat the lane's work unless this worker is done by `overdue_at`.
     #[inline]
     pub fn announce_work<State>(&mut self, pool: &WorkerPool<State>, lane_index: usize, overdue_at: Time) {
@@ -82,8 +93,9 @@ impl LaneAssignment {
 /// What a role does with its lanes.
 pub trait Service: Send + 'static {
     type State: Send;
-    /// How long a worker may go without polling before others take over its lanes, in percent of the delay bound.
-    const TAKEOVER_PERCENT: Time;
+
+    /// How long a worker may go without renewing its lease before others take over its lanes.
+    fn get_lease_duration(timing: Timing) -> Time;
 
     /// Reads the lane's links, runs its timers and does its most urgent work. Returns false if there was none.
     fn serve_lane(
@@ -127,6 +139,7 @@ pub fn create_workers<S: Service>(
     // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
     let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
     let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
+    let lease_duration = S::get_lease_duration(node.cluster.settings.timing);
     let pool = Arc::new(WorkerPool { leases: (0..node.worker_count).map(create_lease).collect(), node, lanes });
     let create_worker = |index| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
@@ -140,7 +153,7 @@ pub fn create_workers<S: Service>(
             inbox: Inbox::new(),
             sender: Sender::new(&pool.node, index),
             block: BlockWriter::new(block_capacity),
-            assignment: LaneAssignment { index, usual_lanes, other_lanes, has_announced_work: false },
+            assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },
         };
         Box::new(ScheduledWorker {
             context,
@@ -204,11 +217,7 @@ fn request_overdue_work<State>(pool: &WorkerPool<State>, now: Time) -> Time {
 impl<S: Service> Worker for ScheduledWorker<S> {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
         let now = host.read_clock().monotonic;
-        let lease_expires_at = &self.pool.leases[self.context.assignment.index].expires_at;
-        let renewed_until = now + self.pool.node.cluster.settings.timing.delay_bound_ns * S::TAKEOVER_PERCENT / 100;
-        if renewed_until > lease_expires_at.load(Relaxed) + LEASE_RENEWAL_INTERVAL {
-            lease_expires_at.store(renewed_until, Relaxed);
-        }
+        self.context.assignment.renew_lease(&self.pool, now);
         let result = self.serve_next(now, host);
         let assignment = &mut self.context.assignment;
         if assignment.has_announced_work && self.service.find_unfinished_lane().is_none() {

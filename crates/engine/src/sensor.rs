@@ -6,7 +6,7 @@ use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
-use quorumloop_protocol::FRAME_PERIODS;
+use quorumloop_protocol::{FRAME_PERIODS, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -167,8 +167,11 @@ impl SensorShard {
 
 impl Service for SensorService {
     type State = SensorShard;
-    /// Frames that are later than the delay bound count as absent.
-    const TAKEOVER_PERCENT: Time = 50;
+
+    /// Half of the time after which replicas declare a frame absent.
+    fn get_lease_duration(timing: Timing) -> Time {
+        (timing.sensor_delay_ns + timing.delay_bound_ns) / 2
+    }
 
     fn serve_lane(
         &mut self,
@@ -200,8 +203,9 @@ impl Service for SensorService {
             state.encode_frames(&lane.shard, &mut self.frames, |sample| {
                 block.push_record(&Record::Frame { sample, recipients })
             });
-            // A repeat must reach the replicas before they declare the frames absent, at Δ.
-            assignment.announce_work(pool, lane_index, clock.monotonic + timing.delay_bound_ns * 5 / 8);
+            // A repeat must reach the replicas before they declare the frames absent, at S + Δ.
+            let timeout = (timing.sensor_delay_ns + timing.delay_bound_ns) * 5 / 8;
+            assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
         } else if is_repeat && period == state.sampled_period {
             state.encode_frames(&lane.shard, &mut self.frames, |_| ());
         }

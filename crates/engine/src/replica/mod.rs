@@ -11,12 +11,12 @@ mod steps;
 
 use crate::budget::Budget;
 use crate::lane::Lane;
-use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::schedule::{LOCK_RETRY_DELAY, Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 pub use loop_set::LoopSet;
 use outbox::Outbox;
 pub(crate) use outbox::VisitEffects;
-use quorumloop_protocol::Priority;
+use quorumloop_protocol::{Priority, Timing};
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
@@ -131,7 +131,9 @@ impl ReplicaService {
         host: &mut dyn Host,
     ) {
         self.unfinished_lane = None;
-        let Some((task, caused_at)) = self.advance_lane(context, lane_index, purpose, host) else {
+        let result = self.advance_lane(context, lane_index, purpose, host);
+        context.pool.lanes[lane_index].release_input();
+        let Some((task, caused_at)) = result else {
             self.steps.clear();
             return self.verifier.clear();
         };
@@ -139,6 +141,7 @@ impl ReplicaService {
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let clock = host.read_clock();
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
+        assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
         if self.is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             assignment.release_lease(pool, host);
@@ -260,9 +263,24 @@ impl ReplicaService {
     }
 }
 
+/// If another worker has claimed the lane's input, returns false and has this one look again soon.
+fn claim_input(context: &mut WorkerContext<ReplicaShard>, lane_index: usize, now: Time) -> bool {
+    let timeout = context.pool.node.cluster.settings.timing.delay_bound_ns;
+    let has_claim = context.pool.lanes[lane_index].try_claim_input(now, timeout);
+    if !has_claim {
+        context.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
+    }
+    has_claim
+}
+
 impl Service for ReplicaService {
     type State = ReplicaShard;
-    const TAKEOVER_PERCENT: Time = 125;
+
+    /// Shards that need a sensor delay have long visits. A worker that is merely slow is still faster than one with a
+    /// cold cache, whose own lanes would be taken over in turn; see `journal/workers.md`.
+    fn get_lease_duration(timing: Timing) -> Time {
+        timing.delay_bound_ns * 5 / 4 + timing.sensor_delay_ns
+    }
 
     fn serve_lane(
         &mut self,
@@ -274,10 +292,16 @@ impl Service for ReplicaService {
         self.stop_speculation();
         let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        let has_read = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
-        let has_work = has_read || lane.is_due(now) || self.unfinished_lane.is_some();
+        let is_due = lane.is_due(now) || self.unfinished_lane.is_some();
+        if (links == 0 && !is_due) || !claim_input(context, lane_index, now) {
+            return false;
+        }
+        let lane = &context.pool.lanes[lane_index];
+        let has_work = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host) || is_due;
         if has_work {
             self.visit_lane(context, lane_index, Purpose::Urgent, host);
+        } else {
+            lane.release_input();
         }
         has_work
     }
@@ -293,6 +317,10 @@ impl Service for ReplicaService {
         host: &mut dyn Host,
     ) -> Result<(), Time> {
         let (lane_index, purpose) = self.find_background_work(context, now)?;
+        if !claim_input(context, lane_index, now) {
+            self.stop_speculation();
+            return Err(now + LOCK_RETRY_DELAY);
+        }
         // Timers may expire during any visit, and the rules require that all pending input is read first.
         let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
