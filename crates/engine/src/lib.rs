@@ -13,6 +13,7 @@ mod digest_cache;
 mod host;
 mod lane;
 mod link;
+mod parallel;
 mod record;
 mod replica;
 mod roots;

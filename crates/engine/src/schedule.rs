@@ -2,6 +2,7 @@
 
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
+use crate::parallel::map_in_parallel;
 use crate::{BlockWriter, Host, Node, Poll, Worker};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Timing;
@@ -134,14 +135,14 @@ struct ScheduledWorker<S: Service> {
 pub fn create_workers<S: Service>(
     node: Node,
     lanes: Vec<Lane<S::State>>,
-    mut create_service: impl FnMut(&Node) -> S,
+    create_service: impl Fn(&Node) -> S + Sync,
 ) -> Vec<Box<dyn Worker>> {
     // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
     let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
     let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
     let lease_duration = S::get_lease_duration(node.cluster.settings.timing);
     let pool = Arc::new(WorkerPool { leases: (0..node.worker_count).map(create_lease).collect(), node, lanes });
-    let create_worker = |index| -> Box<dyn Worker> {
+    let create_worker = |&index: &usize| -> Box<dyn Worker> {
         let (usual_lanes, mut other_lanes): (Vec<_>, Vec<_>) =
             (0..pool.lanes.len()).partition(|&lane| pool.node.get_usual_worker(lane) == index);
         // Idle workers start at different lanes, and from the end that the usual workers reach last.
@@ -162,7 +163,7 @@ pub fn create_workers<S: Service>(
             background_due_at: Time::MAX,
         })
     };
-    (0..pool.node.worker_count).map(create_worker).collect()
+    map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.worker_count, create_worker)
 }
 
 impl<S: Service> ScheduledWorker<S> {

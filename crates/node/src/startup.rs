@@ -1,5 +1,6 @@
 //! Starts a node. The launcher's processes and deployed nodes both come through here.
 
+use crate::system::heap::reserve_whole_heaps;
 use crate::{
     CheckpointFile, Network, NetworkError, RecordRings, Runtime, Scheduling, StorageError, SystemHost,
     draw_random_bytes, write_atomically,
@@ -43,6 +44,7 @@ pub struct OpenNode {
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
         let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory } = settings;
+        reserve_whole_heaps();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
         let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
         let host = SystemHost::new(&node, Network::open(&node, addresses)?, rings)?;

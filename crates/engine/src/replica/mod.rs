@@ -11,6 +11,7 @@ mod steps;
 
 use crate::budget::Budget;
 use crate::lane::Lane;
+use crate::parallel::map_in_parallel;
 use crate::schedule::{LOCK_RETRY_DELAY, Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 pub use loop_set::LoopSet;
@@ -81,8 +82,9 @@ pub fn create_replica_workers<'a>(
     signatures::precompute_peer_keys(&node);
     let mut verifier = Verifier::new(&node.cluster.settings);
     let clock = host.read_clock();
-    let create_lane = |shard: &Shard| {
-        let mut state = ReplicaShard::new(&node, shard, clock);
+    let shards: Vec<_> = node.get_shards().collect();
+    let states = map_in_parallel(&shards, node.worker_count, |shard| ReplicaShard::new(&node, shard, clock));
+    let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
             let certificate = load_certificate(loop_id);
             if let Some(bytes) =
@@ -94,7 +96,7 @@ pub fn create_replica_workers<'a>(
         }
         Lane::new(&node, shard, state, || Budget::new(2, period_ns, 16))
     };
-    let lanes: Vec<_> = node.get_shards().map(create_lane).collect();
+    let lanes: Vec<_> = shards.into_iter().zip(states).map(create_lane).collect();
     let backlogs = lanes.iter().map(|_| Default::default()).collect();
     let shared = Arc::new(Shared { backlogs, speculating_count: 0.into() });
     create_workers(node, lanes, |node| ReplicaService {

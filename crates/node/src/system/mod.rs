@@ -1,5 +1,6 @@
 //! The system calls that have no safe wrapper. All `unsafe` code of the node is here.
 
+pub mod heap;
 pub mod mapping;
 pub mod scheduler;
 pub mod udp;
