@@ -97,6 +97,11 @@ pub fn create_deployment(
         (shard_count_max.min(u16::MAX.into()) + parameters.replicas.len()).next_multiple_of(PORT_SPACING);
     let mut builder = DeploymentBuilder { port_spacing, ..DeploymentBuilder::default() };
     let (text, path) = (builder.format_file(parameters)?, directory.join(FILE_NAME));
+    let timing = Configuration::parse(&text, &path, registry)?.cluster.settings.timing;
+    let text = match timing.compute_default_sensor_delay(parameters.loop_count) / 1000 {
+        0 => text,
+        delay_us => text.replace("# sensor_delay_us = 0", &format!("sensor_delay_us = {delay_us}")),
+    };
     let configuration = Configuration::parse(&text, &path, registry)?;
     let key_paths: Vec<_> = builder.secret_keys.iter().map(|(name, _)| get_key_path(directory, name)).collect();
     for path in std::iter::once(&path).chain(&key_paths) {

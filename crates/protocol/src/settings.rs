@@ -20,6 +20,8 @@ pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
 /// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
 /// `COMMIT`s as a decision guarantees.
 pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
+/// The loop counts between which the default sensor delay rises from 0 to its maximum.
+const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 250];
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +56,14 @@ impl Timing {
     /// Returns what the period leaves beside the 8 hops of a recovered decision. It is negative if they do not fit.
     pub fn get_sensor_delay_max(&self) -> Time {
         self.period_ns - 8 * self.delay_bound_ns
+    }
+
+    /// Returns whole microseconds for a sensor node with `loop_count` loops. A frame that is sent too late costs a
+    /// recovery ballot; see `journal/slow-hosts.md`. The limit of a fifth leaves the rest of a long period to the step.
+    pub fn compute_default_sensor_delay(&self, loop_count: usize) -> Time {
+        let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
+        let delay_max_us = self.get_sensor_delay_max().clamp(0, self.period_ns / 5) / 1000;
+        delay_max_us * (loop_count.clamp(low, high) - low) as Time / (high - low) as Time * 1000
     }
 
     #[inline]

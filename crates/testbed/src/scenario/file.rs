@@ -14,8 +14,6 @@ use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
-/// The loop counts between which the default sensor delay rises from 0 to its maximum.
-const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [250, 1000];
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 /// With 1,400 loops, shards of 64 and of 140 both missed more deadlines; see `journal/overload.md`.
@@ -279,14 +277,6 @@ impl Scenario {
     }
 }
 
-/// One sensor node samples all of a scenario's loops, which takes longer the more there are. The limit of a fifth of
-/// the period leaves the rest of a long period to the step.
-fn compute_default_sensor_delay(timing: Timing, loop_count: usize) -> Time {
-    let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
-    let delay_max_us = timing.get_sensor_delay_max().clamp(0, timing.period_ns / 5) / 1000;
-    delay_max_us * (loop_count.clamp(low, high) - low) as Time / (high - low) as Time * 1000
-}
-
 impl ScenarioTable {
     /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
     fn get_shard_size(&self) -> usize {
@@ -302,7 +292,7 @@ impl ScenarioTable {
             })?;
         let timing = Timing::new(period_ns, delay_bound_ns);
         let sensor_delay_ns = match self.sensor_delay_us {
-            None => compute_default_sensor_delay(timing, self.loop_count),
+            None => timing.compute_default_sensor_delay(self.loop_count),
             Some(delay_us) => {
                 convert_time("sensor_delay_us", delay_us, 0.0..=timing.get_sensor_delay_max() as f64 / 1e3).map_err(
                     |reason| format!("{reason}, because period_us = {} must also hold 8 delay bounds", self.period_us),

@@ -11,8 +11,8 @@ fn parse_scenario(text: &str) -> Result<Scenario, String> {
 #[test]
 fn the_default_sensor_delay_follows_the_loop_count() {
     for (text, expected_us) in [
-        ("loop_count = 250", 0),
-        ("loop_count = 625", 200),
+        ("loop_count = 50", 0),
+        ("loop_count = 200", 300),
         ("loop_count = 2000", 400),
         ("loop_count = 9000", 400),
         ("loop_count = 2000\ndelay_bound_us = 240", 80),
