@@ -136,12 +136,8 @@ impl LocalFrames {
     }
 
     /// `period` must be recent or the next one, and `readings` must fit the layout.
-    pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) {
-        self.store_hashed_frame(period, source, readings, &Digest::compute_for_frame(period, source, readings));
-    }
-
     #[inline]
-    pub(crate) fn store_hashed_frame(&mut self, period: Period, source: usize, readings: &[u8], digest: &Digest) {
+    pub fn store_hashed_frame(&mut self, period: Period, source: usize, readings: &[u8], digest: &Digest) {
         let LocalValue { input, value, short_value } = &mut *self.0[period as usize % Self::CAPACITY];
         if input.period != period {
             (input.period, input.sources, *value) = (period, 0, Value::create_empty(period));

@@ -23,6 +23,7 @@ impl SentObservation {
         peers: ReplicaSet,
         readings_recipients: ReplicaSet,
         value: &Value,
+        is_late: bool,
         find_short_value: impl FnOnce() -> Option<&'a ShortValue>,
         get_input: impl FnOnce() -> Input<'a>,
         send: &mut impl FnMut(ReplicaSet, Body),
@@ -32,12 +33,12 @@ impl SentObservation {
             send(peers.remove_replicas(digest_recipients), Body::Observation(get_input()));
         } else if let Some(&short_value) = find_short_value() {
             send(peers, Body::ShortObservation(short_value));
-            return Self { digest_recipients, is_short: true, is_late: false };
+            return Self { digest_recipients, is_short: true, is_late };
         }
         if !digest_recipients.is_empty() {
             send(digest_recipients, Body::Prepare(0, *value));
         }
-        Self { digest_recipients, is_short: false, is_late: false }
+        Self { digest_recipients, is_short: false, is_late }
     }
 }
 

@@ -69,13 +69,14 @@ impl Slot {
         if !senders.is_empty()
             && let Some(id) = self.votes.tallies.observations[context.index]
         {
-            self.compare_short_observations(senders, id);
+            self.compare_short_observations(senders, id, context.local_frames);
         }
     }
 
     #[inline(never)]
-    fn compare_short_observations(&mut self, senders: ReplicaSet, id: ValueId) {
-        let short_value = ShortValue::compute(self.votes.get_value(id));
+    fn compare_short_observations(&mut self, senders: ReplicaSet, id: ValueId, local_frames: &LocalFrames) {
+        let value = self.votes.get_value(id);
+        let short_value = local_frames.shorten_value(value).copied().unwrap_or_else(|| ShortValue::compute(value));
         for sender in senders.iter() {
             if self.pending_votes.values[sender] == short_value {
                 self.store_observation(sender, id);

@@ -1,6 +1,6 @@
 //! Admission control: limits how many stalled loops a worker recovers at once.
 //!
-//! A recovery ballot costs 6 times as much as a usual period, and the next one supersedes it a period later. If a
+//! A recovery ballot costs 3 times as much as a usual period, and the next one supersedes it a period later. If a
 //! loaded worker ran one for every loop, none would finish, and the overload would never end. See
 //! `journal/overload.md`.
 

@@ -12,6 +12,7 @@ use quorumloop_wire::{
 
 /// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
 const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
+const PEER_COUNT: usize = REPLICA_COUNT - 1;
 
 #[derive(Clone, Copy)]
 enum Contents {
@@ -55,7 +56,7 @@ impl Outbox {
         self.scratch.clear();
         message.encode(&mut self.scratch);
         match self.contents {
-            Contents::Broadcast(index) if recipients.has_quorum() => {
+            Contents::Broadcast(index) if recipients.len() == PEER_COUNT => {
                 self.buffers[index].push_message(Kind::Messages, &self.scratch);
             }
             _ => self.push_encoded_message(recipients),
@@ -64,7 +65,7 @@ impl Outbox {
 
     fn push_encoded_message(&mut self, mut recipients: ReplicaSet) {
         match self.contents {
-            Contents::Empty if recipients.has_quorum() => {
+            Contents::Empty if recipients.len() == PEER_COUNT => {
                 recipients = ReplicaSet::ALL.remove_replicas(recipients);
                 self.contents = recipients.iter().next().map_or(Contents::Separate, Contents::Broadcast);
             }

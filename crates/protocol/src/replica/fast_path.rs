@@ -334,9 +334,16 @@ impl Replica {
             votes.observers = votes.observers.add_replica(self.index);
             let find_short_value = || self.sends_short_votes.then(|| self.local_frames.shorten_value(value))?;
             let recipients = self.readings_policy.get_recipients();
-            votes.sent_observation =
-                SentObservation::send_observation(peers, recipients, value, find_short_value, get_input, &mut send);
-            votes.sent_observation.is_late = self.settings.timing.is_observation_late(value.period, self.clock.now);
+            let is_late = self.settings.timing.is_observation_late(value.period, self.clock.now);
+            votes.sent_observation = SentObservation::send_observation(
+                peers,
+                recipients,
+                value,
+                is_late,
+                find_short_value,
+                get_input,
+                &mut send,
+            );
         }
         if votes.is_commit_due(self.index) {
             votes.committers = votes.committers.add_replica(self.index);

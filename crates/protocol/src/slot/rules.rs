@@ -86,9 +86,9 @@ impl Slot {
         let (value, may_shorten) = (self.votes.get_value(id), context.sends_short_votes && !self.is_contested);
         let find_short_value = || may_shorten.then(|| context.local_frames.shorten_value(value))?;
         let (peers, recipients) = (context.get_peers(), context.readings_recipients);
+        let is_late = context.timing.is_observation_late(value.period, context.now);
         self.sent_observation =
-            SentObservation::send_observation(peers, recipients, value, find_short_value, || input, send);
-        self.sent_observation.is_late = context.timing.is_observation_late(value.period, context.now);
+            SentObservation::send_observation(peers, recipients, value, is_late, find_short_value, || input, send);
         self.store_observation(context.index, id);
         true
     }

@@ -2,7 +2,7 @@
 
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
 use quorumloop_protocol::{Context, FrameLayout, LocalFrames, RecoveryPool, Slot, Timing};
-use quorumloop_wire::{Ballot, Body, Message, Period, Reader, ReplicaSet, Time};
+use quorumloop_wire::{Ballot, Body, Digest, Message, Period, Reader, ReplicaSet, Time};
 use std::sync::Arc;
 
 pub const TIMING: Timing = Timing::new(8, 1);
@@ -73,7 +73,8 @@ impl Participant {
     pub fn new(index: usize, input: Proposal) -> Self {
         let layout = FrameLayout::new(&[FRAME_SIZE], 1);
         let mut frames = LocalFrames::new(layout);
-        frames.store_frame(input.period, 0, get_readings(input.variants[0]));
+        let readings = get_readings(input.variants[0]);
+        frames.store_hashed_frame(input.period, 0, readings, &Digest::compute_for_frame(input.period, 0, readings));
         let mut participant = Self { index, slot: Slot::new(layout), frames: frames.into(), votes: Votes::default() };
         participant.slot.open(PREVIOUS_PERIOD, 0);
         participant.apply_rules(TIMING.get_hop_time(input.period, 1), &mut RecoveryPool::default());
