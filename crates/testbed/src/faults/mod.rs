@@ -18,6 +18,7 @@ use corruption::Corrupter;
 use quorumloop_controller::StepError;
 use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
+use replay::Replayer;
 use std::sync::Arc;
 use transport::Transport;
 
@@ -32,6 +33,7 @@ pub struct Injector {
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
     corrupter: Corrupter,
+    replayer: Replayer,
     pub delay_queue: DelayQueue,
 }
 
@@ -56,6 +58,7 @@ impl Injector {
             forges_checkpoints,
             is_simulated,
             corrupter,
+            replayer: Replayer::default(),
             delay_queue: DelayQueue::default(),
         })
     }

@@ -1,28 +1,40 @@
 //! Resends old messages and votes, as they were or relabelled as new.
 
 use super::transport::{Outgoing, decode_messages};
-use quorumloop_wire::{Body, Kind, Message, NodeId, ShardId};
+use arrayvec::ArrayVec;
+use fastrand::Rng;
+use quorumloop_wire::{Body, Kind, Message, NodeId, PAYLOAD_SIZE_MAX, ShardId};
 use std::collections::HashMap;
+use std::sync::Mutex;
 
 /// Payloads kept per link. A new one replaces a random old one, so their ages vary widely.
 const HISTORY_SIZE: usize = 64;
 
-type History = Vec<(Kind, Vec<u8>)>;
+type Entry = (Kind, ArrayVec<u8, PAYLOAD_SIZE_MAX>);
 
+/// Shared by a node's workers. With one history each, memory would grow whenever a worker first serves another lane.
 #[derive(Default)]
 pub struct Replayer {
-    histories: HashMap<(ShardId, NodeId), History>,
+    histories: Mutex<HashMap<(ShardId, NodeId), Vec<Entry>>>,
 }
 
 impl Replayer {
-    /// Remembers `payload`, and sends an older one of the same link, both unchanged and relabelled.
-    pub fn replay_payload(&mut self, kind: Kind, payload: &[u8], outgoing: &mut Outgoing) {
-        let history = self.histories.entry((outgoing.shard.id, outgoing.peer)).or_default();
+    /// Stores `entry` in the history of `link`, and returns the one that it replaces.
+    fn exchange_entry(&self, link: (ShardId, NodeId), entry: Entry, random: &mut Rng) -> Entry {
+        let mut histories = self.histories.lock().expect("a panic aborts the node");
+        let history = histories.entry(link).or_insert_with(|| Vec::with_capacity(HISTORY_SIZE));
         if history.len() < HISTORY_SIZE {
-            history.push((kind, payload.into()));
+            history.push(entry.clone());
         }
-        let index = outgoing.random.usize(..history.len());
-        let (old_kind, mut old_payload) = std::mem::replace(&mut history[index], (kind, payload.into()));
+        let index = random.usize(..history.len());
+        std::mem::replace(&mut history[index], entry)
+    }
+
+    /// Remembers `payload`, and sends an older one of the same link, both unchanged and relabelled.
+    pub fn replay_payload(&self, kind: Kind, payload: &[u8], outgoing: &mut Outgoing) {
+        let entry = (kind, payload.try_into().expect("a datagram's payload is at most PAYLOAD_SIZE_MAX"));
+        let (old_kind, mut old_payload) =
+            self.exchange_entry((outgoing.shard.id, outgoing.peer), entry, outgoing.random);
         let current = decode_messages(payload).next().filter(|_| kind == Kind::Messages);
         outgoing.buffer.push_datagram(old_kind, &old_payload);
         match (old_kind, current) {

@@ -4,7 +4,6 @@ use super::equivocation::{Equivocator, append_altered_readings, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
 use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
-use super::replay::Replayer;
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
@@ -83,7 +82,6 @@ pub struct Transport {
     block: BlockWriter,
     equivocator: Equivocator,
     pub forger: Forger,
-    replayer: Replayer,
     flooder: Flooder,
     splitter: Splitter,
 }
@@ -99,7 +97,6 @@ impl Transport {
             block: BlockWriter::new(0),
             equivocator: Equivocator::default(),
             forger: Forger::default(),
-            replayer: Replayer::default(),
             flooder: Flooder::default(),
             splitter: Splitter::new(node, worker_index),
         }
@@ -145,14 +142,14 @@ impl Transport {
 
     /// Empties the buffer, and borrows it separately from the [`Parts`] that write to it.
     fn start_buffer<'a>(&'a mut self, route: Route<'a>, host: &mut dyn Host) -> (Outgoing<'a>, Parts<'a>) {
-        let Self { random, buffer, scratch, block, equivocator, forger, replayer, flooder, .. } = self;
+        let Self { random, buffer, scratch, block, equivocator, forger, flooder, .. } = self;
         let node = &route.injector.node;
         buffer.clear();
         let shard = &node.cluster.shards[usize::from(route.header.shard)];
         let period = node.cluster.settings.timing.get_period(host.read_clock().now);
         let outgoing =
             Outgoing { node, active: route.active, random, buffer, shard, peer: route.peer, period, scratch };
-        (outgoing, Parts { block, equivocator, forger, replayer, flooder })
+        (outgoing, Parts { block, equivocator, forger, flooder })
     }
 
     /// All datagrams of one send have the same `kind`.
@@ -166,7 +163,7 @@ impl Transport {
             _ => parts.forger.rewrite_batch(kind, payloads.clone(), &mut outgoing),
         }
         if route.active.has_kind_anywhere(|fault| *fault == FaultKind::Replay) {
-            payloads.for_each(|payload| parts.replayer.replay_payload(kind, payload, &mut outgoing));
+            payloads.for_each(|payload| route.injector.replayer.replay_payload(kind, payload, &mut outgoing));
         }
     }
 
@@ -260,7 +257,6 @@ struct Parts<'a> {
     block: &'a mut BlockWriter,
     equivocator: &'a mut Equivocator,
     forger: &'a mut Forger,
-    replayer: &'a mut Replayer,
     flooder: &'a mut Flooder,
 }
 
