@@ -1,9 +1,7 @@
 //! No poll of a worker allocates in Rust code, with or without faults. Allocations inside the cryptographic C
 //! library are not counted.
 
-mod cluster;
-
-use cluster::{ACTUATOR, Faults, SENSORS, TestCluster};
+use crate::cluster::{ACTUATOR, Faults, SENSORS, TestCluster};
 use quorumloop_engine::{Record, RestartCause};
 
 /// Runs `period_count` periods under `faults`, and requires a record that `is_evidence` of the path under test.
@@ -16,7 +14,7 @@ fn run_phase(cluster: &mut TestCluster, period_count: i64, faults: Faults, is_ev
 
 #[test]
 fn neither_the_steady_state_nor_a_fault_allocates() {
-    let cluster = &mut TestCluster::new();
+    let cluster = &mut TestCluster::new(0);
     let is_applied = |record: &Record| matches!(record, Record::Applied { .. });
     let is_installed = |record: &Record| matches!(record, Record::Installed { .. });
     let is_restarted =

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub const SENSORS: NodeId = 4;
 pub const ACTUATOR: NodeId = 5;
 const LOOP_COUNT: usize = 128;
-const TIMING: Timing = Timing::new(2_000_000, 200_000);
+pub const TIMING: Timing = Timing::new(2_000_000, 200_000);
 const POLL_INTERVAL: Time = 50_000;
 const HOUR: Time = 3_600_000_000_000;
 
@@ -21,6 +21,10 @@ pub struct Faults {
     /// Each datagram is followed by a damaged copy, and by the link's first datagram.
     pub has_noise: bool,
     pub paused: Option<NodeId>,
+    /// The usual worker of this node does not run.
+    pub stalled_worker: Option<NodeId>,
+    /// Ends this node's poll just before it reads a link.
+    pub panics_on_receive: Option<NodeId>,
     pub corrupted: Option<NodeId>,
     pub failing: Option<NodeId>,
     pub clock_ahead: Option<NodeId>,
@@ -32,6 +36,8 @@ impl Default for Faults {
             is_lost: |_, _| false,
             has_noise: false,
             paused: None,
+            stalled_worker: None,
+            panics_on_receive: None,
             corrupted: None,
             failing: None,
             clock_ahead: None,
@@ -74,6 +80,7 @@ impl Host for TestHost<'_> {
     }
 
     fn receive_datagrams(&mut self, _: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        assert_ne!(self.faults.panics_on_receive, Some(self.node_id), "injected fault");
         let datagrams = self.world.links.get_mut(&(peer, self.node_id))?.queue.pop_front()?;
         buffer[..datagrams.len()].copy_from_slice(&datagrams);
         Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
@@ -142,7 +149,7 @@ fn create_secret_key(node_id: NodeId) -> SecretKey {
 
 impl TestCluster {
     /// One shard of the largest size, so that every buffer is as full as it gets.
-    pub fn new() -> Self {
+    pub fn new(sensor_delay_ns: Time) -> Self {
         let mut registry = Registry::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let registration = registry.get("inverter").unwrap().clone();
@@ -150,8 +157,9 @@ impl TestCluster {
         let shards = place_loops(LOOP_COUNT, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
         assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
         let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
+        let timing = Timing { sensor_delay_ns, ..TIMING };
         let cluster =
-            Cluster::new([1; 16], registration.program.clone(), TIMING, ExecutionMode::Eager, 8, shards, keys);
+            Cluster::new([1; 16], registration.program.clone(), timing, ExecutionMode::Eager, 8, shards, keys);
         let world = World { now: HOUR, ..World::default() };
         let mut nodes = Self { cluster: Arc::new(cluster.unwrap()), registration, workers: Default::default(), world };
         (0..=ACTUATOR).for_each(|node_id| nodes.restart_node(node_id));
@@ -178,18 +186,20 @@ impl TestCluster {
 
     /// Returns what the workers allocated.
     pub fn run_periods(&mut self, period_count: i64, faults: &Faults) -> AllocationInfo {
-        measure(|| {
-            for _ in 0..period_count * TIMING.period_ns / POLL_INTERVAL {
-                self.world.now += POLL_INTERVAL;
-                for (node_id, workers) in
-                    (0..).zip(&mut self.workers).filter(|&(node_id, _)| faults.paused != Some(node_id))
-                {
-                    let host =
-                        &mut TestHost { node_id, shard: &self.cluster.shards[0], world: &mut self.world, faults };
-                    workers.iter_mut().for_each(|worker| while worker.poll(host) == Poll::Busy {});
-                }
+        measure(|| self.run_for(period_count * TIMING.period_ns, faults))
+    }
+
+    pub fn run_for(&mut self, duration: Time, faults: &Faults) {
+        for _ in 0..duration / POLL_INTERVAL {
+            self.world.now += POLL_INTERVAL;
+            for (node_id, workers) in
+                (0..).zip(&mut self.workers).filter(|&(node_id, _)| faults.paused != Some(node_id))
+            {
+                let host = &mut TestHost { node_id, shard: &self.cluster.shards[0], world: &mut self.world, faults };
+                let workers = workers.iter_mut().skip((faults.stalled_worker == Some(node_id)).into());
+                workers.for_each(|worker| while worker.poll(host) == Poll::Busy {});
             }
-        })
+        }
     }
 
     /// Discards the records so far. Returns true if one of them `is_match`.
