@@ -35,3 +35,18 @@ virtual machine reports large free blocks to its host, which must then supply ea
 machines, but a fourfold loss on one rules them out as a default.
 
 Mapping ahead gains a fifth, for 70 lines that depend on how glibc grows its heap. Allocating less would gain more.
+
+## Several threads
+
+The shards are independent, so each worker's share is now allocated on a thread of its own. Slowest rejoin of 200 loops in
+alternating runs of 4 s on a busy host, in periods:
+
+| Change | Before | After |
+|---|---|---|
+| Shards on 4 threads | 34, 31, 37 | 29, 30, 28 |
+| And `M_TOP_PAD` of 64 MiB | 44, 38 | 22, 23 |
+| And the workers' buffers on 4 threads | 37, 32, 30 | 21, 17, 17 |
+
+The threads alone gained little, because they waited for each other: glibc extends a thread's heap with one `mprotect` per
+page, under the lock of the address space. With the padding, a new heap is writable at once. On a quiet host the
+result is 14, 19 and 19 periods against 34, 34 and 32. The 315 kB per loop are unchanged.

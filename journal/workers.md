@@ -43,3 +43,5 @@ stays for the former, and because eager execution of a slow step needs it anyway
 
 I expected the runtime to decide the miss rate. So far [the liar's effect on the timers](liar.md) mattered a hundred
 times more. What takeover cannot cover is a stall while the shard's lock is held, which I estimate at a tenth of a worker's time.
+
+Injected stalls later showed that takeover works, and traces that it fired too early: [slow-hosts.md](slow-hosts.md).

@@ -279,7 +279,7 @@ impl Service for ReplicaService {
     type State = ReplicaShard;
 
     /// Shards that need a sensor delay have long visits. A worker that is merely slow is still faster than one with a
-    /// cold cache, whose own lanes would be taken over in turn; see `journal/workers.md`.
+    /// cold cache, whose own lanes would be taken over in turn; see `journal/slow-hosts.md`.
     fn get_lease_duration(timing: Timing) -> Time {
         timing.delay_bound_ns * 5 / 4 + timing.sensor_delay_ns
     }
