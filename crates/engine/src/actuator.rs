@@ -374,7 +374,7 @@ impl Service for ActuatorService {
         for lane_index in 0..self.surplus_links.len() {
             let links = std::mem::take(&mut self.surplus_links[lane_index]);
             if links != 0
-                && !context.pool.lanes[lane_index].is_locked()
+                && !context.pool.lanes[lane_index].is_in_use(now)
                 && self.receive_votes(context, lane_index, links, now, host)
             {
                 self.visit_lane(context, lane_index, now, host);

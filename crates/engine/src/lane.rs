@@ -23,6 +23,11 @@ pub struct Link {
     drop_counts: [AtomicU32; DropReason::ALL.len()],
 }
 
+/// See [`Lane::try_claim_input`].
+pub struct InputClaim {
+    expires_at: Time,
+}
+
 pub struct Lane<State> {
     pub shard: Shard,
     pub links: Vec<Link>,
@@ -70,23 +75,26 @@ impl<State> Lane<State> {
         }
     }
 
-    pub fn is_locked(&self) -> bool {
-        self.state.is_locked()
+    /// True while a worker reads the lane's links or holds its lock.
+    #[inline]
+    pub fn is_in_use(&self, now: Time) -> bool {
+        now < self.claimed_until.load(Relaxed) || self.state.is_locked()
     }
 
-    /// Returns true if the caller may read the links: no other worker has claimed them within the last `timeout`.
+    /// Returns the right to read the links, unless another worker has had it for less than `timeout`.
     ///
     /// All idle workers see a datagram of an unattended lane at once. If each read one link, they would then queue for
     /// the lock, and the first would run timers without the input that the others hold.
     #[inline]
-    pub fn try_claim_input(&self, now: Time, timeout: Time) -> bool {
-        self.claimed_until.fetch_update(Relaxed, Relaxed, |until| (until <= now).then_some(now + timeout)).is_ok()
+    pub fn try_claim_input(&self, now: Time, timeout: Time) -> Option<InputClaim> {
+        let result = self.claimed_until.fetch_update(Relaxed, Relaxed, |until| (until <= now).then_some(now + timeout));
+        result.ok().map(|_| InputClaim { expires_at: now + timeout })
     }
 
-    /// Call once the input has been stored or dropped.
+    /// Call once the input has been stored or dropped. It has no effect if another worker has claimed it since.
     #[inline]
-    pub fn release_input(&self) {
-        self.claimed_until.store(Time::MIN, Relaxed);
+    pub fn release_input(&self, claim: InputClaim) {
+        _ = self.claimed_until.compare_exchange(claim.expires_at, Time::MIN, Relaxed, Relaxed);
     }
 
     /// Returns the state and a clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then
@@ -95,7 +103,7 @@ impl<State> Lane<State> {
     pub fn lock_state(&self, polled_at: Time, host: &mut dyn Host) -> Option<(SpinMutexGuard<'_, State>, Clock)> {
         let mut deadline = None;
         loop {
-            let guard = if self.is_locked() { None } else { self.state.try_lock() };
+            let guard = if self.state.is_locked() { None } else { self.state.try_lock() };
             let clock = host.read_clock();
             if let Some(guard) = guard {
                 // If the process was stopped since `polled_at`, the next poll must still see that gap.

@@ -33,7 +33,7 @@ pub struct Inbox {
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
     pub unfinished_links: LinkSet,
-    /// When a link that is over its budget can be read again.
+    /// When to look again at a link that is over its budget, or at a lane that another worker is using.
     pub throttled_until: Option<Time>,
 }
 

@@ -1,6 +1,7 @@
 //! Start-up work on several threads. Touching a node's memory is most of the time that it takes to rejoin.
 
 use std::panic::resume_unwind;
+use std::thread::Builder;
 
 /// Returns the result of `create` for each of `items`, in order. The caller's thread is one of `thread_count`.
 pub fn map_in_parallel<Item: Sync, Output: Send>(
@@ -12,10 +13,15 @@ pub fn map_in_parallel<Item: Sync, Output: Send>(
     let mut chunks = items.chunks(items.len().div_ceil(thread_count).max(1));
     let first_chunk = chunks.next().unwrap_or_default();
     std::thread::scope(|scope| {
-        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || map_chunk(chunk))).collect();
+        let threads: Vec<_> =
+            chunks.map(|chunk| (chunk, Builder::new().spawn_scoped(scope, move || map_chunk(chunk)))).collect();
         let mut outputs = map_chunk(first_chunk);
-        for thread in threads {
-            outputs.extend(thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        for (chunk, thread) in threads {
+            outputs.extend(match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+                // The node then reports the same error when it starts its workers.
+                Err(_) => map_chunk(chunk),
+            });
         }
         outputs
     })

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 const LEASE_RENEWAL_INTERVAL: Time = 20_000;
-/// How soon to look again at a lane that another worker has locked or claimed.
-pub const LOCK_RETRY_DELAY: Time = 20_000;
+/// How soon to look again at a lane that another worker is using.
+const LOCK_RETRY_DELAY: Time = 20_000;
 
 /// A worker's claim on its usual lanes and on its unfinished work. Every poll renews it. Times are monotonic.
 struct Lease {
@@ -188,7 +188,7 @@ impl<S: Service> ScheduledWorker<S> {
             let (lane, lease_expires_at) = (&pool.lanes[lane_index], pool.get_lease_expiry(lane_index));
             if position >= usual_lanes.len() && now < lease_expires_at {
                 wake_at = wake_at.min(lease_expires_at);
-            } else if lane.is_locked() {
+            } else if lane.is_in_use(now) {
                 context.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
             } else if service.serve_lane(context, lane_index, now, host) {
                 return Ok(());

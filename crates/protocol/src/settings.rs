@@ -21,7 +21,7 @@ pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
 /// `COMMIT`s as a decision guarantees.
 pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
 /// The loop counts between which the default sensor delay rises from 0 to its maximum.
-const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 250];
+const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 200];
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,10 +59,10 @@ impl Timing {
     }
 
     /// Returns whole microseconds for a sensor node with `loop_count` loops. A frame that is sent too late costs a
-    /// recovery ballot; see `journal/slow-hosts.md`. The limit of a fifth leaves the rest of a long period to the step.
+    /// recovery ballot; see `journal/slow-hosts.md`. The step keeps a quarter of the slack, and most of a long period.
     pub fn compute_default_sensor_delay(&self, loop_count: usize) -> Time {
         let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
-        let delay_max_us = self.get_sensor_delay_max().clamp(0, self.period_ns / 5) / 1000;
+        let delay_max_us = (self.get_sensor_delay_max() * 3 / 4).clamp(0, self.period_ns / 5) / 1000;
         delay_max_us * (loop_count.clamp(low, high) - low) as Time / (high - low) as Time * 1000
     }
 

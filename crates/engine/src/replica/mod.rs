@@ -2,6 +2,7 @@
 //! and then sends, signs or executes without the lock.
 
 mod admission;
+mod backlog;
 mod loop_set;
 mod outbox;
 mod output_queue;
@@ -10,10 +11,11 @@ mod signatures;
 mod steps;
 
 use crate::budget::Budget;
-use crate::lane::Lane;
+use crate::lane::{InputClaim, Lane};
 use crate::parallel::map_in_parallel;
-use crate::schedule::{LOCK_RETRY_DELAY, Service, WorkerContext, create_workers};
+use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use backlog::Backlogs;
 pub use loop_set::LoopSet;
 use outbox::Outbox;
 pub(crate) use outbox::VisitEffects;
@@ -22,7 +24,6 @@ use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use steps::StepBatch;
 
 /// Why a worker visits a lane, which decides the work that it takes.
@@ -36,32 +37,8 @@ enum Purpose {
     Background,
 }
 
-/// A lane's less urgent work, published so that idle workers find it without the lock.
-/// Times are monotonic.
-struct Backlog {
-    /// From this time a decided slow step may take any worker that has nothing urgent; [`Time::MAX`] if there is none.
-    slow_step_at: AtomicI64,
-    has_slow_candidate: AtomicBool,
-    /// The tick of the first period that a loop with a quick step has not decided.
-    busy_from: AtomicI64,
-    background_at: AtomicI64,
-}
-
-impl Default for Backlog {
-    fn default() -> Self {
-        let [slow_step_at, busy_from, background_at] = [Time::MAX, 0, 0].map(AtomicI64::new);
-        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at }
-    }
-}
-
-struct Shared {
-    backlogs: Vec<crossbeam_utils::CachePadded<Backlog>>,
-    /// Workers that are executing a slow candidate.
-    speculating_count: AtomicUsize,
-}
-
 struct ReplicaService {
-    shared: Arc<Shared>,
+    backlogs: Arc<Backlogs>,
     outbox: Outbox,
     steps: StepBatch,
     verifier: Verifier,
@@ -69,6 +46,7 @@ struct ReplicaService {
     signed: DatagramBuffer,
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
+    input_claim: Option<InputClaim>,
     is_speculating: bool,
 }
 
@@ -82,8 +60,10 @@ pub fn create_replica_workers<'a>(
     signatures::precompute_peer_keys(&node);
     let mut verifier = Verifier::new(&node.cluster.settings);
     let clock = host.read_clock();
-    let shards: Vec<_> = node.get_shards().collect();
-    let states = map_in_parallel(&shards, node.worker_count, |shard| ReplicaShard::new(&node, shard, clock));
+    // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
+    let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
+    let create_state = |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, clock);
+    let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
             let certificate = load_certificate(loop_id);
@@ -96,19 +76,28 @@ pub fn create_replica_workers<'a>(
         }
         Lane::new(&node, shard, state, || Budget::new(2, period_ns, 16))
     };
-    let lanes: Vec<_> = shards.into_iter().zip(states).map(create_lane).collect();
-    let backlogs = lanes.iter().map(|_| Default::default()).collect();
-    let shared = Arc::new(Shared { backlogs, speculating_count: 0.into() });
+    let lanes: Vec<_> = node.get_shards().zip(states).map(create_lane).collect();
+    let backlogs = Arc::new(Backlogs::new(lanes.len()));
     create_workers(node, lanes, |node| ReplicaService {
-        shared: shared.clone(),
+        backlogs: backlogs.clone(),
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         steps: StepBatch::new(&node.cluster.settings),
         verifier: Verifier::new(&node.cluster.settings),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
+        input_claim: None,
         is_speculating: false,
     })
+}
+
+fn create_initial_states(node: &Node, shard: &Shard) -> Vec<Vec<u8>> {
+    let create_state = |loop_id| {
+        let mut state = vec![0; node.cluster.settings.state_size];
+        node.cluster.program.write_initial_state(loop_id, &mut state);
+        state
+    };
+    shard.loops.clone().map(create_state).collect()
 }
 
 /// What a worker took from the lane to do without the lock.
@@ -125,6 +114,17 @@ enum Task {
 }
 
 impl ReplicaService {
+    fn claim_input(&mut self, node: &Node, lane: &Lane<ReplicaShard>, now: Time) -> bool {
+        self.input_claim = lane.try_claim_input(now, node.cluster.settings.timing.delay_bound_ns);
+        self.input_claim.is_some()
+    }
+
+    fn release_input(&mut self, lane: &Lane<ReplicaShard>) {
+        if let Some(claim) = self.input_claim.take() {
+            lane.release_input(claim);
+        }
+    }
+
     fn visit_lane(
         &mut self,
         context: &mut WorkerContext<ReplicaShard>,
@@ -134,7 +134,7 @@ impl ReplicaService {
     ) {
         self.unfinished_lane = None;
         let result = self.advance_lane(context, lane_index, purpose, host);
-        context.pool.lanes[lane_index].release_input();
+        self.release_input(&context.pool.lanes[lane_index]);
         let Some((task, caused_at)) = result else {
             self.steps.clear();
             return self.verifier.clear();
@@ -211,7 +211,7 @@ impl ReplicaService {
         if purpose == Purpose::Background {
             state.prefetch_next_period(clock);
         }
-        state.publish_status(lane, &self.shared.backlogs[lane_index], clock);
+        state.publish_status(lane, &self.backlogs.lanes[lane_index], clock);
         lane.record_block(block, host);
         Some((task.unwrap_or(Task::None), caused_at))
     }
@@ -220,59 +220,6 @@ impl ReplicaService {
         self.batch.sign_batch(kind, &node.keyring, &mut self.signed);
         host.note_work(Work::Sign);
     }
-
-    /// A slow candidate cannot be interrupted, so a worker must stay free for whatever is decided meanwhile.
-    fn start_speculation(&mut self, worker_count: usize) -> bool {
-        let admit = |count| (count + 1 < worker_count).then_some(count + 1);
-        self.is_speculating = self.shared.speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
-        self.is_speculating
-    }
-
-    fn stop_speculation(&mut self) {
-        if std::mem::take(&mut self.is_speculating) {
-            self.shared.speculating_count.fetch_sub(1, Relaxed);
-        }
-    }
-
-    /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
-    fn find_background_work(
-        &mut self,
-        context: &WorkerContext<ReplicaShard>,
-        now: Time,
-    ) -> Result<(usize, Purpose), Time> {
-        let (pool, assignment) = (&*context.pool, &context.assignment);
-        // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
-        let is_finished =
-            assignment.usual_lanes.iter().all(|&index| now < self.shared.backlogs[index].busy_from.load(Relaxed));
-        let backlogs = self.shared.backlogs.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_locked());
-        let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
-        let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
-        if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
-            return Ok((slow_lane_index, Purpose::SlowStep(Priority::Decided)));
-        }
-        let candidate_lane =
-            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|(index, _)| index);
-        if let Some(lane_index) =
-            candidate_lane.filter(|_| is_finished && self.start_speculation(pool.node.worker_count))
-        {
-            return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
-        }
-        let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !pool.lanes[index].is_locked());
-        match lanes.map(|index| (self.shared.backlogs[index].background_at.load(Relaxed), index)).min() {
-            Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
-            next => Err(next.map_or(slow_step_at, |(background_at, _)| background_at.min(slow_step_at))),
-        }
-    }
-}
-
-/// If another worker has claimed the lane's input, returns false and has this one look again soon.
-fn claim_input(context: &mut WorkerContext<ReplicaShard>, lane_index: usize, now: Time) -> bool {
-    let timeout = context.pool.node.cluster.settings.timing.delay_bound_ns;
-    let has_claim = context.pool.lanes[lane_index].try_claim_input(now, timeout);
-    if !has_claim {
-        context.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
-    }
-    has_claim
 }
 
 impl Service for ReplicaService {
@@ -292,18 +239,23 @@ impl Service for ReplicaService {
         host: &mut dyn Host,
     ) -> bool {
         self.stop_speculation();
-        let lane = &context.pool.lanes[lane_index];
-        let links = host.poll_links(lane.shard.id);
-        let is_due = lane.is_due(now) || self.unfinished_lane.is_some();
-        if (links == 0 && !is_due) || !claim_input(context, lane_index, now) {
+        let WorkerContext { pool, inbox, .. } = context;
+        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
+        let (links, has_results) = (host.poll_links(lane.shard.id), self.unfinished_lane.is_some());
+        let is_due = has_results || lane.is_due(now);
+        if links == 0 && !is_due {
             return false;
         }
-        let lane = &context.pool.lanes[lane_index];
-        let has_work = context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host) || is_due;
+        // Results cannot wait for another worker's claim, because this worker does nothing else meanwhile.
+        if !self.claim_input(node, lane, now) && !has_results {
+            return false;
+        }
+        let links = if self.input_claim.is_some() { links } else { 0 };
+        let has_work = inbox.receive_datagrams(node, lane, links, now, host) || is_due;
         if has_work {
             self.visit_lane(context, lane_index, Purpose::Urgent, host);
         } else {
-            lane.release_input();
+            self.release_input(lane);
         }
         has_work
     }
@@ -319,15 +271,13 @@ impl Service for ReplicaService {
         host: &mut dyn Host,
     ) -> Result<(), Time> {
         let (lane_index, purpose) = self.find_background_work(context, now)?;
-        if !claim_input(context, lane_index, now) {
-            self.stop_speculation();
-            return Err(now + LOCK_RETRY_DELAY);
-        }
-        // Timers may expire during any visit, and the rules require that all pending input is read first.
         let lane = &context.pool.lanes[lane_index];
-        let links = host.poll_links(lane.shard.id);
-        context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
-        self.visit_lane(context, lane_index, purpose, host);
+        if self.claim_input(&context.pool.node, lane, now) {
+            // Timers may expire during any visit, and the rules require that all pending input is read first.
+            let links = host.poll_links(lane.shard.id);
+            context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
+            self.visit_lane(context, lane_index, purpose, host);
+        }
         if self.unfinished_lane.is_none() {
             self.stop_speculation();
         }

@@ -14,6 +14,8 @@ use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
+/// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.
+const SATURATING_LOOP_COUNT: usize = 1000;
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 /// With 1,400 loops, shards of 64 and of 140 both missed more deadlines; see `journal/overload.md`.
@@ -292,6 +294,9 @@ impl ScenarioTable {
             })?;
         let timing = Timing::new(period_ns, delay_bound_ns);
         let sensor_delay_ns = match self.sensor_delay_us {
+            None if self.loop_count >= SATURATING_LOOP_COUNT => {
+                timing.get_sensor_delay_max().min(period_ns / 5) / 1000 * 1000
+            }
             None => timing.compute_default_sensor_delay(self.loop_count),
             Some(delay_us) => {
                 convert_time("sensor_delay_us", delay_us, 0.0..=timing.get_sensor_delay_max() as f64 / 1e3).map_err(

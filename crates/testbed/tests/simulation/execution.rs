@@ -167,8 +167,10 @@ fn two_hundred_inverter_loops_meet_every_deadline_through_the_built_in_faults() 
         "kind = 'restart', node = 'replica2', at_ms = 540.3, disk = 'empty'",
     ];
     let keys = "duration_ms = 660; loop_count = 200; controller = 'inverter'; worker_count = 4";
-    let run = Run::simulate(keys, &faults).expect_no_miss();
-    run.expect_rejoin(1, 61..210);
-    run.expect_rejoin(2, 271..271);
-    assert!(run.report.stale_input_count == 0 && run.report.eager_hit_ratio > 0.99, "{run}");
+    for keys in [keys, &format!("{keys}; sensor_delay_us = 0")] {
+        let run = Run::simulate(keys, &faults).expect_no_miss();
+        run.expect_rejoin(1, 61..210);
+        run.expect_rejoin(2, 271..271);
+        assert!(run.report.stale_input_count == 0 && run.report.eager_hit_ratio > 0.99, "{run}");
+    }
 }

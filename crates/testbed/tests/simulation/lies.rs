@@ -179,7 +179,8 @@ fn forged_certificates_delay_a_recovery_ballot_no_more_than_silence_does() {
         ];
         faults.splice(..0, kind.map(|kind| format!("kind = '{kind}', node = 'replica2'")));
         let simulate_seed = |seed| {
-            let keys = format!("duration_ms = 100; loop_count = 64; shard_count = 1; seed = {seed}");
+            let keys =
+                format!("duration_ms = 100; loop_count = 64; shard_count = 1; sensor_delay_us = 0; seed = {seed}");
             let run = Run::simulate(&keys, &faults).expect_no_miss();
             assert_eq!(run.count_drops("invalid_signature") > 0, kind == Some("false_checkpoint"), "{run}");
             run.report.latency_us.max

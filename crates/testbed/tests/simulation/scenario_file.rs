@@ -12,7 +12,9 @@ fn parse_scenario(text: &str) -> Result<Scenario, String> {
 fn the_default_sensor_delay_follows_the_loop_count() {
     for (text, expected_us) in [
         ("loop_count = 50", 0),
+        ("loop_count = 125", 150),
         ("loop_count = 200", 300),
+        ("loop_count = 999", 300),
         ("loop_count = 2000", 400),
         ("loop_count = 9000", 400),
         ("loop_count = 2000\ndelay_bound_us = 240", 80),

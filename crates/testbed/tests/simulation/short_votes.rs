@@ -54,7 +54,7 @@ fn short_votes_follow_the_first_256_periods_by_default() {
 
 #[test]
 fn a_large_shard_sends_short_votes_from_time_0() {
-    let keys = "duration_ms = 20; loop_count = 128; shard_count = 1; shard_size = 128";
+    let keys = "duration_ms = 20; loop_count = 128; shard_count = 1; shard_size = 128; sensor_delay_us = 0";
     let run = Run::simulate_with_probe(keys, NO_FAULT).expect_no_miss();
     assert_eq!(count_short_votes(&run, 0, 0..10), [10 * 128 * 3; 2]);
 }

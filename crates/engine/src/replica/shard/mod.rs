@@ -3,8 +3,8 @@
 mod input;
 mod tasks;
 
-use super::Backlog;
 use super::admission::Admission;
+use super::backlog::Backlog;
 use super::loop_set::LoopSet;
 use super::outbox::VisitEffects;
 use super::output_queue::OutputQueue;
@@ -64,10 +64,12 @@ pub struct ReplicaShard {
 }
 
 impl ReplicaShard {
-    pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
-        let (settings, program) = (&node.cluster.settings, &node.cluster.program);
+    /// `initial_states` is in loop order.
+    pub fn new(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> Self {
+        let settings = &node.cluster.settings;
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
-        let write_state = |loop_id, state: &mut [u8]| program.write_initial_state(loop_id, state);
+        let write_state =
+            |loop_id, state: &mut [u8]| state.copy_from_slice(&initial_states[(loop_id - shard.loops.start) as usize]);
         let mut replicas =
             Replica::create_for_loops(settings, shard.loops.clone(), index, shard.id.into(), write_state, clock);
         replicas.iter_mut().for_each(|replica| replica.set_short_votes(node.cluster.short_votes));

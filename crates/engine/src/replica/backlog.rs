@@ -1,0 +1,84 @@
+//! The work that is not urgent, and which of it an idle worker takes.
+
+use super::shard::ReplicaShard;
+use super::{Purpose, ReplicaService};
+use crate::schedule::WorkerContext;
+use crossbeam_utils::CachePadded;
+use quorumloop_protocol::Priority;
+use quorumloop_wire::Time;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+
+/// A lane's less urgent work, published so that idle workers find it without the lock.
+/// Times are monotonic.
+pub struct Backlog {
+    /// From this time a decided slow step may take any worker that has nothing urgent; [`Time::MAX`] if there is none.
+    pub slow_step_at: AtomicI64,
+    pub has_slow_candidate: AtomicBool,
+    /// The tick of the first period that a loop with a quick step has not decided.
+    pub busy_from: AtomicI64,
+    pub background_at: AtomicI64,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        let [slow_step_at, busy_from, background_at] = [Time::MAX, 0, 0].map(AtomicI64::new);
+        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at }
+    }
+}
+
+pub struct Backlogs {
+    pub lanes: Vec<CachePadded<Backlog>>,
+    /// Workers that are executing a slow candidate.
+    speculating_count: AtomicUsize,
+}
+
+impl Backlogs {
+    pub fn new(lane_count: usize) -> Self {
+        Self { lanes: (0..lane_count).map(|_| Default::default()).collect(), speculating_count: 0.into() }
+    }
+}
+
+impl ReplicaService {
+    /// A slow candidate cannot be interrupted, so a worker must stay free for whatever is decided meanwhile.
+    fn start_speculation(&mut self, worker_count: usize) -> bool {
+        let admit = |count| (count + 1 < worker_count).then_some(count + 1);
+        self.is_speculating = self.backlogs.speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
+        self.is_speculating
+    }
+
+    pub(super) fn stop_speculation(&mut self) {
+        if std::mem::take(&mut self.is_speculating) {
+            self.backlogs.speculating_count.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
+    pub(super) fn find_background_work(
+        &mut self,
+        context: &WorkerContext<ReplicaShard>,
+        now: Time,
+    ) -> Result<(usize, Purpose), Time> {
+        let (pool, assignment) = (&*context.pool, &context.assignment);
+        // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
+        let is_finished =
+            assignment.usual_lanes.iter().all(|&index| now < self.backlogs.lanes[index].busy_from.load(Relaxed));
+        let backlogs = self.backlogs.lanes.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_in_use(now));
+        let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
+        let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
+        if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
+            return Ok((slow_lane_index, Purpose::SlowStep(Priority::Decided)));
+        }
+        let candidate_lane =
+            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|(index, _)| index);
+        if let Some(lane_index) =
+            candidate_lane.filter(|_| is_finished && self.start_speculation(pool.node.worker_count))
+        {
+            return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
+        }
+        let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !pool.lanes[index].is_in_use(now));
+        match lanes.map(|index| (self.backlogs.lanes[index].background_at.load(Relaxed), index)).min() {
+            Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
+            next => Err(next.map_or(slow_step_at, |(background_at, _)| background_at.min(slow_step_at))),
+        }
+    }
+}
