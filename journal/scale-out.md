@@ -1,7 +1,8 @@
 # Scaling out on separate machines
 
 The aim was 10,000 loops at the shortest period that a tunnelled network holds. `docs/scaling.md` has the machines and the
-results, which are from `952825f`. The search below and the packet counts are from `bf37023`.
+results, which are from `31249c3`; the last section here has their details. The other sections are about version 0.1.0: its
+results are from `952825f`, and the search below and the packet counts from `bf37023`.
 
 ## Finding the period
 
@@ -54,3 +55,76 @@ Placement, reloads, replacement, merging and checking worked unchanged with 32 s
 with "Healthy" while a tenth of the deadlines were missed, because every replica voted. Its last line now totals the recent
 misses. The exit status still ignores them: `--wait-s` would otherwise wait out the cold start's misses for 10 s, and fail
 on any network with an occasional late hop.
+
+## Results of version 0.1.0
+
+The delay bound was an eighth of the period, without a sensor delay. The outages lasted 17 to 35 s, and every miss had a
+late hop as its cause. Merging and checking 3.7 GB took 26 s on 8 vCPUs.
+
+| Round trip, by `preflight` | Median | p99 |
+|---|---|---|
+| Idle | 1.6 to 2.8 ms | 2.9 to 7.9 ms |
+| Under 10,016 loops at 256 ms | 1.5 to 7.4 ms | 14 to 54 ms |
+
+| Period | Deadlines | Missed | Before, during, after the outage | Stale inputs | Rejoin | Violations | Unverified checks |
+|---|---|---|---|---|---|---|---|
+| 192 ms | 4,437,088 | 5,876 (1,324 ppm) | 0, 5,720, 156 | 6,242 (1,407 ppm) | 11 periods | 0 | 121,966 |
+| 256 ms | 3,365,376 | 4,007 (1,191 ppm) | 866, 1,656, 1,485 | 501 (149 ppm) | 7 periods | 0 | 69,586 |
+| **384 ms** | 2,814,496 | **0** | 0, 0, 0 | **0** | 4 periods | 0 | 42,382 |
+
+| Replica hosts | Loops | Loops per core, replicas | With sensor and actuator nodes | Replica's memory | Sockets | Median start-up |
+|---|---|---|---|---|---|---|
+| 4 | 1,252 | 1,382 to 1,415 | 1,100 to 1,120 | 415 to 417 MiB | 103 | 0.32 to 1.05 s |
+| 8 | 2,504 | 1,408 to 1,438 | 1,110 to 1,132 | 415 to 416 MiB | 103 | 0.32 to 0.38 s |
+| 16 | 5,008 | 1,405 to 1,473 | 1,089 to 1,134 | 415 to 417 MiB | 103 | 0.32 to 0.36 s |
+| 32 | 10,016 | 1,454 to 1,491 | 1,115 to 1,145 | 415 to 416 MiB | 103 | 0.33 to 0.41 s |
+
+The best and the worst run differed by 8%, and the tunnel took 0.09 cores per replica host. An actuator node had 43 MiB
+with 4 replica hosts and 54 MiB with 20.
+
+## The repeat at `31249c3`
+
+The same layout on fresh virtual machines, with chrony (offsets within 0.8 ms). The delay bound was a tenth of the period,
+so `init` wrote a sensor delay of 15%. The versions did not alternate, and the machines and these settings differ, so the
+gain over 0.1.0 cannot be attributed to the code alone. Every run is below or in `docs/scaling.md`, and none was repeated.
+
+Sizes, in the order of the runs, over periods 90 to 140 after the start. None of about 500,000 deadlines per run was missed.
+Start-up is the time from the creation of a replica's process to its `is running` line.
+
+| Replica hosts | Loops per core, replicas | With sensor and actuator nodes | Start-up in s, median / slowest |
+|---|---|---|---|
+| 4 | 1,734; 1,678; 1,707 | 1,336; 1,311; 1,334 | 1.28 / 1.55; 0.84 / 1.08; 0.68 / 0.87 |
+| 8 | 1,753; 1,750; 1,722 | 1,340; 1,340; 1,321 | 0.74 / 1.44; 0.80 / 0.97; 0.65 / 0.96 |
+| 16 | 1,817; 1,750; 1,735 | 1,364; 1,332; 1,319 | 0.80 / 1.17; 0.80 / 1.00; 0.60 / 0.80 |
+| 32 | 1,835; 1,843; 1,765 | 1,370; 1,381; 1,338 | 0.75 / 1.05; 0.76 / 1.00; 0.58 / 0.84 |
+
+Start-up took twice as long as that of 0.1.0. It fell with the age of the machines, whatever the size, to medians of 0.36
+to 0.53 s in the later runs, so the machines are the suspect again; that was not confirmed. Logs were copied from all hosts
+during the first window. The hypervisor took 0.03 to 0.10 cores per replica host.
+
+The search, with 32 replica hosts and no fault, over periods 110 to 210:
+
+| Period | Missed | Slots with a recovery ballot | Sent per replica host |
+|---|---|---|---|
+| 192 ms | 0 of 1,001,600 | 0.03% | 58 Mbit/s |
+| 160 ms | 0 of 1,001,366 | 0.05% | 70 Mbit/s |
+| 128 ms | 0 of 995,468 | 0.48% | 90 Mbit/s |
+| 96 ms | 2,868 of 1,001,600 | 2.5% | 132 Mbit/s |
+| 128 ms, periods 110 to 310, with `preflight` on 8 hosts | 0 of 2,003,200 | 0.23% | 81 Mbit/s |
+
+- Short votes do not explain these rows: in the first 256 periods a replica sends readings, at about 1,117 bytes per
+  decision. The share of recovery ballots is what fell, from 8.3% to 0.48% at 128 ms. The sensor delay is the likely cause;
+  no run without it was made.
+- The fault runs were at 128, 192 and 160 ms, in that order. Each machine was destroyed about 200 periods after the start.
+  `replace` ran beforehand on a copy of the configuration, which every host installed and reloaded 22 s after the fault.
+- The 252 misses at 128 ms are one period each of 4 shards at 4 sites. The actuators' counters had them within the 1.3 s
+  before a sample that preceded the request to destroy the machine by 0.1 s. The cause of those late hops was not found.
+- The checker listed 105,993, 65,329 and 36,074 `out_of_range` drops at 128, 160 and 192 ms. At 192 ms about 34,000 were the
+  new replica's. They were not examined further.
+- A mistake: the first merge at 192 ms had two copies of the new replica's recording. `merge` accepted all 97 without a
+  warning, and `check` reported 260,430 unverified checks and 70,267 drops, with the same misses and no violation. The
+  documented row is from a second merge of the same run without the copy.
+- `preflight` at 128 ms failed on 36 of 96 idle nodes, for 63 of 2,720 links; all 96 probed at once. Under load it failed on
+  all 8 replicas, for 126 of 344 links, in a run without a miss. The median link had a median round trip of 2.4 ms idle and
+  2.2 ms under load, and a p99 of 7.0 and 21 ms.
+- Not repeated: the memory and sockets of a replica with 200 or 2,504 loops.
