@@ -239,3 +239,32 @@ upgraded from `75e0dbc` node by node, without a recorded miss. Missed loop perio
 The machine of replica1 lost 13% of its time to its host, and those of the others at most 2%. To test that explanation,
 the second run used the machines that had lost least in the suite, which have 8 vCPUs instead of 4 and lost at most 3.4%.
 The project's checker lacked records for 3,950 checks of the first run and 1,351 of the second.
+
+## Third audit, at `31249c3`
+
+**Method.** Longer leases, the claim on a lane, parallel start-up and the default sensor delay came after the last audit.
+An auditor who wrote none of the code checked the same promises with the same suite and both checkers. The independent one
+still detects its 16 alterations and two liars. **Neither found a violation.** The suite ran on one virtual machine with
+32 vCPUs and a noisy host. The last two columns cover its scenarios within the fault limit, with 300,000 deadlines each.
+
+| Suite, 200 loops | Votes | Certificates | Missed | Longest rejoin |
+|---|---|---|---|---|
+| `simulate`, 2 ms | 34.9 million | 164,504 | 0 in all 38 | 9 periods |
+| `run`, 2 ms, 4 polling workers, one run at a time | 36.8 million | 168,858 | 16,945, or 0.15%; 0 in 25 of 38 | 35 with 2 shards, otherwise 24 |
+| `run`, 20 ms, 2 sleeping workers, three at a time: the 19 with a flood, replay or divergent sensors | 13.6 million | 58,313 | 0 in all 17 | 3 |
+
+Six virtual machines ran 200 loops from this `init` for 1,968 periods **of 80 ms**, with sleeping workers. No period was
+missed through a SIGKILL and a restart without checkpoints, a power loss of 4 s, a partition of 6 s or a pause of 12 s, each
+of one replica. Restarts took 4 periods. A 2-2 partition of 5 s cost 62 periods, and 6 s without power on all four cost 151,
+until a new epoch. That took the records of the decisions behind 200 applications, whose signatures verify. The project's
+checker lacked records for 15,500 checks.
+
+All commands in the table of [verification.md](../docs/verification.md) pass, with unchanged bounds, and so do 2,000 random
+scenarios of 3 loops. Recordings of `75e0dbc` and `3674f1b`, with 8, 200 and 600 loops, give the same `check` output, and
+the same `export` and `replay` for the loops tried. Not run: coverage, a rolling upgrade, and 2 ms on separate machines.
+
+| | Finding |
+|---|---|
+| 10 | At 2 ms, a liar that equivocates, replays and forges cost 9,828 deadlines with shards of 100 loops, and 4,816 with divergent sensors. Four more runs of each, alternating with `3674f1b`, missed 0, 0, 3,673 and 8,798 against 63,880 to 155,308, and 92, 208, 314 and 32,945 against 752 to 21,652. Those of this commit that missed over 314 had lost at least 0.47 CPU-seconds to the host. So both cases have improved on a quiet host, but have little slack |
+| 11 | The report attributes most of those misses to `slow_step`, although the scenarios add no step time. That cause includes the wait for a worker |
+| 12 | The merged recording lists 11,400 misses as `unverified`. By the totals they are 57 of the 62 periods of the 2-2 partition, of which the checker is not told |
