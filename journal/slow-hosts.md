@@ -86,6 +86,14 @@ gained most. Alternating runs of 4 s on a quiet host, missed ppm:
 | 200 loops and a liar | 265, 125, 0 | 0, 0, 0 |
 | 200 loops and a quiet liar | 0, 98, 0 | 500, 0, 0 |
 
+Those were short runs on a quiet host. In runs of 10 and 20 s, 2,000 loops still collapsed whenever the host took 0.5% or
+more. The one-minute matrix of 200 loops went from 66,614 ppm at worst to 100, but it also met a much quieter host, so that
+pair does not measure the changes.
+
+A review then found that the first default left a step no time at all from 250 loops, that a worker with results waited
+for another's claim, and that initial states were created concurrently against the controller's contract. `31249c3` fixed
+these. Left as it is: the sensor's repeat counts from the visit, so after a visit that starts late it can miss the cutoff.
+
 ## Not built
 
 - **Huge pages** changed neither the profile nor the misses.
