@@ -205,6 +205,10 @@ fn a_rotated_recording_stays_within_its_budget_and_replays() {
     assert!(site.run_command("check merged", 0).contains("violations 0"));
     let summary = site.run_command("replay merged --loop 2", 0);
     assert!(summary.contains("bit for bit, 0 differ") && !summary.contains(": 0 steps"), "{summary}");
+
+    let paths = ["data/replica0", "data/copy"].map(|name| site.get_path(name));
+    assert!(Command::new("cp").arg("-r").args(paths).status().unwrap().success());
+    assert!(site.run_command("check data", 2).contains("are copies of one recording"));
 }
 
 #[test]

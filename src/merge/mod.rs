@@ -41,6 +41,19 @@ fn read_configurations(
     Ok((first, alternative_keys))
 }
 
+/// Two copies of a recording would distort the report without any sign of the cause.
+fn check_for_copies(recordings: &[Vec<PathBuf>], sources: &mut [Source]) -> Result<()> {
+    let mut paths = BTreeMap::new();
+    for (segments, source) in recordings.iter().zip(sources) {
+        if let Some(first) = source.peek_entry()
+            && let Some(other) = paths.insert((first.node, first.time), &segments[0])
+        {
+            bail!("{} and {} are copies of one recording: remove one", other.display(), segments[0].display());
+        }
+    }
+    Ok(())
+}
+
 struct Merger<'a> {
     configuration: &'a Configuration,
     writer: RecordingWriter,
@@ -106,6 +119,7 @@ impl Merger<'_> {
 pub fn merge_recordings(recordings: &[Vec<PathBuf>], output_directory: &Path, registry: &Registry) -> Result<()> {
     let (configuration, alternative_keys) = &read_configurations(recordings, registry)?;
     let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
+    check_for_copies(recordings, &mut sources)?;
     let truncated = sources.iter_mut().filter_map(Source::peek_entry).filter(|first| !first.is_creation);
     let truncated: BTreeMap<_, _> = truncated.map(|first| (first.node, first.time)).collect();
     let start_time = truncated.values().copied().max().unwrap_or(0);
