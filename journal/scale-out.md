@@ -123,7 +123,7 @@ The search, with 32 replica hosts and no fault, over periods 110 to 210:
   new replica's. They were not examined further.
 - A mistake: the first merge at 192 ms had two copies of the new replica's recording. `merge` accepted all 97 without a
   warning, and `check` reported 260,430 unverified checks and 70,267 drops, with the same misses and no violation. The
-  documented row is from a second merge of the same run without the copy.
+  documented row is from a second merge of the same run without the copy. `merge` now refuses a copy.
 - `preflight` at 128 ms failed on 36 of 96 idle nodes, for 63 of 2,720 links; all 96 probed at once. Under load it failed on
   all 8 replicas, for 126 of 344 links, in a run without a miss. The median link had a median round trip of 2.4 ms idle and
   2.2 ms under load, and a p99 of 7.0 and 21 ms.

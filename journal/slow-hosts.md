@@ -105,3 +105,12 @@ these. Left as it is: the sensor's repeat counts from the visit, so after a visi
 
 So the quiet liar remains the worst fault. It turns a delay of one replica past the ballot's start into 50 ballots, which
 take long enough to delay the next period.
+
+## The 30-minute run
+
+Before these changes it missed 5,107 ppm, its slowest rejoin took 93 periods, and the host took 2.1% of the CPU time. After
+them it missed 0.3 ppm and rejoined within 21 periods, but on a quiet host. It has not been repeated on a busy one.
+
+In the first run one replica grew from 80.7 to 89.5 MiB. Each worker had its own history for the `replay` fault, which
+filled for another lane at each takeover. With that fault and forced takeovers, the replica grew by 5.0 MiB in 8 s, and by
+0.25 MiB with `withhold` instead. With one history per node it grows by 1.75 MiB, all in the fault's first 2 s.
