@@ -2,6 +2,7 @@
 
 import os
 import queue
+import re
 import struct
 import subprocess
 import sys
@@ -41,6 +42,9 @@ class Cluster:
         host = "127.{}.{}.{}".format(*(os.getpid() | 128 << 16).to_bytes(3, "big"))
         hosts = ["--replicas", ",".join([host] * 4), "--site", f"{host},{host}"]
         self.run_tank("init", "--period-us=50000", "--delay-bound-us=6000", f"--loop-count={loop_count}", *hosts)
+        # The devices must work without the sensor delay that `init` gives a site of over 50 loops.
+        path = self.directory / "quorumloop.toml"
+        path.write_text(re.sub(r"(?m)^sensor_delay_us = .*$", "sensor_delay_us = 0", path.read_text()))
         return [self.start_process(TANK, "replica", f"replica{index}") for index in range(4)]
 
     def start_actuator(self, *command):
