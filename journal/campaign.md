@@ -56,3 +56,18 @@ the period and the delay bound, and still requires that nothing is missed.
 
 The long campaign still failed 1 of 2,500 such scenarios, with 255 loops in one ballot, and the audit saw a liar cause misses
 on one shard of 200 loops at 2 ms. Large shards had [gained nothing](overload.md) either, so the limit is 128 again.
+
+### The longer period hid failures
+
+With the limit at 128 loops, the family is back at 2 ms. It fails on 4 of 2,500 seeds, all with 128 loops: 1758, 1842 and
+2145 miss 2,658, 15 and 1,200 deadlines with a recorded cause, and 403 misses 257 periods in a row, most without one.
+`3674f1b` gives the same result for 403.
+
+In seed 403, two commands reach one replica each, so the observations differ until the commands expire 256 periods later.
+The one worker runs 128 ballots per period and falls behind. Admission then gives each loop one ballot in 8 periods. That
+ballot decides the period observed 7 periods earlier, and the next period needs a ballot again, so no deadline is met although
+the workers are mostly idle. The checker knows nothing of admission, and reports `unexplained`. The same file misses nothing
+with 100 loops, 2 workers, a sensor delay of 300 us or no early votes, presumably because the first miss then does not occur.
+
+Not fixed. Turns of several consecutive periods, for as many loops as the worker can serve, should let those meet their
+deadlines. The same cycle may be why 2,000 loops do not recover from a backlog; that was not tested.

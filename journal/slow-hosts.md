@@ -72,7 +72,7 @@ No change did much by itself, so the second series starts from all of them and o
 | Without F: keep the lease during a speculative step of under Δ | 11,141 | 5,144 | 323 | 22,639 |
 | No takeover at all | 15,271 | 5,994 | 200 | 17,644 |
 
-A, B, C and the later repeat are in `d14b010`; D, E and F showed no gain. C and the repeat follow the sensor delay
+A, B, C and the later repeat are in `d14b010`; D, E and F showed no gain, and the later repeat was not measured by itself. C and the repeat follow the sensor delay
 instead of being doubled, so without one a takeover is as early as before. The last row shows that takeover does not help
 against slowness. It stays for real stalls.
 

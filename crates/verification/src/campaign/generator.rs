@@ -8,9 +8,6 @@ use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
-/// The promises assume that a shard's work fits its hops and the rest of the period, so a large shard gets 4 times the
-/// period and delay bound. `journal/campaign.md` has the misses without that.
-const LARGE_SHARD_PERIOD_US: i64 = 4 * PERIOD_US;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
 const RECOVERY_PERIODS: Period = 250;
@@ -54,7 +51,6 @@ struct Generator {
     random: Random,
     loop_count: usize,
     worker_count: usize,
-    period_us: i64,
     sensor_delay_us: i64,
     faults: Vec<String>,
     loads: Vec<String>,
@@ -104,7 +100,6 @@ impl Generator {
             random,
             loop_count,
             worker_count,
-            period_us: if family == Family::LargeShard { LARGE_SHARD_PERIOD_US } else { PERIOD_US },
             sensor_delay_us: 0,
             faults: Vec::new(),
             loads: Vec::new(),
@@ -130,14 +125,14 @@ impl Generator {
 
     /// Starts at any phase of one of `starts`. The durations lie around the protocol's timeouts.
     fn draw_interval_us(&mut self, starts: Range<Period>) -> Range<i64> {
-        let start_us = self.random.draw_number(starts.start * self.period_us..=starts.end * self.period_us - 1);
+        let start_us = self.random.draw_number(starts.start * PERIOD_US..=starts.end * PERIOD_US - 1);
         let period_count = self.random.draw_item(&[1, 4, 20, 40, 80, 160]);
-        start_us..start_us + self.random.draw_number(period_count * self.period_us / 3..=period_count * self.period_us)
+        start_us..start_us + self.random.draw_number(period_count * PERIOD_US / 3..=period_count * PERIOD_US)
     }
 
     fn format_times(&mut self, interval_us: Range<i64>) -> String {
-        self.end_period = self.end_period.max(interval_us.end / self.period_us + 1);
-        let start_us = self.lead_periods * self.period_us + interval_us.start;
+        self.end_period = self.end_period.max(interval_us.end / PERIOD_US + 1);
+        let start_us = self.lead_periods * PERIOD_US + interval_us.start;
         let [at_ms, duration_ms] = [start_us, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
         format!("at_ms = {at_ms}, duration_ms = {duration_ms}")
     }
@@ -265,9 +260,9 @@ impl Generator {
         let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
         let keys = [
             ("seed", seed.to_string()),
-            ("duration_ms", (period_count * self.period_us / 1000).to_string()),
-            ("period_us", self.period_us.to_string()),
-            ("delay_bound_us", (self.period_us / 10).to_string()),
+            ("duration_ms", (period_count * PERIOD_US / 1000).to_string()),
+            ("period_us", PERIOD_US.to_string()),
+            ("delay_bound_us", (PERIOD_US / 10).to_string()),
             ("loop_count", self.loop_count.to_string()),
             ("worker_count", self.worker_count.to_string()),
             ("sensor_delay_us", self.sensor_delay_us.to_string()),
