@@ -162,7 +162,7 @@ impl ActuatorService {
         if is_witness_period(node, clock) {
             self.record_surplus_votes(lane, inbox, block);
         }
-        let visit = &mut Visit { clock, latest_clock: clock, block, host };
+        let visit = &mut Visit { lane, clock, latest_clock: clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
             if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
@@ -291,6 +291,7 @@ impl ActuatorService {
         self.setpoint_bytes.clear();
         encode_floats(held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
+        visit.update_block_time();
         visit.block.push_record(&Record::Missed { loop_id, first_period, period_count, setpoints });
     }
 
@@ -312,10 +313,22 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
 
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
+    lane: &'a Lane<Vec<Loop>>,
     clock: Clock,
     latest_clock: Clock,
     block: &'a mut BlockWriter,
     host: &'a mut dyn Host,
+}
+
+impl Visit<'_> {
+    /// Gives the following records the time of the latest clock reading.
+    fn update_block_time(&mut self) {
+        if self.clock != self.latest_clock {
+            self.lane.record_block(self.block, self.host);
+            self.clock = self.latest_clock;
+            self.block.start_block(self.clock);
+        }
+    }
 }
 
 /// Stores the votes of a verified batch.

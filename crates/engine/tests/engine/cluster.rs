@@ -25,6 +25,8 @@ pub struct Faults {
     pub stalled_worker: Option<NodeId>,
     /// Ends this node's poll just before it reads a link.
     pub panics_on_receive: Option<NodeId>,
+    /// How long the actuator takes to store a datagram of votes.
+    pub actuator_delay: Time,
     pub corrupted: Option<NodeId>,
     pub failing: Option<NodeId>,
     pub clock_ahead: Option<NodeId>,
@@ -38,6 +40,7 @@ impl Default for Faults {
             paused: None,
             stalled_worker: None,
             panics_on_receive: None,
+            actuator_delay: 0,
             corrupted: None,
             failing: None,
             clock_ahead: None,
@@ -106,6 +109,12 @@ impl Host for TestHost<'_> {
 
     fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
         true
+    }
+
+    fn note_work(&mut self, work: Work) {
+        if self.node_id == ACTUATOR && matches!(work, Work::Messages(_)) {
+            self.world.now += self.faults.actuator_delay;
+        }
     }
 
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
@@ -200,6 +209,10 @@ impl TestCluster {
                 workers.for_each(|worker| while worker.poll(host) == Poll::Busy {});
             }
         }
+    }
+
+    pub fn get_blocks(&self) -> impl Iterator<Item = Block<'_>> {
+        self.world.blocks.iter().map(|bytes| Block::parse(bytes).unwrap())
     }
 
     /// Discards the records so far. Returns true if one of them `is_match`.

@@ -1,3 +1,4 @@
+mod actuator;
 mod allocation;
 mod cluster;
 mod takeover;
