@@ -120,9 +120,11 @@ pub fn catch_interrupts() -> Result<Arc<AtomicBool>> {
     Ok(is_interrupted)
 }
 
-fn print_report(report: &Report, directory: &Path) -> ExitCode {
+/// `output_directory` is where the report was written, if it was.
+fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCode {
+    let location = output_directory.map(|directory| format!("\nReport and recording: {}", directory.display()));
     // The exit status must stand even if the reader of the summary has gone.
-    _ = writeln!(std::io::stdout(), "{}\nReport and recording: {}", report.to_string().trim_end(), directory.display());
+    _ = writeln!(std::io::stdout(), "{}{}", report.to_string().trim_end(), location.unwrap_or_default());
     ExitCode::from(u8::from(report.violation_count > 0))
 }
 
@@ -148,7 +150,7 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
     let result = run_scenario(&scenario, registry, plan, &directory, &is_interrupted, move |status| {
         display.show_status(status)
     })?;
-    Ok(print_report(&result.report, &directory))
+    Ok(print_report(&result.report, Some(&directory)))
 }
 
 pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Result<ExitCode> {
@@ -156,13 +158,13 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
     let directory = arguments.output.create_directory()?;
     let mut monitor = Monitor::new(&simulator.setup, Some(&directory), count_cores())?;
     simulator.run_in_parallel(count_cores(), |entry| monitor.push_entry(entry))?;
-    Ok(print_report(&monitor.finish()?, &directory))
+    Ok(print_report(&monitor.finish()?, Some(&directory)))
 }
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
     let registry = &arguments.library.select_registry(registry)?;
     let report = with_recording(&arguments.directory, registry, |directory| check_directory(directory, registry))?;
-    Ok(print_report(&report, &arguments.directory))
+    Ok(print_report(&report, None))
 }
 
 pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {

@@ -287,6 +287,8 @@ impl fmt::Display for Report {
             self;
         let Latency { p50, p99, p999, max, .. } = self.latency_us;
         let sensor_delay = (self.sensor_delay_us > 0.0).then(|| format!("sensor delay {} us", self.sensor_delay_us));
+        let cores = (self.cpu_core_count > 0.0).then(|| format!("{cpu_core_count:.1} cores"));
+        let memory = (self.memory_mib_max > 0.0).then(|| format!("at most {memory_mib_max:.0} MiB per node"));
         let lines = [
             (
                 "missed",
@@ -315,7 +317,7 @@ impl fmt::Display for Report {
                 ),
             ),
             ("dropped", format_counts(&self.dropped)),
-            ("resources", format!("{cpu_core_count:.1} cores, at most {memory_mib_max:.0} MiB per node")),
+            ("resources", Vec::from_iter(cores.into_iter().chain(memory)).join(", ")),
         ];
         let warnings = self.get_warnings().into_iter().map(|text| ("warning", text));
         for (label, text) in lines.into_iter().chain(warnings).filter(|(_, text)| !text.is_empty()) {
