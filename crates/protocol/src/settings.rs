@@ -62,8 +62,13 @@ impl Timing {
     /// recovery ballot; see `journal/slow-hosts.md`. The step keeps a quarter of the slack, and most of a long period.
     pub fn compute_default_sensor_delay(&self, loop_count: usize) -> Time {
         let [low, high] = SENSOR_DELAY_LOOP_COUNTS;
-        let delay_max_us = (self.get_sensor_delay_max() * 3 / 4).clamp(0, self.period_ns / 5) / 1000;
+        let delay_max_us = self.limit_default_sensor_delay(self.get_sensor_delay_max() * 3 / 4) / 1000;
         delay_max_us * (loop_count.clamp(low, high) - low) as Time / (high - low) as Time * 1000
+    }
+
+    /// Rounds `delay` down to whole microseconds, and to a fifth of the period.
+    pub fn limit_default_sensor_delay(&self, delay: Time) -> Time {
+        delay.clamp(0, self.period_ns / 5) / 1000 * 1000
     }
 
     #[inline]

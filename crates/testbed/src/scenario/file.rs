@@ -295,7 +295,7 @@ impl ScenarioTable {
         let timing = Timing::new(period_ns, delay_bound_ns);
         let sensor_delay_ns = match self.sensor_delay_us {
             None if self.loop_count >= SATURATING_LOOP_COUNT => {
-                timing.get_sensor_delay_max().min(period_ns / 5) / 1000 * 1000
+                timing.limit_default_sensor_delay(timing.get_sensor_delay_max())
             }
             None => timing.compute_default_sensor_delay(self.loop_count),
             Some(delay_us) => {
