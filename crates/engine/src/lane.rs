@@ -16,6 +16,8 @@ pub struct Link {
     pub role: Role,
     /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer.
     pub receive_budget: Budget,
+    /// The link is not read before this monotonic time, whatever its budget.
+    pub paused_until: AtomicI64,
     /// In signature verifications.
     pub verify_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
@@ -58,6 +60,7 @@ impl<State> Lane<State> {
             peer,
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
+            paused_until: AtomicI64::new(Time::MIN),
             verify_budget: create_verify_budget(),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),

@@ -63,6 +63,10 @@ impl Inbox {
         datagrams.map(|(link_index, kind, range)| Datagram { link_index, kind, payload: &self.bytes[range] })
     }
 
+    pub fn get_link_datagrams(&self, link_index: usize) -> impl Iterator<Item = Datagram<'_>> {
+        self.get_datagrams().filter(move |datagram| datagram.link_index == link_index)
+    }
+
     /// Replaces the contents with datagrams from `links`. Returns true if anything was read, even if it was dropped.
     #[inline]
     pub fn receive_datagrams<State>(
@@ -78,7 +82,7 @@ impl Inbox {
         let is_backlog = now - lane.visited_at.load(Relaxed) > SLOT_WINDOW * node.cluster.settings.timing.period_ns;
         let mut read_links: LinkSet = 0;
         for (link_index, link) in select_links(lane, links) {
-            let ready_at = link.receive_budget.get_ready_time();
+            let ready_at = link.receive_budget.get_ready_time().max(link.paused_until.load(Relaxed));
             if is_backlog {
                 self.discard_backlog(lane, link, host);
             } else if now < ready_at {

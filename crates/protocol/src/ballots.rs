@@ -3,7 +3,7 @@
 
 use crate::votes::count_votes;
 use crate::{Context, Slot, Timing};
-use quorumloop_wire::{Ballot, Period, QUORUM_SIZE, ReplicaSet, Time};
+use quorumloop_wire::{Ballot, Body, Period, QUORUM_SIZE, ReplicaSet, Time};
 
 /// Ballot `b` is due this many hops after `T(b)`: the time that ballot 0 needs.
 const START_HOP_COUNT: i64 = 3;
@@ -18,14 +18,26 @@ pub fn find_ballot_timer(timing: Timing, period: Period, now: Time) -> Option<Ti
     (0..=2).map(|round| timing.get_hop_time(period, START_HOP_COUNT + round)).find(|&time| time > now)
 }
 
+/// Returns the time by which the peers' messages of the same round are due, if `body` is one of a recovery ballot.
+pub fn find_round_end(timing: Timing, body: &Body) -> Option<Time> {
+    let (ballot, round) = match *body {
+        Body::Status(ballot, _) => (ballot, 1),
+        Body::Relay { ballot, .. } => (ballot, 2),
+        Body::Prepare(ballot @ 1.., _) => (ballot, 3),
+        _ => return None,
+    };
+    Some(timing.get_hop_time(ballot, START_HOP_COUNT + round))
+}
+
 impl Slot {
     fn is_long_ballot(&self, ballot: Ballot) -> bool {
         ballot % LONG_BALLOT_INTERVAL == 0 && ballot >= self.previous_period + LONG_BALLOT_INTERVAL
     }
 
-    /// The ballot that this replica should be in. A stalled slot that may not retry stays in its last one.
+    /// The ballot that this replica should be in. A slot that may not retry stays in its last one, once its earliest
+    /// period has passed. Otherwise a turn would decide only an old period, and no deadline would ever be met.
     pub(crate) fn get_running_ballot(&self, context: &Context) -> Ballot {
-        if !context.may_retry && self.previous_period + 1 < context.period {
+        if !context.may_retry && self.earliest_period < context.period {
             return self.get_ballot();
         }
         let has_started = self.get_ballot() >= context.period || self.is_current_ballot_due(context);

@@ -22,3 +22,12 @@ fn every_family_passes_its_first_seeds() {
         assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}");
     }
 }
+
+/// In each, a liar that leaves no proof meets recovery ballots on 128 loops. See `journal/wasted-work.md`.
+#[test]
+fn the_most_loaded_large_shards_miss_nothing() {
+    for seed in [403, 1758, 1842, 2145, 3647, 4678] {
+        let summary = run_cases(Family::LargeShard, seed..seed + 1, 1);
+        assert_eq!((summary.case_count, summary.failures.get(&seed)), (1, None), "seed={seed}");
+    }
+}

@@ -3,7 +3,9 @@
 
 mod admission;
 mod backlog;
+mod fairness;
 mod loop_set;
+mod loss_detection;
 mod outbox;
 mod output_queue;
 mod shard;
@@ -247,10 +249,11 @@ impl Service for ReplicaService {
             return false;
         }
         // Results cannot wait for another worker's claim, because this worker does nothing else meanwhile.
-        if !self.claim_input(node, lane, now) && !has_results {
-            return false;
-        }
-        let links = if self.input_claim.is_some() { links } else { 0 };
+        let links = match self.claim_input(node, lane, now) {
+            true => links,
+            false if has_results => 0,
+            false => return false,
+        };
         let has_work = inbox.receive_datagrams(node, lane, links, now, host) || is_due;
         if has_work {
             self.visit_lane(context, lane_index, Purpose::Urgent, host);

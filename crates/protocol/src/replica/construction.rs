@@ -91,6 +91,7 @@ impl Replica {
                 was_observation_discarded: false,
                 sends_short_votes: false,
                 may_retry: true,
+                may_fetch_early: true,
                 origin: Default::default(),
                 has_rejoined: false,
                 alarm_at: 0,

@@ -76,6 +76,8 @@ impl Replica {
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
+            // A reply that came too late must not end the fast path. If the slot becomes contested, `DECIDED` follows.
+            Body::Logged(_) if position == self.window.head && !self.window.is_contested(message.slot) => return Ok(()),
             // The local value may be gone by the time that the slot opens.
             Body::ShortObservation(short_value) => {
                 if let Some(&value) = self.local_frames.expand_value(short_value) {

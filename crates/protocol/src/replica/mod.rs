@@ -79,6 +79,8 @@ pub struct Replica {
     sends_short_votes: bool,
     /// See [`Self::set_retries_allowed`].
     may_retry: bool,
+    /// See [`Self::set_early_fetch_allowed`].
+    may_fetch_early: bool,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
     has_rejoined: bool,
@@ -98,16 +100,25 @@ impl Replica {
         self.sends_short_votes = sends_short_votes;
     }
 
-    /// Without `may_retry`, a loop that has missed a period sends no `FETCH` and starts no ballot, so its last ballot
-    /// goes on. An overloaded caller lets its loops take turns in this way. A change takes effect by the next tick.
+    /// Without `may_retry`, a loop that has missed a period sends no `FETCH`, and a slot starts no ballot after its
+    /// earliest period. An overloaded caller lets its loops take turns in this way. A change takes effect by the next
+    /// tick.
     #[inline]
     pub fn set_retries_allowed(&mut self, may_retry: bool) {
         self.may_retry = may_retry;
     }
 
+    /// Without `may_fetch_early`, a loop sends no `FETCH` until it has missed a period. A change takes effect with the
+    /// next [`Self::apply_rules`].
+    #[inline]
+    pub fn set_early_fetch_allowed(&mut self, may_fetch_early: bool) {
+        self.may_fetch_early = may_fetch_early;
+    }
+
     #[inline]
     fn may_fetch(&self) -> bool {
-        !self.is_unreplicated() && (self.may_retry || self.window.head_period + 1 >= self.period)
+        let has_missed_period = self.window.head_period + 1 < self.period;
+        !self.is_unreplicated() && if has_missed_period { self.may_retry } else { self.may_fetch_early }
     }
 
     /// The last decided slot and its period.

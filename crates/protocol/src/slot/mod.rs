@@ -20,7 +20,8 @@ use quorumloop_wire::{Ballot, Period, REPLICA_COUNT, ReplicaSet, Value};
 pub struct Slot {
     /// The period of the slot before this one. Meaningful once the slot is open.
     pub(crate) previous_period: Period,
-    earliest_period: Period,
+    /// The first period that this replica may observe.
+    pub(crate) earliest_period: Period,
     /// Attached on first use, because it is large and rarely needed.
     pub(crate) recovery: Option<Box<Recovery>>,
     pub(crate) is_contested: bool,

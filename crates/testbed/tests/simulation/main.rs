@@ -9,6 +9,7 @@ mod overload;
 mod plan;
 mod random_faults;
 mod rejoin;
+mod retransmission;
 mod scenario_file;
 mod short_votes;
 mod storage;

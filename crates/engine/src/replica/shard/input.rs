@@ -9,7 +9,7 @@ use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use arrayvec::ArrayVec;
 use quorumloop_protocol::{Clock, FRAME_PERIODS, Replica};
-use quorumloop_wire::{Digest, Kind, Message, Reader, Sample};
+use quorumloop_wire::{Digest, Kind, Message, REPLICA_COUNT, Reader, Sample};
 
 /// Visits in a row that may only store input, while a backlog is read.
 const DEFERRAL_COUNT_MAX: u32 = 64;
@@ -74,18 +74,30 @@ impl ReplicaShard {
         effects: &mut VisitEffects,
         host: &mut dyn Host,
     ) {
+        self.store_sensor_datagrams(lane, inbox, clock, effects, host);
+        self.store_peer_datagrams(lane, inbox, clock, effects, host);
+        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
+        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
+        self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
+    }
+
+    fn store_sensor_datagrams(
+        &mut self,
+        lane: &Lane<Self>,
+        inbox: &Inbox,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        host: &mut dyn Host,
+    ) {
         let mut frames = ArrayVec::<_, FRAME_GROUP_SIZE>::new();
         let first_period = self.timing.get_period(clock.now) + 1 - FRAME_PERIODS;
-        let mut datagrams = inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints).peekable();
-        while let Some(datagram) = datagrams.next() {
-            let link = &lane.links[datagram.link_index];
-            let message_count = match (datagram.kind, link.role) {
-                (Kind::Messages, Role::Replica(sender)) => read_payload(lane, link, datagram.payload, |reader| {
-                    self.store_next_message(lane, sender, reader, clock, effects)
-                }),
-                (Kind::Frames, Role::Sensor) => read_payload(lane, link, datagram.payload, |reader| {
+        for (link_index, link) in
+            lane.links.iter().enumerate().filter(|(_, link)| !matches!(link.role, Role::Replica(_)))
+        {
+            for datagram in inbox.get_link_datagrams(link_index).filter(|datagram| datagram.kind != Kind::Checkpoints) {
+                let frame_count = read_payload(lane, link, datagram.payload, |reader| {
                     let frame = Sample::decode(reader)?;
-                    if lane.shard.sources.get(frame.source) != Some(&link.peer) {
+                    if datagram.kind != Kind::Frames || lane.shard.sources.get(frame.source) != Some(&link.peer) {
                         return Err(DropReason::Malformed);
                     }
                     // Most of a backlog is too old, and not worth hashing.
@@ -97,17 +109,55 @@ impl ReplicaShard {
                         self.store_frames(lane, link, &mut frames, clock, effects);
                     }
                     Ok(())
-                }),
-                _ => read_payload(lane, link, datagram.payload, |_| Err(DropReason::Malformed)),
-            };
-            if !frames.is_empty() && datagrams.peek().is_none_or(|next| next.link_index != datagram.link_index) {
+                });
+                host.note_work(Work::Messages(frame_count));
+            }
+            if !frames.is_empty() {
                 self.store_frames(lane, link, &mut frames, clock, effects);
             }
-            host.note_work(Work::Messages(message_count));
         }
-        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
-        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
-        self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
+    }
+
+    /// Always takes the next datagram from the peer with the fewest messages, so that only an excess is left.
+    fn store_peer_datagrams(
+        &mut self,
+        lane: &Lane<Self>,
+        inbox: &Inbox,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        host: &mut dyn Host,
+    ) {
+        let period = self.timing.get_period(clock.now);
+        self.message_counts.set_period(period);
+        let mut queues = ArrayVec::<_, REPLICA_COUNT>::new();
+        for (link_index, link) in lane.links.iter().enumerate() {
+            if let Role::Replica(peer) = link.role {
+                let datagrams =
+                    inbox.get_link_datagrams(link_index).filter(|datagram| datagram.kind != Kind::Checkpoints);
+                queues.push((peer, link, datagrams));
+            }
+        }
+        while let Some(index) = (0..queues.len()).min_by_key(|&index| self.message_counts.get_count(queues[index].0)) {
+            let (peer, link, ref mut datagrams) = queues[index];
+            let Some(datagram) = datagrams.next() else {
+                _ = queues.remove(index);
+                continue;
+            };
+            // The backlog of a stalled loop can arrive unevenly.
+            if self.message_counts.is_excessive(peer)
+                && self.decided_periods.iter().all(|&decided| decided + 1 >= period)
+            {
+                lane.count_drops(link, DropReason::OverBudget, 1);
+            } else if datagram.kind != Kind::Messages {
+                lane.count_drops(link, DropReason::Malformed, 1);
+            } else {
+                let message_count = read_payload(lane, link, datagram.payload, |reader| {
+                    self.store_next_message(lane, peer, reader, clock, effects)
+                });
+                self.message_counts.add_messages(peer, message_count);
+                host.note_work(Work::Messages(message_count));
+            }
+        }
     }
 
     #[inline(always)]

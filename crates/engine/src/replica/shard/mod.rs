@@ -5,7 +5,9 @@ mod tasks;
 
 use super::admission::Admission;
 use super::backlog::Backlog;
+use super::fairness::MessageCounts;
 use super::loop_set::LoopSet;
+use super::loss_detection::find_queued_loops;
 use super::outbox::VisitEffects;
 use super::output_queue::OutputQueue;
 use super::steps::StepEstimate;
@@ -13,7 +15,7 @@ use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
 use crate::lane::{Lane, get_datagram_rate};
-use crate::{Host, Node, Shard};
+use crate::{Host, Node, Role, Shard};
 use quorumloop_protocol::{Clock, Priority, Replica, Timing};
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,6 +44,7 @@ pub struct ReplicaShard {
     estimates: Vec<StepEstimate>,
     slow_step_loops: LoopSet,
     admission: Admission,
+    message_counts: MessageCounts,
     /// What `pending` holds of each loop's waiting step.
     step_priorities: Vec<Option<Priority>>,
     /// The period of each loop's last decided slot.
@@ -82,6 +85,7 @@ impl ReplicaShard {
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_step_loops: LoopSet::EMPTY,
             admission: Admission::new(node),
+            message_counts: MessageCounts::new(shard.loops.len()),
             step_priorities: vec![None; shard.loops.len()],
             decided_periods: vec![0; shard.loops.len()],
             wake_times: vec![clock.monotonic; shard.loops.len()],
@@ -118,12 +122,15 @@ impl ReplicaShard {
         }
         self.outputs.start_visit(clock.monotonic);
         self.early_outputs.start_visit(clock.monotonic);
-        let may_retry = self.admission.create_retry_filter(self.timing.get_period(clock.now));
+        let period = self.timing.get_period(clock.now);
+        let may_retry = self.admission.create_retry_filter(period);
+        let queued_loops = find_queued_loops(&self.decided_periods, period);
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
             replica.set_clock(clock, effects);
             replica.set_retries_allowed(may_retry(self.first_loop_id + index as LoopId));
+            replica.set_early_fetch_allowed(!queued_loops.contains(&index));
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
@@ -138,6 +145,7 @@ impl ReplicaShard {
             }
             self.update_pending_step(index);
         }
+        self.wake_overtaken_loops(queued_loops.start, period, clock);
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
         self.outputs.loops |= effects.outputs;
         if !effects.outputs.is_empty() && self.replicas.len() >= PREFETCH_SHARD_SIZE_MIN {
@@ -146,6 +154,15 @@ impl ReplicaShard {
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
+        }
+    }
+
+    /// Lets the loops from `first_index` that no longer wait for a later one set their `FETCH` timer.
+    fn wake_overtaken_loops(&mut self, first_index: usize, period: Period, clock: Clock) {
+        for index in first_index..find_queued_loops(&self.decided_periods, period).start {
+            if self.decided_periods[index] + 1 == period {
+                self.wake_times[index] = clock.monotonic;
+            }
         }
     }
 
@@ -172,6 +189,15 @@ impl ReplicaShard {
         pending.alternative_steps.set_member(index, priority == Some(Priority::Alternative));
     }
 
+    /// While the shard `is_busy` with the current period, a peer that is far ahead of the others waits for them.
+    fn pause_excessive_link(&self, lane: &Lane<Self>, is_busy: bool, clock: Clock) {
+        let next_tick = self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset();
+        for link in &lane.links {
+            let is_excessive = matches!(link.role, Role::Replica(peer) if self.message_counts.is_excessive(peer));
+            link.paused_until.store(if is_busy && is_excessive { next_tick } else { Time::MIN }, Relaxed);
+        }
+    }
+
     /// Tells the other workers when this lane has which work.
     pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
         let is_ready = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
@@ -187,7 +213,9 @@ impl ReplicaShard {
         let quick_periods =
             self.decided_periods.iter().enumerate().filter(|(index, _)| !self.slow_step_loops.contains(*index));
         let decided_period = quick_periods.map(|(_, &period)| period).min().unwrap_or(Period::MAX - 1);
-        backlog.busy_from.store(self.timing.get_tick(decided_period + 1) - clock.get_offset(), Relaxed);
+        let busy_from = self.timing.get_tick(decided_period + 1) - clock.get_offset();
+        backlog.busy_from.store(busy_from, Relaxed);
+        self.pause_excessive_link(lane, is_ready || clock.monotonic >= busy_from, clock);
         let is_ready = self.has_waiting_step(false, Priority::Alternative)
             || pending.certificates.iter().any(|loops| !loops.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };

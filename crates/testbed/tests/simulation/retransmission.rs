@@ -1,0 +1,27 @@
+//! A shard asks within the period for votes that were lost, but not for those that are merely late.
+
+use crate::fixture::*;
+use quorumloop_wire::Body;
+use std::collections::BTreeSet;
+
+/// With one replica down, `link_keys` affect the votes that replica 1 sends in one period. Returns the loops for
+/// which replica 0 sent a `FETCH`.
+fn find_fetching_loops(link_keys: &str) -> Vec<u32> {
+    let link = format!("kind = 'link', from = ['replica1'], to = ['replica0', 'replica2'], at_ms = 20, {link_keys}");
+    let keys = "duration_ms = 40; loop_count = 40; shard_count = 1";
+    let run = Run::simulate_with_probe(keys, &["kind = 'crash', node = 'replica3'", &link]).expect_no_miss();
+    let fetches = run
+        .get_messages(0)
+        .filter(|(delivery, message)| delivery.arrived_at > 0 && matches!(message.body, Body::Fetch(_)));
+    Vec::from_iter(fetches.map(|(_, message)| message.loop_id).collect::<BTreeSet<_>>())
+}
+
+#[test]
+fn only_the_last_loops_ask_for_late_votes() {
+    assert_eq!(find_fetching_loops("duration_ms = 1, delay_us = 600"), [36, 37, 38, 39]);
+}
+
+#[test]
+fn every_loop_recovers_a_lost_burst_within_its_period() {
+    assert_eq!(find_fetching_loops("duration_ms = 0.3, loss = 1"), Vec::from_iter(0..40));
+}
