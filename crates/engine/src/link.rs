@@ -33,7 +33,7 @@ pub struct Inbox {
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
     pub unfinished_links: LinkSet,
-    /// When to look again at a link that is over its budget, or at a lane that another worker is using.
+    /// When to look again at a link that is paused or over its budget, or at a lane that another worker is using.
     pub throttled_until: Option<Time>,
 }
 
@@ -61,10 +61,6 @@ impl Inbox {
     pub fn get_datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
         let datagrams = self.datagrams.iter().cloned();
         datagrams.map(|(link_index, kind, range)| Datagram { link_index, kind, payload: &self.bytes[range] })
-    }
-
-    pub fn get_link_datagrams(&self, link_index: usize) -> impl Iterator<Item = Datagram<'_>> {
-        self.get_datagrams().filter(move |datagram| datagram.link_index == link_index)
     }
 
     /// Replaces the contents with datagrams from `links`. Returns true if anything was read, even if it was dropped.

@@ -3,7 +3,7 @@
 
 use crate::votes::count_votes;
 use crate::{Context, Slot, Timing};
-use quorumloop_wire::{Ballot, Body, Period, QUORUM_SIZE, ReplicaSet, Time};
+use quorumloop_wire::{Ballot, Period, QUORUM_SIZE, ReplicaSet, Time};
 
 /// Ballot `b` is due this many hops after `T(b)`: the time that ballot 0 needs.
 const START_HOP_COUNT: i64 = 3;
@@ -16,17 +16,6 @@ const LONG_TIMEOUT_PERIODS: Period = 5;
 /// out whole periods after it is due, so it needs no other time.
 pub fn find_ballot_timer(timing: Timing, period: Period, now: Time) -> Option<Time> {
     (0..=2).map(|round| timing.get_hop_time(period, START_HOP_COUNT + round)).find(|&time| time > now)
-}
-
-/// Returns the time by which the peers' messages of the same round are due, if `body` is one of a recovery ballot.
-pub fn find_round_end(timing: Timing, body: &Body) -> Option<Time> {
-    let (ballot, round) = match *body {
-        Body::Status(ballot, _) => (ballot, 1),
-        Body::Relay { ballot, .. } => (ballot, 2),
-        Body::Prepare(ballot @ 1.., _) => (ballot, 3),
-        _ => return None,
-    };
-    Some(timing.get_hop_time(ballot, START_HOP_COUNT + round))
 }
 
 impl Slot {

@@ -51,12 +51,6 @@ impl Retransmission {
         self.fetch_at = self.fetch_at.max(clock.monotonic + delay);
     }
 
-    /// A round that began early may wait for its timeout, so silence before `round_end` is no sign of a loss.
-    #[inline]
-    pub fn await_round_end(&mut self, round_end: Time, clock: Clock) {
-        self.fetch_at = self.fetch_at.max(round_end - clock.get_offset() + self.timing.delay_bound_ns / 2);
-    }
-
     /// The time on the shared clock from which a `FETCH` is due.
     #[inline]
     pub fn get_fetch_time(&self, head_period: Period, clock: Clock) -> Time {

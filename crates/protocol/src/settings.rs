@@ -96,10 +96,10 @@ impl Timing {
         now <= self.get_hop_time(period + 1, -1)
     }
 
-    /// True if `now` is past the cutoff of `period` by more than the jitter of a timer.
+    /// True if an observation that is sent at `now` may reach the peers after the ballot of `period` is due.
     #[inline]
     pub fn is_observation_late(&self, period: Period, now: Time) -> bool {
-        now > self.get_hop_time(period, 1) + self.delay_bound_ns / 2
+        now >= self.get_hop_time(period, 2)
     }
 
     /// Returns the first boundary after `now`: a tick, or a time that is a multiple of Δ before or after the end of its

@@ -129,10 +129,12 @@ pub enum DropReason {
     ControllerDiffers,
     TimingDiffers,
     PlacementDiffers,
+    /// The peer has sent far more messages in this period than any other.
+    Excessive,
 }
 
 impl DropReason {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Unauthenticated,
         Self::Malformed,
         Self::OutOfRange,
@@ -144,6 +146,7 @@ impl DropReason {
         Self::ControllerDiffers,
         Self::TimingDiffers,
         Self::PlacementDiffers,
+        Self::Excessive,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -159,6 +162,7 @@ impl DropReason {
             Self::ControllerDiffers => "controller_differs",
             Self::TimingDiffers => "timing_differs",
             Self::PlacementDiffers => "placement_differs",
+            Self::Excessive => "excessive",
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod admission;
 mod backlog;
+mod effects;
 mod fairness;
 mod loop_set;
 mod loss_detection;
@@ -18,9 +19,9 @@ use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::Backlogs;
+pub(crate) use effects::VisitEffects;
 pub use loop_set::LoopSet;
 use outbox::Outbox;
-pub(crate) use outbox::VisitEffects;
 use quorumloop_protocol::{Priority, Timing};
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;

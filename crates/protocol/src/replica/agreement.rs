@@ -1,7 +1,6 @@
 //! Applies the rules of the open slot and the last decided one, and appends each decision to the log.
 
 use super::Replica;
-use crate::ballots::find_round_end;
 use crate::log::{Entry, Log};
 use crate::window::Window;
 use crate::{Context, Effects, Milestones, Slot};
@@ -81,9 +80,6 @@ impl Replica {
                 _ => {}
             }
             retransmission.note_vote(clock);
-            if let Some(round_end) = find_round_end(context.timing, &body) {
-                retransmission.await_round_end(round_end, clock);
-            }
             send(head.slot + 1, recipients, body);
         };
         while !is_decided && open_slot.apply_next_rule(&context, recovery_pool, &mut send_vote) {

@@ -121,6 +121,12 @@ impl Replica {
         !self.is_unreplicated() && if has_missed_period { self.may_retry } else { self.may_fetch_early }
     }
 
+    /// True if the open slot is contested.
+    #[inline]
+    pub fn is_contested(&self) -> bool {
+        !self.fast_path.is_active && self.window.get_open_slot().is_contested
+    }
+
     /// The last decided slot and its period.
     pub fn get_head(&self) -> (CheckpointId, Period) {
         (self.window.head, self.window.head_period)

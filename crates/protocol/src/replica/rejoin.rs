@@ -85,8 +85,6 @@ impl Replica {
                     effects.send_message(ReplicaSet::from_replica(peer), &self.create_message(index, body));
                 };
                 self.resend_unanimous_votes(index, send);
-                // Two correct replicas have logged a settled slot, and their replies decide it.
-                let slot = slot.filter(|slot| index > head_slot || !slot.is_settled(self.index));
                 slot.inspect(|slot| slot.resend_votes(self.index, peer, send));
             }
         }

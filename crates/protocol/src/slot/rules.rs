@@ -167,14 +167,18 @@ impl Slot {
 
     /// Repeats this replica's votes, other than `DECIDED`.
     pub fn resend_votes(&self, index: usize, recipient: usize, send: &mut impl FnMut(Body)) {
+        if self.has_sent_contested {
+            send(Body::Contested);
+        }
+        // Two correct replicas have logged such a slot, and their `DECIDED`s suffice.
+        if self.find_decision().is_some() && self.is_settled(index) {
+            return;
+        }
         if let Some(input) = self.find_observation(index).and_then(|value| self.frames.find_input(value)) {
             send(Body::Observation(input));
         }
         if let Some((ballot, &value)) = self.votes.find_commit(index) {
             send(Body::Commit(ballot, value));
-        }
-        if self.has_sent_contested {
-            send(Body::Contested);
         }
         if let Some(recovery) = &self.recovery {
             recovery.resend_votes(index, recipient, &self.frames, send);

@@ -30,6 +30,18 @@ fn a_late_observer_starts_a_ballot_only_after_a_peer() {
     }
 }
 
+/// Otherwise no replica would start the ballot if the workers of all were busy at the cutoff.
+#[test]
+fn an_observation_within_a_hop_of_the_cutoff_is_not_late() {
+    let mut node = Node::start_voting(0);
+    node.set_late_time(EPOCH + 1, 1, TIMING.delay_bound_ns - 1);
+    node.receive_message(&[1], 1, Body::Contested);
+    node.apply_rules();
+    node.set_time(EPOCH + 1, 3);
+    node.apply_rules();
+    assert!(has_sent_status(&node));
+}
+
 #[test]
 fn a_stalled_loop_is_silent_until_it_may_retry() {
     let mut node = start_with_delayed_observation(2);
@@ -72,20 +84,6 @@ fn the_slot_after_a_stall_starts_its_first_ballot_without_a_turn() {
         node.apply_rules();
         let has_started = node.has_sent(2, |body| matches!(body, Body::Status(ballot, _) if ballot == period));
         assert_eq!(has_started, expected, "period={period}");
-    }
-}
-
-#[test]
-fn a_ballot_that_starts_early_sends_no_fetch_before_its_round_times_out() {
-    let mut node = start_with_delayed_observation(0);
-    for (peer, readings) in [(1, b"aaaa"), (2, b"bbbb")] {
-        node.receive_message(&[peer], 1, Body::Observation(create_input(EPOCH + 1, readings)));
-    }
-    for hop_count in 0..=4 {
-        node.set_time(EPOCH + 1, hop_count);
-        node.apply_rules();
-        let has_fetched = node.has_sent(1, |body| matches!(body, Body::Fetch(_)));
-        assert_eq!((has_sent_status(&node), has_fetched), (true, hop_count == 4), "hop_count={hop_count}");
     }
 }
 

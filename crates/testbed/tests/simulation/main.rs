@@ -2,6 +2,7 @@
 
 mod devices;
 mod execution;
+mod fairness;
 mod fixture;
 mod lies;
 mod outages;

@@ -1,4 +1,4 @@
-//! A shard asks within the period for votes that were lost, but not for those that are merely late.
+//! Within the period, a shard fetches votes that were lost, but not those that are merely late.
 
 use crate::fixture::*;
 use quorumloop_wire::Body;
@@ -17,7 +17,7 @@ fn find_fetching_loops(link_keys: &str) -> Vec<u32> {
 }
 
 #[test]
-fn only_the_last_loops_ask_for_late_votes() {
+fn only_the_last_loops_fetch_late_votes() {
     assert_eq!(find_fetching_loops("duration_ms = 1, delay_us = 600"), [36, 37, 38, 39]);
 }
 

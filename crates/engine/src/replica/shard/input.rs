@@ -2,8 +2,8 @@
 
 use super::ReplicaShard;
 use crate::lane::{Lane, Link};
-use crate::link::Inbox;
-use crate::replica::outbox::VisitEffects;
+use crate::link::{Datagram, Inbox};
+use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
@@ -74,14 +74,14 @@ impl ReplicaShard {
         effects: &mut VisitEffects,
         host: &mut dyn Host,
     ) {
-        self.store_sensor_datagrams(lane, inbox, clock, effects, host);
+        self.store_device_datagrams(lane, inbox, clock, effects, host);
         self.store_peer_datagrams(lane, inbox, clock, effects, host);
         // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
         let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
         self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
     }
 
-    fn store_sensor_datagrams(
+    fn store_device_datagrams(
         &mut self,
         lane: &Lane<Self>,
         inbox: &Inbox,
@@ -94,7 +94,7 @@ impl ReplicaShard {
         for (link_index, link) in
             lane.links.iter().enumerate().filter(|(_, link)| !matches!(link.role, Role::Replica(_)))
         {
-            for datagram in inbox.get_link_datagrams(link_index).filter(|datagram| datagram.kind != Kind::Checkpoints) {
+            for datagram in get_unsigned_datagrams(inbox, link_index) {
                 let frame_count = read_payload(lane, link, datagram.payload, |reader| {
                     let frame = Sample::decode(reader)?;
                     if datagram.kind != Kind::Frames || lane.shard.sources.get(frame.source) != Some(&link.peer) {
@@ -118,7 +118,7 @@ impl ReplicaShard {
         }
     }
 
-    /// Always takes the next datagram from the peer with the fewest messages, so that only an excess is left.
+    /// Takes each datagram from the peer with the fewest messages so far, and discards what an excessive one has left.
     fn store_peer_datagrams(
         &mut self,
         lane: &Lane<Self>,
@@ -132,8 +132,7 @@ impl ReplicaShard {
         let mut queues = ArrayVec::<_, REPLICA_COUNT>::new();
         for (link_index, link) in lane.links.iter().enumerate() {
             if let Role::Replica(peer) = link.role {
-                let datagrams =
-                    inbox.get_link_datagrams(link_index).filter(|datagram| datagram.kind != Kind::Checkpoints);
+                let datagrams = get_unsigned_datagrams(inbox, link_index);
                 queues.push((peer, link, datagrams));
             }
         }
@@ -147,7 +146,7 @@ impl ReplicaShard {
             if self.message_counts.is_excessive(peer)
                 && self.decided_periods.iter().all(|&decided| decided + 1 >= period)
             {
-                lane.count_drops(link, DropReason::OverBudget, 1);
+                lane.count_drops(link, DropReason::Excessive, 1);
             } else if datagram.kind != Kind::Messages {
                 lane.count_drops(link, DropReason::Malformed, 1);
             } else {
@@ -207,6 +206,13 @@ impl ReplicaShard {
             }
         }
     }
+}
+
+/// The [`Verifier`] has handled the link's signed datagrams.
+fn get_unsigned_datagrams(inbox: &Inbox, link_index: usize) -> impl Iterator<Item = Datagram<'_>> {
+    inbox
+        .get_datagrams()
+        .filter(move |datagram| datagram.link_index == link_index && datagram.kind != Kind::Checkpoints)
 }
 
 /// Calls `read_next` until `payload` is used up or malformed, and counts the drops. Returns the number of calls.

@@ -5,10 +5,10 @@ mod tasks;
 
 use super::admission::Admission;
 use super::backlog::Backlog;
+use super::effects::VisitEffects;
 use super::fairness::MessageCounts;
 use super::loop_set::LoopSet;
-use super::loss_detection::find_queued_loops;
-use super::outbox::VisitEffects;
+use super::loss_detection::FetchFilter;
 use super::output_queue::OutputQueue;
 use super::steps::StepEstimate;
 use crate::actuator::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
@@ -43,6 +43,7 @@ pub struct ReplicaShard {
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_step_loops: LoopSet,
+    contested_loops: LoopSet,
     admission: Admission,
     message_counts: MessageCounts,
     /// What `pending` holds of each loop's waiting step.
@@ -84,6 +85,7 @@ impl ReplicaShard {
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_step_loops: LoopSet::EMPTY,
+            contested_loops: LoopSet::EMPTY,
             admission: Admission::new(node),
             message_counts: MessageCounts::new(shard.loops.len()),
             step_priorities: vec![None; shard.loops.len()],
@@ -124,17 +126,18 @@ impl ReplicaShard {
         self.early_outputs.start_visit(clock.monotonic);
         let period = self.timing.get_period(clock.now);
         let may_retry = self.admission.create_retry_filter(period);
-        let queued_loops = find_queued_loops(&self.decided_periods, period);
+        let fetch_filter = FetchFilter::new(&self.decided_periods, self.contested_loops, period);
         let had_checkpoints = !self.pending.unsigned_checkpoints.is_empty();
         for index in if self.deferral_count == 0 { std::mem::take(&mut self.pending.input) } else { LoopSet::EMPTY } {
             let replica = &mut self.replicas[index];
             replica.set_clock(clock, effects);
             replica.set_retries_allowed(may_retry(self.first_loop_id + index as LoopId));
-            replica.set_early_fetch_allowed(!queued_loops.contains(&index));
+            replica.set_early_fetch_allowed(fetch_filter.allows_fetch(index));
             replica.apply_rules(effects);
             self.wake_times[index] = replica.get_wake_time() - clock.get_offset();
             self.decided_periods[index] = replica.get_head().1;
             self.admission.slow_path_loops.set_member(index, !replica.is_in_fast_path());
+            self.contested_loops.set_member(index, replica.is_contested());
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
@@ -145,8 +148,12 @@ impl ReplicaShard {
             }
             self.update_pending_step(index);
         }
-        self.wake_overtaken_loops(queued_loops.start, period, clock);
+        // These have not set their `FETCH` timer.
+        for index in fetch_filter.find_released_loops(&self.decided_periods, period) {
+            self.wake_times[index] = clock.monotonic;
+        }
         self.wake_at = self.wake_times.iter().copied().min().expect("a shard has a loop");
+        self.message_counts.add_fetches(effects.fetch_count);
         self.outputs.loops |= effects.outputs;
         if !effects.outputs.is_empty() && self.replicas.len() >= PREFETCH_SHARD_SIZE_MIN {
             self.prefetch_at = self.timing.get_hop_time(self.timing.get_period(clock.now) + 1, -1) - clock.get_offset();
@@ -154,15 +161,6 @@ impl ReplicaShard {
         if !had_checkpoints {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
-        }
-    }
-
-    /// Lets the loops from `first_index` that no longer wait for a later one set their `FETCH` timer.
-    fn wake_overtaken_loops(&mut self, first_index: usize, period: Period, clock: Clock) {
-        for index in first_index..find_queued_loops(&self.decided_periods, period).start {
-            if self.decided_periods[index] + 1 == period {
-                self.wake_times[index] = clock.monotonic;
-            }
         }
     }
 
@@ -198,11 +196,11 @@ impl ReplicaShard {
         }
     }
 
-    /// Tells the other workers when this lane has which work.
+    /// Tells the other workers when this lane has which work, and which of its links to read.
     pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
-        let is_ready = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
+        let has_urgent_work = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
         let flush_at = self.get_flush_time().min(self.get_early_flush_time());
-        lane.wake_at.store(if is_ready { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
+        lane.wake_at.store(if has_urgent_work { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         let pending = &self.pending;
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);
@@ -215,7 +213,7 @@ impl ReplicaShard {
         let decided_period = quick_periods.map(|(_, &period)| period).min().unwrap_or(Period::MAX - 1);
         let busy_from = self.timing.get_tick(decided_period + 1) - clock.get_offset();
         backlog.busy_from.store(busy_from, Relaxed);
-        self.pause_excessive_link(lane, is_ready || clock.monotonic >= busy_from, clock);
+        self.pause_excessive_link(lane, has_urgent_work || clock.monotonic >= busy_from, clock);
         let is_ready = self.has_waiting_step(false, Priority::Alternative)
             || pending.certificates.iter().any(|loops| !loops.is_empty());
         let sign_at = if pending.unsigned_checkpoints.is_empty() { Time::MAX } else { self.checkpoints_due_at };

@@ -3,7 +3,7 @@
 use super::ReplicaShard;
 use crate::Role;
 use crate::lane::Lane;
-use crate::replica::outbox::VisitEffects;
+use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use quorumloop_protocol::{Clock, Priority, Replica};

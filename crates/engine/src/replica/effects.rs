@@ -1,0 +1,78 @@
+//! Turns the effects of a visit into messages and records.
+
+use super::loop_set::LoopSet;
+use super::outbox::Outbox;
+use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution};
+use quorumloop_wire::{Body, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
+
+/// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
+const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
+
+pub struct VisitEffects<'a> {
+    pub outbox: &'a mut Outbox,
+    block: &'a mut BlockWriter,
+    shard: &'a Shard,
+    /// Loops that have executed a slot whose setpoints must be signed.
+    pub outputs: LoopSet,
+    pub fetch_count: usize,
+}
+
+impl<'a> VisitEffects<'a> {
+    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard) -> Self {
+        Self { outbox, block, shard, outputs: LoopSet::EMPTY, fetch_count: 0 }
+    }
+
+    pub fn record_command(&mut self, sample: Sample) {
+        self.block.push_record(&Record::Command(sample));
+    }
+
+    /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
+    pub fn record_certificate(&mut self, certificate: &[u8]) {
+        let checkpoint = certificate.get(..Checkpoint::ENCODED_SIZE).and_then(|bytes| Checkpoint::parse(bytes).ok());
+        let get_phase = |checkpoint: Checkpoint| {
+            (checkpoint.period / CHECKPOINT_PERIODS + i64::from(checkpoint.loop_id)) % RECORDED_CHECKPOINT_STRIDE
+        };
+        if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0) {
+            self.block.push_record(&Record::Certified { certificate });
+        }
+    }
+}
+
+impl Effects for VisitEffects<'_> {
+    #[inline]
+    fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
+        self.fetch_count += usize::from(matches!(message.body, Body::Fetch(_)));
+        self.outbox.push_message(recipients, message);
+    }
+
+    #[inline]
+    fn report_execution(&mut self, execution: &Execution) {
+        let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
+        self.outputs.set_member(loop_index, execution.is_output);
+        let setpoints = &mut self.outbox.scratch;
+        setpoints.clear();
+        encode_floats(execution.setpoints, setpoints);
+        self.block.push_record(&Record::Decision(Decision {
+            loop_id: execution.loop_id,
+            position: execution.position,
+            period: execution.value.period,
+            frames: execution.value.frames.each_ref().map(truncate_digest),
+            setpoints,
+            state_hash: hash_state(execution.state),
+            is_output: execution.is_output,
+            was_candidate: execution.was_candidate,
+            execution_count: execution.execution_count as u8,
+            milestones: execution.milestones,
+        }));
+    }
+
+    fn report_event(&mut self, loop_id: LoopId, event: Event) {
+        self.block.push_record(&match event {
+            Event::Installed(certificate) => Record::Installed { certificate },
+            Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },
+            Event::Restarted(cause) => Record::Restarted { loop_id, cause },
+            Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },
+        });
+    }
+}
