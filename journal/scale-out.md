@@ -1,7 +1,7 @@
 # Scaling out on separate machines
 
 The aim was 10,000 loops at the shortest period that a tunnelled network holds. `docs/scaling.md` has the machines and the
-results, which are from `31249c3`; the last section here has their details. The other sections are about version 0.1.0: its
+results, which are from `3ea74f0`; the last section here has their details. The sections before the repeats are about version 0.1.0: its
 results are from `952825f`, and the search below and the packet counts from `bf37023`.
 
 ## Finding the period
@@ -128,3 +128,32 @@ The search, with 32 replica hosts and no fault, over periods 110 to 210:
   all 8 replicas, for 126 of 344 links, in a run without a miss. The median link had a median round trip of 2.4 ms idle and
   2.2 ms under load, and a p99 of 7.0 and 21 ms.
 - Not repeated: the memory and sockets of a replica with 200 or 2,504 loops.
+
+## The repeat at `3ea74f0`
+
+The same layout and settings on fresh virtual machines (clock offsets within 1 ms). The first loaded `preflight` run and the
+first run of 32 hosts gave no figures and were repeated: the script assumed the actuator's metrics port 7501, but with 32
+sites `init` puts that node at 7600. So the idle `preflight` ran twice. Nothing else was repeated, and 96 ms was not run.
+
+| Replica hosts | Loops per core, replicas | With sensor and actuator nodes | Start-up in s, median / slowest |
+|---|---|---|---|
+| 4 | 1,612; 1,558; 1,549 | 1,256; 1,199; 1,193 | 0.70 / 0.95; 0.69 / 0.90; 0.26 / 0.56 |
+| 8 | 1,688; 1,604; 1,627 | 1,303; 1,226; 1,238 | 0.28 / 0.87; 0.28 / 0.81; 0.29 / 0.61 |
+| 16 | 1,685; 1,668; 1,639 | 1,268; 1,252; 1,224 | 0.27 / 0.91; 0.30 / 0.78; 0.30 / 0.68 |
+| 32 | 1,724; 1,630; 1,705 | 1,269; 1,223; 1,252 | 0.86 / 1.16; 0.30 / 0.85; 0.27 / 0.59 |
+
+- Replicas averaged 7% fewer loops per core than at `31249c3`. The commits did not alternate and the machines differ, so a
+  regression is neither shown nor excluded. Stolen time was 0.04 cores per host in the first round, and then 0.07 to 0.09.
+- Idle `preflight` passed on 28 and then 4 of 32 replicas. Their failing links all ended at one replica host in the first
+  run, and at two sites in the second. Under load, 144 of 344 links failed, and 0 of 2,003,200 deadlines were missed.
+- The fault runs at 128, 160 and 192 ms had no miss, but the first two had little margin: the largest latencies were 121,
+  155 and 125 ms. They had 61,176, 13,720 and 3,921 recovery ballots.
+- The new replica had 75,563, 61,547 and 53,024 `out_of_range` drops, all in its first 3 periods. Of these, 11,268, 7,512 and
+  3,756 came from sensor nodes: exactly 3, 2 and 1 periods of frames, too old after the start-up of 1 s. Another 54,942,
+  46,850 and 40,850 came from its 3 peers about equally in the first period, and the rest mostly from one or two peers during
+  catch-up. A drop record has no message type. By the code, they are probably votes queued before a checkpoint was
+  installed, and then replies outside the slot window. The other replicas' 15,122, 2,434 and 6,241 were not examined.
+- At 192 ms the new replica dropped 27 datagrams of the correct `replica4` as `excessive`, on 4 shards in its second period.
+  So catch-up can exceed the lead in `fairness.rs`. Every loop had rejoined by the end of that period.
+- Removed from `docs/scaling.md`, as figures of 0.1.0: a replica had 76 MiB and 23 sockets for 200 loops, and 820 MiB and
+  203 sockets for 2,504.
