@@ -268,3 +268,64 @@ the same `export` and `replay` for the loops tried. Not run: coverage, a rolling
 | 10 | At 2 ms, a liar that equivocates, replays and forges cost 9,828 deadlines with shards of 100 loops, and 4,816 with divergent sensors. Four more runs of each, alternating with `3674f1b`, missed 0, 0, 3,673 and 8,798 against 63,880 to 155,308, and 92, 208, 314 and 32,945 against 752 to 21,652. Those of this commit that missed over 314 had lost at least 0.47 CPU-seconds to the host. So both cases have improved on a quiet host, but have little slack |
 | 11 | The report attributes most of those misses to `slow_step`, although the scenarios add no step time. That cause includes the wait for a worker |
 | 12 | The merged recording lists 11,400 misses as `unverified`. By the totals they are 57 of the 62 periods of the 2-2 partition, of which the checker is not told |
+
+## Fourth audit, at `3ea74f0`
+
+**Neither checker found a safety violation. With real processes at 2 ms, 11 of 41 scenarios missed deadlines within the
+fault limit, against promise 4a.** Every such miss was signalled.
+
+**Method.** Dispatched commands and host replacement had not been audited, nor had the limit on early `FETCH`, the pause of
+an excessive peer and the new admission rule. An auditor who wrote none of the code ran a new independent checker beside the
+project's, on every loop. It excuses no miss for a recorded late hop, and its self-test detects 35 of 35 violations. The 41
+scenarios have 200 or 256 loops and 800 to 1,050 periods. Each ran once per driver, on a virtual machine with 32 AMD EPYC vCPUs.
+
+| Suite | Votes | Certificates | Missed | Within the fault limit | Longest rejoin | Longest recovery |
+|---|---|---|---|---|---|---|
+| `simulate`, 2 ms | 13.0 million | 70,473 | 339,013 of 6,829,200 | 0 | 12 periods | 81 periods |
+| `run`, 2 ms, 4 polling workers | 12.6 million | 63,631 | 527,738 of 6,829,200 | **189,667** | 31 | 81 |
+| Six virtual machines, 200 loops, **80 ms** | 858,714 | 5,299 | 36,043 of 465,400, and 13,000 in the cold start | 0 | 4; 73 after an outage | 72 |
+
+The six machines missed nothing when one replica's host was destroyed and replaced with a new key, nor through restarts on an
+empty and a corrupt disk, a power loss, a partition or a pause of one replica. 5% loss beside a crashed replica cost 459
+deadlines in 6.5 s, a 2-2 partition of 4.5 s cost 60 periods, and a power loss of all four cost 118, until a new epoch. Four
+commands took effect in the confirmed period, and a replayed one was refused. The power losses truncated 7 recording segments,
+so 1,200 applications have verified signatures but no recorded decision. The project's checker lacked records for 36,087 checks.
+
+### Misses within the fault limit
+
+The host took at most 0.03 CPU-seconds from each of these runs, so that does not explain them. To look for a regression, the
+11 scenarios then ran three more times, alternating with `7445bf0`, under the project's checker only. Missed of 160,000, or
+of 204,800 with shards of 128:
+
+| Scenario | Loops per shard | Suite (most in a row) | Repeats | `7445bf0` |
+|---|---|---|---|---|
+| Liar, divergent sensors | 50 | 6,147 (13) | 967, 1,188, 1,618 | 2,946, 4,495, 708 |
+| Quiet liar, divergent sensors | 50 | 1,835 (5) | 600, 2,600, 850 | 1,511, 950, 6,699 |
+| Crash, divergent sensors | 50 | 750 (3) | 1,000, 300, 2,400 | 50, 399, 3,500 |
+| Restart, divergent sensors | 50 | 100 (1) | 300, 0, 0 | 500, 701, 100 |
+| Quiet liar, partial commands | 50 | 100 (2) | 150, 500, 450 | 50, 0, 1,119 |
+| Pause, uneven load | 50 | 212 (3) | 0, 0, 0 | 150, 0, 0 |
+| Liar | 100 | 980 (11) | 0, 0, 0 | 4, 88, 3 |
+| Quiet liar, divergent sensors | 100 | 52,972 (48) | 67,144, 61,227, 67,838 | 125,329, 120,028, 128,648 |
+| Pause, partial commands | 128 | 15,163 (49) | 22,212, 13,622, 15,248 | 26,194, 26,153, 21,888 |
+| Crash, divergent sensors | 128 | 94,829 (57) | 101,180, 146,770, 105,258 | 131,424, 156,726, 178,944 |
+| Divergent sensors, 2 replicas paused for 20 ms | 128 | 20,323; 16,579 (19) within the limit | 132,868, 128,207, 56,283 | 149,024, 157,120, 157,056 |
+
+| | Finding |
+|---|---|
+| 13 | Shards of 100 or 128 loops that need a ballot in every period beside one faulty replica miss 33 to 72% of their deadlines. `simulate` misses none. Loops no longer starve: at most 143 misses in a row, against 699 at `7445bf0`, one of whose runs failed its own checker |
+| 14 | Shards of 50 loops, below the documented limit of 66, missed 0.2 to 3.8% in all 12 runs with divergent sensors beside a liar or a crash. `7445bf0` is about as bad |
+| 15 | `excessive` also drops a correct peer's traffic: 19 drops on the six machines, by a replica that was catching up after a restart or a partition, and others in the simulated overload. Those 19 cost no deadline |
+
+### Verification
+
+| Check | Result |
+|---|---|
+| `swarm`, 240,000 schedules each of `async`, `async-short`, `async-late-commits` and `delayed-async`, from seed 100000 | No violation. At most 7, 6, 8 and 7 missed periods; recovery within 9, 15, 24 and 11; 9 steps per slot |
+| `explore --ballot-count 2`, and `--ballot-count 1 --input-count 4` | 76,235 and 7,334 states; no violation |
+| `campaign --first-seed 2500 --scenario-count 800`, dev profile, all 8 families | No failure in 6,400 scenarios |
+| `scripts/check-mutations` | All 112 caught, after `1ba44d0` repaired one patch and replaced 6 seeds that no longer caught theirs |
+
+Not covered: 2 ms or a liar on separate machines, a liar beside a restart with real processes, ride-through, disk alarms,
+more than 4 replica nodes, upgrades, old recordings, fuzzing and coverage. The independent checker does not re-execute the
+step, and does not check that a replaced key is revoked.
