@@ -69,5 +69,4 @@ ballot decides the period observed 7 periods earlier, and the next period needs 
 the workers are mostly idle. The checker knows nothing of admission, and reports `unexplained`. The same file misses nothing
 with 100 loops, 2 workers, a sensor delay of 300 us or no early votes, presumably because the first miss then does not occur.
 
-Not fixed. Turns of several consecutive periods, for as many loops as the worker can serve, should let those meet their
-deadlines. The same cycle may be why 2,000 loops do not recover from a backlog; that was not tested.
+I expected longer turns to be the fix. Admission was only one of [three causes](wasted-work.md).
