@@ -60,6 +60,9 @@ correct replicas:
 | Quiet liar | 0, 0 | 6, 9 | 1,800, 2,519 |
 | Crashed, with divergent sensors | 517, 323 | 3,163, 2,346 | 65,168, 68,629 |
 
+`overload/200us` now takes 16 to 18 periods to recover, where `31249c3` took 8 to 11 on another day. I did not find out which
+rule costs that. The 30-minute run missed 7.1 ppm instead of 0.3, on a host whose probe stalled 6 times as often.
+
 ## What failed
 
 - **Deferring `FETCH` to the end of a ballot's round** (`2e1e961`, removed in `3ea74f0`) passed every test of CI, but broke the
