@@ -67,13 +67,14 @@ rule costs that. The 30-minute run missed 7.1 ppm instead of 0.3, on a host whos
 
 - **Deferring `FETCH` to the end of a ballot's round** (`2e1e961`, removed in `3ea74f0`) passed every test of CI, but broke the
   bound on misses after asynchrony in 5 of 4,000 `delayed-async` schedules. Without it 3 seeds failed again, so a limit on
-  contested loops took its place.
+  contested loops took its place. That limit alone took 3 failing seeds and 312 misses to 0, and 11 and 1,631 to 3 and 281
+  when tight.
 - **That limit at 16 loops** instead of 64 multiplied the misses under loss by up to 15, also in shards of the default size.
 - **Deferring `FETCH` while any loop of the shard votes** added nothing to the rule about overtaken loops.
 - **Prefetching a whole shard** at each visit. A visit that usually takes 80 us sometimes took 770, and I blamed dependent
   cache misses. The mean fell by 1 to 8% on one machine, and the tail stayed. On a quiet one, 2,000 loops took 18.4 to 19.0
   cores of work instead of 17.9 to 20.0. Huge pages again changed nothing.
-- **6 workers per replica** leave the checker 2 cores, and it then fell behind. The best of three splits missed 2,633 to
+- **6 workers per replica** leave the checker 2 cores, which may have inflated their misses. The best of three splits missed 2,633 to
   333,122 ppm with 2,000 loops and a liar, against 3,443 to 577,018 with 5 workers.
 
 ## A bug that the changes exposed
