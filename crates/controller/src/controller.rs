@@ -2,7 +2,7 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Description, Input};
+use crate::{Description, Input, StoredState};
 
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
 ///
@@ -33,5 +33,18 @@ pub trait Controller: Send + Sync + 'static {
     /// [`math::hash_bytes`](crate::math::hash_bytes).
     fn get_parameter_hash(&self) -> u64 {
         0
+    }
+
+    /// Returns one reading per channel from normal operation. The trial run, which detects a changed control law, varies
+    /// these as well as arbitrary readings. Implement it if the step ignores implausible readings.
+    fn get_typical_readings(&self) -> Vec<f32> {
+        Vec::new()
+    }
+
+    /// Converts a loop's state that was stored under another version of this controller, other parameters or another
+    /// period. With `None`, a replica that has such state refuses to start until the operator has decided what to keep.
+    /// Like a step, it must be a pure function.
+    fn convert_state(&self, _stored: &StoredState) -> Option<Self::State> {
+        None
     }
 }

@@ -10,6 +10,7 @@ mod check;
 mod closed_loop;
 mod command;
 mod controller;
+mod conversion;
 mod description;
 mod input;
 pub mod math;
@@ -24,6 +25,7 @@ pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
 pub use command::{AcceptedCommand, COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandValues};
 pub use controller::Controller;
+pub use conversion::StoredState;
 pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source,
