@@ -1,32 +1,21 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
-use crate::budget::Budget;
-use crate::digest_cache::DigestCache;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
-use crate::roots::RootCache;
-use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
-use crate::vote_demand::VoteDemand;
+use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
 };
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, Timing, allocate_vector};
 use quorumloop_wire::{
-    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, REPLICA_COUNT, Sample, SignedBatch, Time,
-    decode_floats, encode_floats,
+    DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, Sample, SignedBatch, Time, decode_floats,
+    encode_floats,
 };
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
-/// verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot use up its time.
-pub(crate) const ROOT_RATE: usize = 8;
-pub(crate) const ROOT_BURST: usize = 4;
-/// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
-pub(crate) const EARLY_ROOT_RATE: usize = 4;
-pub(crate) const EARLY_ROOT_BURST: usize = 2;
 
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
 pub trait ActuatorDevice: Send {
@@ -49,17 +38,9 @@ struct Loop {
     held: HeldSetpoints,
 }
 
-/// What workers use of a lane without taking its lock.
-struct SharedLane {
-    demand: VoteDemand,
-    /// By replica index, in signature verifications.
-    early_budgets: [Budget; REPLICA_COUNT],
-}
-
 struct ActuatorService {
     shared: Arc<[SharedLane]>,
-    roots: RootCache,
-    digests: DigestCache,
+    verifier: VoteVerifier,
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
     last_link_index: usize,
@@ -75,7 +56,6 @@ pub fn create_actuator_workers(
     mut create_device: impl FnMut(LoopId) -> Box<dyn ActuatorDevice>,
 ) -> Vec<Box<dyn Worker>> {
     let cluster = &node.cluster;
-    let create_budget = |rate, burst| Budget::new(rate * 3 / 2, cluster.settings.timing.period_ns, burst * 3 / 2);
     let create_lane = |shard: &Shard| {
         shard.replicas.iter().for_each(|&id| node.keyring.get_verifying_key(id).precompute_multiples());
         let loops = shard.loops.clone().map(|loop_id| Loop {
@@ -83,18 +63,13 @@ pub fn create_actuator_workers(
             device: create_device(loop_id),
             held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
         });
-        Lane::new(&node, shard, loops.collect(), || create_budget(ROOT_RATE, ROOT_BURST))
+        Lane::new(&node, shard, loops.collect())
     };
     let lanes = node.get_shards().map(create_lane).collect();
-    let create_shared_lane = |shard: &Shard| SharedLane {
-        demand: VoteDemand::new(shard.loops.len()),
-        early_budgets: std::array::from_fn(|_| create_budget(EARLY_ROOT_RATE, EARLY_ROOT_BURST)),
-    };
-    let shared: Arc<[_]> = node.get_shards().map(create_shared_lane).collect();
+    let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard)).collect();
     create_workers(node, lanes, |_| ActuatorService {
         shared: shared.clone(),
-        roots: RootCache::new(),
-        digests: DigestCache::new(),
+        verifier: VoteVerifier::new(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
         surplus_links: vec![0; shared.len()],
@@ -186,35 +161,6 @@ impl ActuatorService {
         sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
     }
 
-    /// Returns false, without verifying it, if no vote of the batch is needed.
-    fn verify_batch(
-        &mut self,
-        pool: &WorkerPool<Vec<Loop>>,
-        lane_index: usize,
-        datagram: Datagram,
-        period: Period,
-        host: &mut dyn Host,
-    ) -> Result<bool, DropReason> {
-        let (node, lane, shared) = (&pool.node, &pool.lanes[lane_index], &self.shared[lane_index]);
-        let link = &lane.links[datagram.link_index];
-        let Role::Replica(replica) = link.role else { return Err(DropReason::Malformed) };
-        let budget = match datagram.kind {
-            Kind::Outputs => &link.verify_budget,
-            Kind::EarlyOutputs if node.cluster.settings.early_votes => &shared.early_budgets[replica],
-            _ => return Err(DropReason::Malformed),
-        };
-        let batch = SignedBatch::parse(datagram.payload)?;
-        for statement in batch.get_statements() {
-            let vote = OutputStatement::parse(statement)?;
-            let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-            if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
-                let root = self.digests.compute_root(&batch)?;
-                return self.roots.verify_root(node, link.peer, &root, Some(budget), host).map(|()| true);
-            }
-        }
-        Ok(false)
-    }
-
     /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
     fn verify_batches(&mut self, context: &WorkerContext<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
         let (pool, lane) = (&*context.pool, &context.pool.lanes[lane_index]);
@@ -226,9 +172,11 @@ impl ActuatorService {
             if is_superseded {
                 continue;
             }
-            match self.verify_batch(pool, lane_index, datagram, period, host) {
+            let link = &lane.links[datagram.link_index];
+            let origin = (&lane.shard, &self.shared[lane_index], link);
+            match self.verifier.verify_batch(&pool.node, origin, datagram, period, host) {
                 Ok(is_verified) => self.verified.extend(is_verified.then_some(index)),
-                Err(reason) => lane.count_drops(&lane.links[datagram.link_index], reason, 1),
+                Err(reason) => lane.count_drops(link, reason, 1),
             }
         }
     }

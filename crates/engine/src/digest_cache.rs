@@ -20,13 +20,15 @@ impl DigestCache {
         Self { entries, next_index: 0, tree: MerkleTree::default(), key: allocate_vector(PAYLOAD_SIZE_MAX) }
     }
 
-    /// Returns the same as [`SignedBatch::compute_root`].
-    pub fn compute_root(&mut self, batch: &SignedBatch) -> Result<Root, DecodeError> {
+    /// Returns the same as [`SignedBatch::compute_root`]. Calls `note_hashes` with the count of leaves and path
+    /// nodes that it hashed, if any.
+    pub fn compute_root(&mut self, batch: &SignedBatch, note_hashes: impl FnOnce(usize)) -> Result<Root, DecodeError> {
         self.key.clear();
         batch.encode_unsigned(&mut self.key);
         if let Some(&(_, digest)) = self.entries.iter().find(|(key, _)| *key == self.key) {
             return Ok(Root { leaf_count: batch.proof.leaf_count, digest, signature: *batch.proof.signature });
         }
+        note_hashes(batch.get_statements().len() + batch.proof.path.len() / Digest::SIZE);
         let root = batch.compute_root(&mut self.tree)?;
         let (key, digest) = &mut self.entries[self.next_index];
         std::mem::swap(key, &mut self.key);
@@ -49,7 +51,7 @@ mod tests {
             changed[index] ^= mask;
             let Ok(batch) = SignedBatch::parse(&changed) else { continue };
             let expected = batch.compute_root(&mut MerkleTree::default());
-            assert_eq!(cache.compute_root(&batch), expected, "index={index}, mask={mask}");
+            assert_eq!(cache.compute_root(&batch, drop), expected, "index={index}, mask={mask}");
             root_count += usize::from(expected.is_ok());
         }
         assert!(root_count > 3 * payload.len(), "root_count={root_count}");

@@ -56,6 +56,8 @@ impl Step<'_> {
 pub enum Work {
     /// Handled this many messages, frames or votes.
     Messages(usize),
+    /// Hashed this many leaves and path nodes of a Merkle tree.
+    Hashes(usize),
     Sign,
     Verify,
 }

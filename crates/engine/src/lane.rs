@@ -18,7 +18,7 @@ pub struct Link {
     pub receive_budget: Budget,
     /// The link is not read before this monotonic time, whatever its budget.
     pub paused_until: AtomicI64,
-    /// In signature verifications.
+    /// In verifications of checkpoint signatures.
     pub verify_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
@@ -54,14 +54,14 @@ pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
 }
 
 impl<State> Lane<State> {
-    pub fn new(node: &Node, shard: &Shard, state: State, create_verify_budget: impl Fn() -> Budget) -> Self {
+    pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
         let (rate, period_ns) = (get_datagram_rate(node, shard), node.cluster.settings.timing.period_ns);
         let links = shard.get_peers(node.get_id()).into_iter().map(|peer| Link {
             peer,
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
             paused_until: AtomicI64::new(Time::MIN),
-            verify_budget: create_verify_budget(),
+            verify_budget: Budget::new(2, period_ns, 16),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         });

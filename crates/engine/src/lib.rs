@@ -10,6 +10,7 @@ mod budget;
 mod cluster;
 mod commands;
 mod digest_cache;
+mod feedback;
 mod host;
 mod lane;
 mod link;
@@ -20,6 +21,7 @@ mod roots;
 mod schedule;
 mod sensor;
 mod vote_demand;
+mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};

@@ -19,6 +19,11 @@ impl RootCache {
         self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified == root)
     }
 
+    /// Tells, before any hashing, whether a batch can belong to a verified root.
+    pub fn has_signature(&self, signer: NodeId, signature: &[u8; 64]) -> bool {
+        self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified.signature == *signature)
+    }
+
     /// A verification counts against `budget`, which belongs to the link on which the root arrived.
     pub fn verify_root(
         &mut self,

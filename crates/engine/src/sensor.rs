@@ -1,6 +1,6 @@
 //! The sensor node: at each tick it samples every loop and sends one frame per source to all replicas.
 
-use crate::budget::Budget;
+use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
@@ -20,8 +20,7 @@ pub trait SensorDevice: Send {
 
 struct Loop {
     device: Box<dyn SensorDevice>,
-    /// The period of the actuator's last report.
-    feedback_period: Period,
+    feedback_age: FeedbackAge,
     /// The loop's part of `channels` holds the readings of the sampled period.
     has_readings: bool,
 }
@@ -95,7 +94,11 @@ pub fn create_sensor_workers(
 ) -> Vec<Box<dyn Worker>> {
     let (program, timing) = (&node.cluster.program, node.cluster.settings.timing);
     let create_lane = |shard: &Shard| {
-        let create_loop = |loop_id| Loop { device: create_device(loop_id), feedback_period: 0, has_readings: false };
+        let create_loop = |loop_id| Loop {
+            device: create_device(loop_id),
+            feedback_age: FeedbackAge::default(),
+            has_readings: false,
+        };
         let sampling_plan = SamplingPlan::new(&node, shard);
         let state = SensorShard {
             loops: shard.loops.clone().map(create_loop).collect(),
@@ -105,18 +108,18 @@ pub fn create_sensor_workers(
             // The process before a restart may have sent other readings for the current period.
             sampled_period: timing.get_period(started_at),
         };
-        Lane::new(&node, shard, state, || Budget::new(1, timing.period_ns, 1))
+        Lane::new(&node, shard, state)
     };
     let lanes = node.get_shards().map(create_lane).collect();
     create_workers(node, lanes, |_| SensorService { frames: DatagramBuffer::new(SHARD_SIZE_MAX) })
 }
 
 impl SensorShard {
-    fn store_feedback(&mut self, lane: &Lane<Self>, datagram: Datagram) -> Result<(), DropReason> {
+    fn store_feedback(&mut self, lane: &Lane<Self>, datagram: Datagram, period: Period) -> Result<(), DropReason> {
         if (datagram.kind, lane.links[datagram.link_index].role) != (Kind::Feedback, Role::Actuator) {
             return Err(DropReason::Malformed);
         }
-        let reader = &mut Reader::new(datagram.payload);
+        let (reader, mut result) = (&mut Reader::new(datagram.payload), Ok(()));
         while !reader.is_empty() {
             let sample = Sample::decode(reader)?;
             let loop_index = lane.shard.find_loop_index(sample.loop_id).ok_or(DropReason::OutOfRange)?;
@@ -125,10 +128,16 @@ impl SensorShard {
             if sample.values.len() != size_of_val(applied) {
                 return Err(DropReason::Malformed);
             }
-            applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value);
-            self.loops[loop_index].feedback_period = self.sampled_period;
+            match self.loops[loop_index].feedback_age.accept_report(sample.period, period) {
+                Ok(true) => {
+                    applied.iter_mut().zip(decode_floats(sample.values)).for_each(|(applied, value)| *applied = value)
+                }
+                Ok(false) => {}
+                // The other samples of the datagram may be for other periods.
+                Err(reason) => result = Err(reason),
+            }
         }
-        Ok(())
+        result
     }
 
     fn sample_loops(&mut self, node: &Node, period: Period) {
@@ -136,7 +145,7 @@ impl SensorShard {
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {
             // A silent actuator applies nothing, and what it holds is unknown.
-            let has_feedback = (self.sampled_period - state.feedback_period).abs() < FRAME_PERIODS;
+            let has_feedback = state.feedback_age.has_recent_report(period);
             if !has_feedback {
                 node.cluster.program.write_safe_setpoints(applied);
             }
@@ -188,12 +197,12 @@ impl Service for SensorService {
         }
         let Some((mut state, clock)) = lane.lock_state(now, host) else { return true };
         block.start_block(clock);
+        let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         for datagram in inbox.get_datagrams() {
-            if let Err(reason) = state.store_feedback(lane, datagram) {
+            if let Err(reason) = state.store_feedback(lane, datagram, period) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         }
-        let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         lane.wake_at.store(timing.get_tick(period + 1) - clock.get_offset(), Relaxed);
         // After a small backward clock step, replicas still hold the frames that were sent for these periods.
         if !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period) {

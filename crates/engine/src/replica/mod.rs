@@ -13,7 +13,6 @@ mod shard;
 mod signatures;
 mod steps;
 
-use crate::budget::Budget;
 use crate::lane::{InputClaim, Lane};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
@@ -59,7 +58,6 @@ pub fn create_replica_workers<'a>(
     host: &mut dyn Host,
     load_certificate: impl Fn(LoopId) -> Option<&'a [u8]>,
 ) -> Vec<Box<dyn Worker>> {
-    let period_ns = node.cluster.settings.timing.period_ns;
     signatures::precompute_peer_keys(&node);
     let mut verifier = Verifier::new(&node.cluster.settings);
     let clock = host.read_clock();
@@ -77,7 +75,7 @@ pub fn create_replica_workers<'a>(
                 _ = replica.store_certificate(bytes);
             }
         }
-        Lane::new(&node, shard, state, || Budget::new(2, period_ns, 16))
+        Lane::new(&node, shard, state)
     };
     let lanes: Vec<_> = node.get_shards().zip(states).map(create_lane).collect();
     let backlogs = Arc::new(Backlogs::new(lanes.len()));

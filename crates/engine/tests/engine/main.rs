@@ -1,4 +1,5 @@
 mod actuator;
 mod allocation;
 mod cluster;
+mod device_input;
 mod takeover;

@@ -15,6 +15,8 @@ const RECEIVE_COST: Time = 1_000;
 const SEND_COST: Time = 3_000;
 const DATAGRAM_COST: Time = 300;
 const MESSAGE_COST: Time = 100;
+/// A leaf and its share of the inner nodes.
+const HASH_COST: Time = 130;
 const SIGN_COST: Time = 10_000;
 const VERIFY_COST: Time = 25_000;
 const STEP_COST: Time = 1_500;
@@ -127,6 +129,7 @@ impl Host for VirtualHost<'_> {
     fn note_work(&mut self, work: Work) {
         self.now += match work {
             Work::Messages(count) => MESSAGE_COST * count as Time,
+            Work::Hashes(count) => HASH_COST * count as Time,
             Work::Sign => SIGN_COST,
             Work::Verify => VERIFY_COST,
         };

@@ -1,0 +1,187 @@
+//! What a sensor node and an actuator node do with old or excessive input.
+
+use crate::cluster::{ACTUATOR, SENSORS, TIMING};
+use quorumloop_controller::Registry;
+use quorumloop_engine::*;
+use quorumloop_wire::*;
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+const FIRST_PERIOD: Period = 1000;
+
+fn create_cluster(loop_count: usize) -> Arc<Cluster> {
+    let mut registry = Registry::default();
+    quorumloop_inverter::register_controllers(&mut registry);
+    let program = registry.get("inverter").unwrap().program.clone();
+    let sources = vec![SENSORS; program.get_description().sources.len()];
+    let shards = place_loops(loop_count, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
+    let keys = (0..=ACTUATOR).map(|node_id| SecretKey([node_id as u8; 32]).derive_public_key()).collect();
+    Arc::new(Cluster::new([1; 16], program, TIMING, ExecutionMode::Eager, 8, shards, keys).unwrap())
+}
+
+fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
+    Node::new(cluster.clone(), node_id, &SecretKey([node_id as u8; 32]), 1, 1).unwrap()
+}
+
+fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> Vec<u8> {
+    let header = Header { sender: sender.get_id(), shard: 0, fingerprint: sender.cluster.fingerprint, caused_at: 0 };
+    buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
+}
+
+/// The host of one node, whose links the test fills.
+#[derive(Default)]
+struct QueueHost {
+    now: Time,
+    peers: Vec<NodeId>,
+    queues: HashMap<NodeId, VecDeque<Vec<u8>>>,
+    hash_count: usize,
+    verification_count: usize,
+}
+
+impl QueueHost {
+    fn new(cluster: &Cluster, node_id: NodeId) -> Self {
+        let peers = cluster.shards[0].get_peers(node_id).to_vec();
+        Self { now: TIMING.get_tick(FIRST_PERIOD - 1), peers, ..Self::default() }
+    }
+
+    fn push_datagrams(&mut self, sender: NodeId, datagrams: &[u8]) {
+        self.queues.entry(sender).or_default().extend(datagrams.chunks(40 * DATAGRAM_SIZE_MAX).map(Vec::from));
+    }
+
+    fn poll_until_idle(&mut self, worker: &mut dyn Worker, now: Time) {
+        self.now = now;
+        while worker.poll(self) == Poll::Busy {}
+    }
+}
+
+impl Host for QueueHost {
+    fn read_clock(&mut self) -> Clock {
+        Clock { now: self.now, monotonic: self.now }
+    }
+
+    fn poll_links(&mut self, _: ShardId) -> LinkSet {
+        let has_datagrams = |peer| self.queues.get(peer).is_some_and(|queue| !queue.is_empty());
+        self.peers.iter().enumerate().map(|(index, peer)| LinkSet::from(has_datagrams(peer)) << index).sum()
+    }
+
+    fn receive_datagrams(&mut self, _: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        let datagrams = self.queues.get_mut(&peer)?.pop_front()?;
+        buffer[..datagrams.len()].copy_from_slice(&datagrams);
+        Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
+    }
+
+    fn send_datagrams(&mut self, _: ShardId, _: NodeId, _: &[u8]) {}
+
+    fn record_block(&mut self, _: ShardId, _: &[u8]) {}
+
+    fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
+        true
+    }
+
+    fn note_work(&mut self, work: Work) {
+        match work {
+            Work::Hashes(count) => self.hash_count += count,
+            Work::Verify => self.verification_count += 1,
+            _ => {}
+        }
+    }
+}
+
+/// Keeps the first setpoint that the sensor node passed to it in the latest period.
+struct FeedbackReader(Arc<Mutex<f32>>);
+
+impl SensorDevice for FeedbackReader {
+    fn read_channels(&mut self, _: Period, applied: &[f32], _: &mut [f32]) -> bool {
+        *self.0.lock().unwrap() = applied[0];
+        true
+    }
+}
+
+/// Runs a sensor node for 20 periods. In each it receives the reports of `get_report_periods`, whose setpoints equal
+/// their periods. Returns the first setpoint that the device saw at each tick.
+fn read_feedback(get_report_periods: impl Fn(Period) -> Vec<Period>) -> Vec<f32> {
+    let (cluster, applied) = (create_cluster(1), Arc::new(Mutex::new(f32::NAN)));
+    let (actuator, host) = (create_node(&cluster, ACTUATOR), &mut QueueHost::new(&cluster, SENSORS));
+    let create_device = |_| Box::new(FeedbackReader(applied.clone())) as _;
+    let worker = &mut *create_sensor_workers(create_node(&cluster, SENSORS), host.now, create_device).remove(0);
+    let run_period = |period| {
+        host.poll_until_idle(worker, TIMING.get_tick(period));
+        for report_period in get_report_periods(period) {
+            let (mut buffer, key) = (DatagramBuffer::new(1), (0, report_period, 0));
+            Sample::encode_in_buffer(&mut buffer, Kind::Feedback, key, cluster.settings.setpoint_count, |values| {
+                values.fill((report_period as f32).to_le_bytes())
+            });
+            host.push_datagrams(ACTUATOR, &seal_buffer(buffer, &actuator, SENSORS));
+        }
+        host.poll_until_idle(worker, TIMING.get_tick(period) + 500_000);
+        *applied.lock().unwrap()
+    };
+    (FIRST_PERIOD..FIRST_PERIOD + 20).map(run_period).collect()
+}
+
+#[test]
+fn an_older_or_future_report_does_not_replace_the_feedback() {
+    let expected = read_feedback(|period| vec![period]);
+    assert_eq!(expected[10], (FIRST_PERIOD + 9) as f32);
+    for offset in [-900, -5, -1, 2, 1 << 30] {
+        assert_eq!(read_feedback(|period| vec![period, period + offset]), expected, "offset={offset}");
+    }
+}
+
+#[test]
+fn a_repeated_or_delayed_report_does_not_stand_for_a_silent_actuator() {
+    let safe_setpoint = read_feedback(|_| vec![])[0];
+    let repeated = read_feedback(|_| vec![FIRST_PERIOD]);
+    assert_eq!(repeated[1..5], [FIRST_PERIOD as f32; 4]);
+    assert_eq!(repeated[5..], [safe_setpoint; 15]);
+    assert_eq!(read_feedback(|period| vec![period - 100]), [safe_setpoint; 20]);
+}
+
+struct ApplicationCounter(Arc<Mutex<usize>>);
+
+impl ActuatorDevice for ApplicationCounter {
+    fn apply_setpoints(&mut self, _: Period, _: &[f32]) {
+        *self.0.lock().unwrap() += 1;
+    }
+
+    fn signal_miss(&mut self, _: Period, _: &[f32]) {}
+}
+
+#[test]
+fn an_actuator_hashes_only_what_the_budget_of_a_faulty_replica_allows() {
+    const LOOP_COUNT: usize = 50;
+    const PERIOD_COUNT: usize = 20;
+    let cluster = create_cluster(LOOP_COUNT);
+    let (replicas, setpoints) =
+        ([0, 1, 2, 3].map(|id| create_node(&cluster, id)), cluster.program.get_default_setpoints());
+    let sign_votes = |replica: &Node, epoch, period| {
+        let (mut batch, mut buffer) = (BatchBuilder::default(), DatagramBuffer::new(8));
+        for loop_id in 0..LOOP_COUNT as LoopId {
+            batch.add_statement(|bytes| OutputStatement::encode(loop_id, epoch, period, None, &setpoints, bytes));
+        }
+        batch.sign_batch(Kind::Outputs, &replica.keyring, &mut buffer);
+        buffer
+    };
+    // Replica 3 signs with its own key, or with a key that the actuator does not expect from it.
+    for signer in [3, 2] {
+        let (host, applied_count) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(0)));
+        let create_device = |_| Box::new(ApplicationCounter(applied_count.clone())) as _;
+        let mut workers = create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device);
+        for period in (FIRST_PERIOD..).take(PERIOD_COUNT) {
+            for epoch in 2..40 {
+                let buffer = sign_votes(&replicas[signer], epoch, period + 1);
+                host.push_datagrams(3, &seal_buffer(buffer, &replicas[3], ACTUATOR));
+            }
+            host.poll_until_idle(&mut *workers[0], TIMING.get_tick(period));
+            for replica in &replicas[..2] {
+                host.push_datagrams(replica.get_id(), &seal_buffer(sign_votes(replica, 1, period), replica, ACTUATOR));
+            }
+            host.poll_until_idle(&mut *workers[0], TIMING.get_tick(period) + 400_000);
+        }
+        assert_eq!(*applied_count.lock().unwrap(), LOOP_COUNT * PERIOD_COUNT, "signer={signer}");
+        // One vote per loop for the correct replicas, 3 for the faulty one, and the paths of their datagrams.
+        let (hash_count, verification_count) = (host.hash_count / PERIOD_COUNT, host.verification_count / PERIOD_COUNT);
+        assert!((LOOP_COUNT..5 * LOOP_COUNT).contains(&hash_count), "signer={signer}, hash_count={hash_count}");
+        assert!(verification_count <= 6, "signer={signer}, verification_count={verification_count}");
+    }
+}
