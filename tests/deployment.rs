@@ -135,7 +135,9 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
     site.stop_node("replica2", Signal::KILL);
     assert!(site.run_command("status --safe-to-stop replica1", 1).contains("It is not safe to stop replica1"));
     site.wait_for_alarm("actuator0", "redundancy lost without replica2", true);
-    assert!(site.scrape_metrics(6).contains("absent_loops{node=\"actuator0\",replica=\"replica2\"} 3\n"));
+    assert!(
+        site.scrape_metrics(6).contains("absent_loops{node=\"actuator0\",site=\"site0\",replica=\"replica2\"} 3\n")
+    );
     site.run_command(&format!("replace replica2 --address {}.7", site.subnet), 0);
     site.reload_nodes();
     site.start_node("replica2");

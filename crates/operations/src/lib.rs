@@ -4,6 +4,7 @@
 //! as a [`Daemon`]. Tools reach a running node through the [`management`] channel.
 
 mod address;
+pub mod alarm;
 mod configuration;
 mod daemon;
 pub mod dispatch;

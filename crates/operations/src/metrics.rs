@@ -1,10 +1,11 @@
 //! A node's report in the Prometheus text format, and the HTTP endpoint for it. `docs/operations.md` lists the metrics.
 
+use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
 use crate::report::{Deadlines, LATENCY_BUCKET_COUNT, NodeReport, VoteCounts};
 use crate::server::start_server;
-use crate::{Configuration, NodeConfiguration};
+use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use quorumloop_wire::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
@@ -14,7 +15,14 @@ const HTTP_REQUEST_SIZE_MAX: u64 = 8192;
 struct Exposition<'a> {
     configuration: &'a Configuration,
     node: &'a NodeConfiguration,
+    /// The labels of every sample: `node`, and for a sensor or an actuator node also `site`.
+    node_labels: String,
     text: String,
+}
+
+/// Returns `,name="value"`, for a value that may hold any text.
+fn format_label(name: &str, value: &str) -> String {
+    format!(",{name}=\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
 }
 
 impl Exposition<'_> {
@@ -27,9 +35,9 @@ impl Exposition<'_> {
         self.text += &format!("# HELP quorumloop_{name} {help}\n# TYPE quorumloop_{name} {kind}\n");
     }
 
-    /// `labels` is empty or starts with a comma. No value needs escaping: the configuration restricts names.
+    /// `labels` is empty or starts with a comma. Only the names of nodes need no [`format_label`].
     fn add_sample(&mut self, name: &str, labels: &str, value: impl Display) {
-        self.text += &format!("quorumloop_{name}{{node=\"{}\"{labels}}} {value}\n", self.node.name);
+        self.text += &format!("quorumloop_{name}{{{}{labels}}} {value}\n", self.node_labels);
     }
 
     fn add_family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, impl Display)>) {
@@ -45,10 +53,35 @@ impl Exposition<'_> {
         let labels = format!(",kind=\"{}\",version=\"{}\"", self.node.kind, report.version);
         self.add_family("node_info", "The kind and the version of the node.", [(labels, 1)]);
         self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
-        let alarms = [("checkpoints", &report.checkpoint_alarm), ("recording", &report.recording_alarm)];
-        let alarms = alarms.map(|(data, alarm)| (format!(",data=\"{data}\""), u8::from(alarm.is_some())));
+        let alarms = [("checkpoints", AlarmKind::CheckpointsUnsaved), ("recording", AlarmKind::RecordingFailed)];
+        let alarms = alarms.map(|(data, kind)| (format!(",data=\"{data}\""), u8::from(report.has_alarm(kind))));
         self.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);
         self.add_value("lost_blocks_total", "Blocks of records that were lost.", report.counters.lost_block_count);
+    }
+
+    /// The label that a sample about `site` needs beside [`Self::node_labels`].
+    fn format_site_label(&self, site: &Site) -> String {
+        if self.node.kind == NodeKind::Replica { format_label("site", &site.name) } else { String::new() }
+    }
+
+    fn add_alarm_metrics(&mut self, report: &NodeReport) {
+        let (mut node_samples, mut loop_samples) = (Vec::new(), Vec::new());
+        let sites = list_sites(self.configuration, self.node);
+        for &kind in AlarmKind::ALL {
+            let AlarmDefinition { name, scope, severity, .. } = kind.get_definition();
+            let labels = format!(",alarm=\"{name}\",severity=\"{severity}\"");
+            if scope != Scope::Loops {
+                node_samples.push((labels, u8::from(report.has_alarm(kind))));
+                continue;
+            }
+            let loops = report.alarms.iter().filter(|alarm| alarm.name == name).flat_map(|alarm| &alarm.loops);
+            for site in &sites {
+                let loop_count = loops.clone().filter(|loop_id| site.loops.contains(loop_id)).count();
+                loop_samples.push((self.format_site_label(site) + &labels, loop_count));
+            }
+        }
+        self.add_family("node_alarm", "1 while the node has the alarm.", node_samples);
+        self.add_family("alarmed_loops", "Loops of the site that have the alarm.", loop_samples);
     }
 
     fn add_replica_metrics(&mut self, report: &NodeReport) {
@@ -123,14 +156,27 @@ impl Exposition<'_> {
     }
 }
 
+/// The sites in which `node` has a role.
+fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
+    let sites = &configuration.sites;
+    let shards = configuration.cluster.get_shards_of(node.id);
+    let indexes = shards.map(|shard| sites.partition_point(|site| site.loops.end <= shard.loops.start));
+    indexes.collect::<BTreeSet<_>>().into_iter().map(|index| &sites[index]).collect()
+}
+
 /// `report` must be the node's own.
 pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, report: &NodeReport) -> String {
-    let mut exposition = Exposition { configuration, node, text: String::new() };
+    let mut node_labels = format!("node=\"{}\"", node.name);
+    if node.kind != NodeKind::Replica {
+        node_labels.extend(list_sites(configuration, node).iter().map(|site| format_label("site", &site.name)));
+    }
+    let mut exposition = Exposition { configuration, node, node_labels, text: String::new() };
     exposition.add_node_metrics(report);
+    exposition.add_alarm_metrics(report);
     exposition.add_peer_metrics(report);
     match &report.deadlines {
         Some(deadlines) => exposition.add_actuator_metrics(report, deadlines),
-        None if node.kind == crate::NodeKind::Replica => exposition.add_replica_metrics(report),
+        None if node.kind == NodeKind::Replica => exposition.add_replica_metrics(report),
         None => {}
     }
     exposition.text

@@ -1,5 +1,6 @@
 //! What one node says about itself and its peers. A faulty node can say anything here.
 
+use crate::alarm::{Alarm, AlarmKind};
 use crate::management::Request;
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
@@ -29,10 +30,7 @@ pub struct NodeReport {
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
     pub stalled_loops: Vec<LoopId>,
-    /// Why checkpoints cannot be saved.
-    pub checkpoint_alarm: Option<String>,
-    /// Why the recording cannot be written.
-    pub recording_alarm: Option<String>,
+    pub alarms: Vec<Alarm>,
 }
 
 /// What must be equal on all nodes.
@@ -116,6 +114,10 @@ pub struct Deadlines {
 impl NodeReport {
     pub fn new(cluster: &Cluster) -> Self {
         Self { version: env!("CARGO_PKG_VERSION").into(), settings: SharedSettings::new(cluster), ..Self::default() }
+    }
+
+    pub fn has_alarm(&self, kind: AlarmKind) -> bool {
+        self.alarms.iter().any(|alarm| alarm.find_kind() == Some(kind))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Logs each alarm of a node once when it starts and once when it ends.
 
 use crate::Configuration;
+use crate::alarm::format_loops;
 use crate::report::NodeReport;
 use std::collections::BTreeMap;
 
@@ -37,13 +38,18 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
             }
         }
     }
-    let stall = (!report.stalled_loops.is_empty()).then(|| format!("loops {:?}", report.stalled_loops));
-    let others = [
-        ("no decisions", stall),
-        ("cannot save checkpoints", report.checkpoint_alarm.clone()),
-        ("cannot record", report.recording_alarm.clone()),
-    ];
-    alarms.extend(others.into_iter().filter_map(|(subject, details)| Some((subject.into(), details?))));
+    if !report.stalled_loops.is_empty() {
+        alarms.insert("no decisions".into(), format_loops(&report.stalled_loops));
+    }
+    for alarm in &report.alarms {
+        // The subject of an alarm about loops is its whole text, so that a further loop or cause is logged too.
+        let (subject, details) = if alarm.loops.is_empty() {
+            (alarm.get_subject().into(), alarm.cause.clone())
+        } else {
+            (alarm.to_string(), String::new())
+        };
+        alarms.insert(subject, details);
+    }
     alarms
 }
 
@@ -52,7 +58,7 @@ impl AlarmLog {
     pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) {
         let alarms = list_alarms(configuration, report);
         for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
-            tracing::warn!("{subject}: {details}");
+            tracing::warn!("{subject}{}{details}", if details.is_empty() { "" } else { ": " });
         }
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
             tracing::info!("cleared: {subject}");

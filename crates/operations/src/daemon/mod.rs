@@ -8,6 +8,7 @@ mod telemetry;
 
 pub(crate) use scheduling::plan_workers;
 
+use crate::alarm::AlarmKind;
 use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
@@ -169,7 +170,7 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
-            observer.lock_observer().totals.checkpoint_alarm = alarm.map(|error| error.to_string());
+            observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
         };
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 

@@ -1,6 +1,7 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
 use crate::Configuration;
+use crate::alarm::AlarmKind;
 use crate::observer::Observer;
 use crate::recording::{Recorder, RecorderInput};
 use crate::report::{NodeReport, SharedSettings};
@@ -28,6 +29,10 @@ pub struct SharedObserver(Arc<Mutex<Observer>>);
 impl SharedObserver {
     pub fn lock_observer(&self) -> MutexGuard<'_, Observer> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_alarm(&self, kind: AlarmKind, cause: Option<String>) {
+        self.lock_observer().alarms.set_alarm(kind, cause);
     }
 
     pub fn create_report(&self) -> NodeReport {
@@ -85,14 +90,14 @@ impl Drain {
         }
         blocks.iter().for_each(|&(lane_index, ..)| self.lost_counts[lane_index] += 1);
         observer.totals.counters.lost_block_count += blocks.len() as u64;
-        observer.totals.recording_alarm = Some("the disk is too slow".into());
+        observer.alarms.set_alarm(AlarmKind::RecordingFailed, Some("the disk is too slow".into()));
     }
 }
 
 fn run_recorder(mut recorder: Recorder, inputs: Receiver<RecorderInput>, observer: SharedObserver) {
     for input in inputs {
         recorder.record_input(input);
-        observer.lock_observer().totals.recording_alarm = recorder.find_alarm().map(String::from);
+        observer.set_alarm(AlarmKind::RecordingFailed, recorder.find_alarm().map(String::from));
     }
     if let Err(error) = recorder.close_segment() {
         tracing::warn!("cannot record: {error:#}");

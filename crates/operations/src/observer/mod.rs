@@ -5,6 +5,7 @@ mod votes;
 
 pub use deadlines::RECENT_DURATION_S;
 
+use crate::alarm::Alarms;
 use crate::report::{LinkReport, NodeReport, PeerReport, Refusal, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
 use quorumloop_engine::{Block, Clock, DropReason, Node, Record, Shard, WITNESS_PERIODS};
@@ -46,8 +47,9 @@ pub struct Observer {
     deadlines: DeadlineCounter,
     stalled_loops: BTreeSet<LoopId>,
     tree: MerkleTree,
-    /// Holds the counters and the alarms. [`Self::create_report`] adds what depends on the time.
+    /// Holds the counters. [`Self::create_report`] adds what depends on the time.
     pub totals: NodeReport,
+    pub alarms: Alarms,
 }
 
 impl Observer {
@@ -66,6 +68,7 @@ impl Observer {
             stalled_loops: BTreeSet::new(),
             tree: MerkleTree::default(),
             totals: NodeReport::new(&node.cluster),
+            alarms: Alarms::default(),
         }
     }
 
@@ -151,6 +154,7 @@ impl Observer {
             shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
+            alarms: self.alarms.list_alarms(),
             ..self.totals.clone()
         }
     }

@@ -1,14 +1,17 @@
 //! The state of the whole fleet, from the reports of all its nodes.
 
+mod alarms;
 mod table;
 mod verdict;
 
 pub(crate) use table::write_table;
 pub use verdict::State;
 
+use crate::alarm::Alarm;
 use crate::management::send_requests;
 use crate::report::{NodeReport, ReportRequest, SharedSettings};
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
+use alarms::ConfirmedAlarms;
 use anyhow::Result;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
@@ -21,7 +24,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize)]
 pub struct FleetStatus {
-    /// Every replica is voting, every loop is controlled, and no node has a warning.
+    /// Every replica is voting, every loop is controlled, and no node or site has a warning or an alarm.
     pub is_healthy: bool,
     /// By node id.
     pub nodes: Vec<NodeStatus>,
@@ -56,6 +59,8 @@ pub struct SiteStatus {
     pub missed_count: Option<u64>,
     pub recent_missed_count: Option<u64>,
     pub recent_margin_us: Option<i64>,
+    /// Each is reported by a device node or by 2 replicas.
+    pub alarms: Vec<Alarm>,
 }
 
 pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
@@ -68,8 +73,9 @@ impl FleetStatus {
     pub fn new(configuration: &Configuration, responses: &[Result<NodeReport>]) -> Self {
         let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
         let (node_reports, settings) = (NodeReports(&reports), SharedSettings::new(&configuration.cluster));
+        let alarms = ConfirmedAlarms::new(configuration, &reports);
         let evaluate_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
-            let mut status = NodeStatus::new(configuration, node, response, &settings);
+            let mut status = NodeStatus::new(configuration, node, response, &settings, &alarms);
             match node.kind {
                 NodeKind::Replica => status.evaluate_replica(configuration, node.id, node_reports),
                 NodeKind::Sensor => status.evaluate_sensor(configuration, node.id, node_reports),
@@ -78,10 +84,10 @@ impl FleetStatus {
             status
         };
         let nodes: Vec<_> = configuration.nodes.iter().zip(responses).map(evaluate_node).collect();
-        let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)]);
+        let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)], &alarms);
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
         let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
-            && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count));
+            && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty());
         Self { is_healthy, nodes, sites, stalled_loops: find_stalled_loops(&reports) }
     }
 }
@@ -102,12 +108,12 @@ impl NodeStatus {
         node: &NodeConfiguration,
         response: &Result<NodeReport>,
         settings: &SharedSettings,
+        alarms: &ConfirmedAlarms,
     ) -> Self {
         let warnings = match response {
             Err(error) => vec![format!("no answer: {error:#}")],
             Ok(report) => (report.settings.describe_differences(settings))
-                .chain(report.checkpoint_alarm.iter().map(|cause| format!("cannot save checkpoints: {cause}")))
-                .chain(report.recording_alarm.iter().map(|cause| format!("cannot record: {cause}")))
+                .chain(alarms.list_node_alarms(report).iter().map(Alarm::to_string))
                 .collect(),
         };
         Self {
@@ -176,7 +182,7 @@ fn find_stop_hazard(
 }
 
 impl SiteStatus {
-    fn new(site: &Site, report: Option<&NodeReport>) -> Self {
+    fn new(site: &Site, report: Option<&NodeReport>, alarms: &ConfirmedAlarms) -> Self {
         let deadlines = report.and_then(|report| report.deadlines.as_ref());
         Self {
             name: site.name.clone(),
@@ -187,6 +193,7 @@ impl SiteStatus {
             missed_count: deadlines.map(|deadlines| deadlines.missed_count),
             recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
             recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
+            alarms: alarms.list_site_alarms(site),
         }
     }
 }

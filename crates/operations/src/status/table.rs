@@ -64,6 +64,14 @@ impl Display for FleetStatus {
         let [missed, margin] = ["MISSED", "MARGIN"].map(|name| format!("{name} ({RECENT_DURATION_S} s)"));
         let header = ["SITE", "LOOPS", "APPLIED", "MISSED", &missed, &margin];
         write_table(formatter, header, self.sites.iter().map(format_site))?;
+        if self.sites.iter().any(|site| !site.alarms.is_empty()) {
+            writeln!(formatter)?;
+            let rows = self
+                .sites
+                .iter()
+                .flat_map(|site| site.alarms.iter().map(|alarm| [site.name.clone(), alarm.to_string()]));
+            write_table(formatter, ["SITE", "ALARM"], rows)?;
+        }
         if let count @ 1.. = self.stalled_loops.len() {
             writeln!(
                 formatter,
@@ -95,6 +103,7 @@ mod tests {
             missed_count: Some(70),
             recent_missed_count,
             recent_margin_us: None,
+            alarms: Vec::new(),
         };
         let sites = recent_missed_counts.iter().map(create_site).collect();
         let status = FleetStatus { is_healthy: true, nodes: Vec::new(), sites, stalled_loops: Vec::new() };

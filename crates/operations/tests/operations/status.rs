@@ -127,8 +127,9 @@ fn metrics_name_the_lost_replica_before_a_deadline_is_missed() {
     let fleet = simulate_fleet(&format_fault("crash"));
     let metrics = fleet.format_actuator_metrics();
     for (replica, count) in [0, 4, 0, 0].into_iter().enumerate() {
-        let line =
-            format!("quorumloop_replica_absent_loops{{node=\"actuator0\",replica=\"replica{replica}\"}} {count}\n");
+        let line = format!(
+            "quorumloop_replica_absent_loops{{node=\"actuator0\",site=\"site0\",replica=\"replica{replica}\"}} {count}\n"
+        );
         assert!(metrics.contains(&line), "{metrics}");
     }
     let cold_start_miss_count = simulate_fleet("").judge_fleet().sites[0].missed_count;

@@ -1,0 +1,52 @@
+//! Assigns the nodes' alarms to sites and nodes. One replica alone cannot raise an alarm about a site.
+
+use crate::alarm::Alarm;
+use crate::report::NodeReport;
+use crate::{Configuration, NodeKind, Site};
+use quorumloop_wire::{LoopId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// By name and cause: the loops whose alarm a device node or 2 of their replicas report.
+pub struct ConfirmedAlarms<'a>(BTreeMap<(&'a str, &'a str), BTreeSet<LoopId>>);
+
+impl<'a> ConfirmedAlarms<'a> {
+    /// `reports` has one entry per node, by id.
+    pub fn new(configuration: &Configuration, reports: &[Option<&'a NodeReport>]) -> Self {
+        let (mut confirmed, mut first_reporters) = (Self(BTreeMap::new()), BTreeMap::<_, NodeId>::new());
+        for (node, report) in configuration.nodes.iter().zip(reports) {
+            let has_role = |loop_id: &&LoopId| {
+                configuration.cluster.find_shard(**loop_id).is_some_and(|shard| shard.find_role(node.id).is_some())
+            };
+            for alarm in report.iter().flat_map(|report| &report.alarms) {
+                let key = (&*alarm.name, &*alarm.cause);
+                for &loop_id in alarm.loops.iter().filter(has_role) {
+                    let first_reporter = *first_reporters.entry((key, loop_id)).or_insert(node.id);
+                    if node.kind != NodeKind::Replica || first_reporter != node.id {
+                        confirmed.0.entry(key).or_default().insert(loop_id);
+                    }
+                }
+            }
+        }
+        confirmed
+    }
+
+    pub fn list_site_alarms(&self, site: &Site) -> Vec<Alarm> {
+        let alarms = self.0.iter().map(|(&(name, cause), loops)| Alarm {
+            name: name.into(),
+            cause: cause.into(),
+            loops: loops.range(site.loops.clone()).copied().collect(),
+        });
+        alarms.filter(|alarm| !alarm.loops.is_empty()).collect()
+    }
+
+    /// Returns the alarms of `report` that no site shows.
+    pub fn list_node_alarms(&self, report: &NodeReport) -> Vec<Alarm> {
+        let remove_confirmed_loops = |alarm: &Alarm| {
+            let confirmed = self.0.get(&(&*alarm.name, &*alarm.cause));
+            let mut remainder = alarm.clone();
+            remainder.loops.retain(|loop_id| !confirmed.is_some_and(|loops| loops.contains(loop_id)));
+            (alarm.loops.is_empty() || !remainder.loops.is_empty()).then_some(remainder)
+        };
+        report.alarms.iter().filter_map(remove_confirmed_loops).collect()
+    }
+}
