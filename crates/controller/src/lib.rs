@@ -12,6 +12,7 @@ mod command;
 mod controller;
 mod conversion;
 mod description;
+mod failed_steps;
 mod input;
 pub mod math;
 mod plant;

@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
 use crate::command::{self, accept_command, find_accepted_command, find_values_in_force, validate_values};
+use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::{AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, Controller, Description, DescriptionError, Input, math};
 
 /// Identifies the step to execute.
@@ -32,13 +33,17 @@ impl StepContext {
     }
 }
 
-/// Why a step has no result. A deterministic controller fails in the same way on every correct replica.
+/// Why a step has no setpoints.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StepError {
     #[error("the controller panicked: {message}")]
     Panic { message: String },
     #[error("setpoint {index} is {value}, expected a finite number")]
     NonFiniteSetpoint { index: usize, value: f32 },
+    #[error("the controller crashed with {signal}")]
+    Crash { signal: &'static str },
+    #[error("the step did not return within its timeout")]
+    Timeout,
 }
 
 /// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
@@ -46,6 +51,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn get_state_size(&self) -> usize;
     fn get_parameter_hash(&self) -> u64;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
+    /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
 }
@@ -68,7 +74,9 @@ impl<C: Controller> ErasedController for NativeController<C> {
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
         let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
         self.0.step(&mut aligned_state, input, setpoints);
-        state.copy_from_slice(aligned_state.as_bytes());
+        if are_finite(setpoints) {
+            state.copy_from_slice(aligned_state.as_bytes());
+        }
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
@@ -79,7 +87,7 @@ impl<C: Controller> ErasedController for NativeController<C> {
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, the controller's own state, then the last operator command. Methods panic if a state or setpoint slice has
+/// channel, the controller's own state, 4 bytes about failed steps, then the last operator command. Methods panic if a state or setpoint slice has
 /// the wrong length.
 #[derive(Clone)]
 pub struct Program(Arc<Parts>);
@@ -105,8 +113,8 @@ impl Program {
         description: Description,
         controller: Box<dyn ErasedController>,
     ) -> Result<Self, DescriptionError> {
-        let command_offset =
-            controller.get_state_size().saturating_add(description.channels.len() * CHANNEL_STATE_SIZE);
+        let command_offset = (controller.get_state_size())
+            .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
         let state_size = command_offset.saturating_add(command::get_state_size(description.command_fields.len()));
         description.validate(state_size)?;
         let identity = [description.compute_hash(), state_size as u64, controller.get_parameter_hash()];
@@ -157,7 +165,7 @@ impl Program {
     /// Overwrites `state` with the state of loop `loop_id` before its first step.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);
-        let (mut held, controller_state) = self.split_state(state);
+        let (mut held, controller_state, _) = self.split_state(state);
         held.increase_ages(AGE_UNKNOWN);
         self.0.controller.write_initial_state(loop_id, controller_state);
     }
@@ -166,7 +174,8 @@ impl Program {
     ///
     /// `frames[i]` holds the readings of source `i` as little-endian `f32`; a frame that is missing, empty or of the
     /// wrong length is absent. `frames[COMMAND_SOURCE]` may hold a new [`Command`](crate::Command), which `state` then
-    /// keeps. After an error, `state` and `setpoints` must be discarded.
+    /// keeps. After an error, `setpoints` must be discarded. `state` then has the new readings and the new command, but
+    /// the controller's own part is unchanged, and its next step sees this period as a skipped one.
     pub fn execute_step(
         &self,
         context: &StepContext,
@@ -194,17 +203,21 @@ impl Program {
     ) -> Result<(), StepError> {
         let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
         let elapsed_periods = context.get_elapsed_periods();
-        let (mut held, controller_state) = self.split_state(state);
+        let (mut held, controller_state, failed_steps) = self.split_state(state);
         held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
         self.0.merge_plan.merge_frames(frames, &mut held);
 
         let (values, ages) = (&*held.values, &*held.ages);
         let command = command.filter(|command| validate_values(command, &self.0.description.command_fields).is_ok());
+        let interval = StepInterval { elapsed_periods, is_state_lost }.include_failed_steps(*failed_steps);
+        let StepInterval { elapsed_periods, is_state_lost } = interval;
         let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
         setpoints.copy_from_slice(&self.0.safe_values);
-        catch_unwind(AssertUnwindSafe(|| self.0.controller.step(controller_state, &input, setpoints)))
-            .map_err(|payload| StepError::Panic { message: get_panic_message(&*payload) })?;
-        canonicalize_setpoints(setpoints)
+        let result = catch_unwind(AssertUnwindSafe(|| self.0.controller.step(controller_state, &input, setpoints)))
+            .map_err(|payload| StepError::Panic { message: get_panic_message(&*payload) })
+            .and_then(|()| canonicalize_setpoints(setpoints));
+        *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
+        result
     }
 
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller
@@ -217,9 +230,14 @@ impl Program {
         }
     }
 
-    fn split_state<'a>(&self, state: &'a mut [u8]) -> (HeldChannels<'a>, &'a mut [u8]) {
+    fn split_state<'a>(
+        &self,
+        state: &'a mut [u8],
+    ) -> (HeldChannels<'a>, &'a mut [u8], &'a mut [u8; FAILED_STEPS_SIZE]) {
         assert_eq!(state.len(), self.0.state_size, "state length differs from Program::get_state_size");
-        HeldChannels::split_state(&mut state[..self.0.command_offset], self.0.description.channels.len())
+        let (rest, failed_steps) = state[..self.0.command_offset].split_last_chunk_mut().expect("the size is checked");
+        let (held, controller_state) = HeldChannels::split_state(rest, self.0.description.channels.len());
+        (held, controller_state, failed_steps)
     }
 }
 
@@ -228,6 +246,11 @@ impl fmt::Debug for Program {
         let Parts { description, fingerprint, .. } = &*self.0;
         write!(formatter, "Program({} version {}, {fingerprint:016x})", description.name, description.version)
     }
+}
+
+#[inline]
+pub(crate) fn are_finite(setpoints: &[f32]) -> bool {
+    setpoints.iter().fold(true, |are_finite, value| are_finite & value.is_finite())
 }
 
 /// Makes equal setpoints equal byte by byte, because actuators count votes for identical bytes.

@@ -1,5 +1,6 @@
 //! What a replica reports to its caller.
 
+use crate::StepFailure;
 use quorumloop_wire::{CheckpointId, LoopId, Message, Period, ReplicaSet, Time, Value};
 
 pub trait Effects {
@@ -15,7 +16,9 @@ pub struct Execution<'a> {
     pub loop_id: LoopId,
     pub position: CheckpointId,
     pub value: &'a Value,
+    /// Empty after a failure.
     pub setpoints: &'a [f32],
+    pub failure: Option<StepFailure>,
     pub state: &'a [u8],
     /// The replica is voting and the period has not ended, so the caller must sign and send the setpoints.
     pub is_output: bool,
@@ -52,7 +55,7 @@ pub enum Event<'a> {
 pub enum RestartCause {
     /// Two peers signed another state for a slot that this replica executed.
     StateDiverged,
-    /// The step of a decided value panicked or returned a non-finite setpoint.
+    /// The step of a decided value crashed or timed out.
     StepFailed,
     /// The clock stepped back far enough that stored ballots would block the slot.
     ClockSteppedBack,

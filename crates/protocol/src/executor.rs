@@ -5,6 +5,36 @@ use crate::memory::allocate_interleaved;
 use crate::{Priority, Settings, allocate_bytes};
 use quorumloop_wire::{CheckpointId, Input, LoopId, Period, Value};
 
+/// Why a step has no setpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StepFailure {
+    NonFiniteSetpoint,
+    Panic,
+    Crash,
+    Timeout,
+}
+
+impl StepFailure {
+    pub const ALL: [Self; 4] = [Self::NonFiniteSetpoint, Self::Panic, Self::Crash, Self::Timeout];
+
+    /// True if the step has no result at all. Such a failure depends on the host's memory layout or speed, so a peer
+    /// may complete the same step, and no state may be derived from it. After the other failures every correct replica
+    /// has the same state, and the slot is executed without an output.
+    #[inline]
+    pub fn is_abort(self) -> bool {
+        matches!(self, Self::Crash | Self::Timeout)
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::NonFiniteSetpoint => "non_finite_setpoint",
+            Self::Panic => "panic",
+            Self::Crash => "crash",
+            Self::Timeout => "timeout",
+        }
+    }
+}
+
 /// One control step on a private copy of its input and state. Any thread can run it, and it can be repeated.
 #[derive(Clone)]
 pub struct StepJob {
@@ -13,8 +43,8 @@ pub struct StepJob {
     /// The slot is the first of its epoch, so slots after the state may have been lost.
     pub is_state_lost: bool,
     pub priority: Priority,
-    /// The caller sets this if the step produced no valid result.
-    pub has_failed: bool,
+    /// The caller sets this if the step produced no setpoints.
+    pub failure: Option<StepFailure>,
     pub(crate) candidate_id: u64,
     input: InputBuffer,
     result: StepResult,
@@ -39,7 +69,7 @@ impl StepJob {
             previous_period: 0,
             is_state_lost: false,
             priority: Priority::Decided,
-            has_failed: false,
+            failure: None,
             candidate_id: 0,
             input: InputBuffer::new(settings.frame_layout),
             result: StepResult::new(settings),
@@ -60,7 +90,7 @@ enum Progress {
     /// Started once, and queued again because its worker is late.
     Overdue,
     Done,
-    Failed,
+    Failed(StepFailure),
 }
 
 #[derive(Clone)]
@@ -76,8 +106,8 @@ struct Candidate {
 /// What became of the decided value's step.
 pub enum Outcome {
     Pending,
-    Failed,
-    Applied { was_candidate: bool, execution_count: usize },
+    Aborted,
+    Applied { was_candidate: bool, execution_count: usize, failure: Option<StepFailure> },
 }
 
 #[derive(Clone)]
@@ -118,7 +148,7 @@ impl Executor {
         &self.current.state
     }
 
-    /// The setpoints of the last executed slot.
+    /// The setpoints of the last executed slot, unless its step failed.
     pub fn get_setpoints(&self) -> &[f32] {
         &self.current.setpoints
     }
@@ -183,18 +213,18 @@ impl Executor {
             (index, found.is_some())
         });
         self.decided = Some((index, was_candidate));
-        match self.candidates[index].progress {
-            Progress::Failed => Outcome::Failed,
-            Progress::Done => {
-                let execution_count =
-                    self.get_candidates().iter().filter(|candidate| candidate.progress != Progress::Queued).count();
-                std::mem::swap(&mut self.current, &mut self.candidates[index].result);
-                (self.position.slot, self.period) = (self.position.slot + 1, value.period);
-                (self.candidate_count, self.decided) = (0, None);
-                Outcome::Applied { was_candidate, execution_count }
-            }
-            _ => Outcome::Pending,
-        }
+        let failure = match self.candidates[index].progress {
+            Progress::Done => None,
+            Progress::Failed(failure) if failure.is_abort() => return Outcome::Aborted,
+            Progress::Failed(failure) => Some(failure),
+            _ => return Outcome::Pending,
+        };
+        let execution_count =
+            self.get_candidates().iter().filter(|candidate| candidate.progress != Progress::Queued).count();
+        std::mem::swap(&mut self.current, &mut self.candidates[index].result);
+        (self.position.slot, self.period) = (self.position.slot + 1, value.period);
+        (self.candidate_count, self.decided) = (0, None);
+        Outcome::Applied { was_candidate, execution_count, failure }
     }
 
     /// Index of the best step that waits for a worker. After the decision only the decided value's is left.
@@ -219,7 +249,7 @@ impl Executor {
         let Some(index) = self.find_waiting_index() else { return false };
         let candidate = &mut self.candidates[index];
         candidate.progress = Progress::Running;
-        (job.candidate_id, job.priority, job.has_failed) = (candidate.id, candidate.priority, false);
+        (job.candidate_id, job.priority, job.failure) = (candidate.id, candidate.priority, None);
         (job.previous_period, job.is_state_lost) = (self.period, self.position.slot == 0);
         write_input(&candidate.value, &mut job.input);
         job.result.state.copy_from_slice(&self.current.state);
@@ -233,7 +263,7 @@ impl Executor {
         if let Some(candidate) = candidates.find(|candidate| candidate.id == job.candidate_id)
             && matches!(candidate.progress, Progress::Running | Progress::Overdue)
         {
-            candidate.progress = if job.has_failed { Progress::Failed } else { Progress::Done };
+            candidate.progress = job.failure.map_or(Progress::Done, Progress::Failed);
             std::mem::swap(&mut candidate.result, &mut job.result);
         }
     }

@@ -35,7 +35,7 @@ mod window;
 pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
 pub use candidates::Priority;
 pub use effects::{Effects, Event, Execution, Milestones, Rejection, RestartCause};
-pub use executor::StepJob;
+pub use executor::{StepFailure, StepJob};
 pub use frames::{FrameLayout, LocalFrames};
 pub use memory::{allocate_bytes, allocate_vector};
 pub use recovery::RecoveryPool;

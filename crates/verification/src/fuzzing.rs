@@ -3,7 +3,7 @@
 use crate::proposal::{FORGED, FRAME_SIZE, Proposal, SOURCE_COUNT, get_readings};
 use quorumloop_engine::Block;
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, Replica, Settings, StepJob, Timing,
+    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, Replica, Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, History, LoopId, MerkleTree, Message,
@@ -240,7 +240,7 @@ impl ReplicaFuzzer {
         let Self { replica, sink, job, .. } = self;
         replica.apply_rules(sink);
         while replica.claim_step(job) {
-            job.has_failed = script.take_index(64) == 63;
+            job.failure = StepFailure::ALL.get(63 - script.take_index(64)).copied();
             job.get_arguments().1[0] ^= u8::from(script.take_index(64) == 63);
             replica.complete_step(job);
             replica.apply_rules(sink);

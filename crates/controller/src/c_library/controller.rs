@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 
 use super::abi::{InitializeState, RawController, RawInput, Step, WriteSafeSetpoints};
 use crate::description::CHANNEL_COUNT_MAX;
-use crate::program::ErasedController;
+use crate::program::{ErasedController, are_finite};
 use crate::{Input, STATE_SIZE_MAX};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
@@ -31,15 +31,16 @@ impl LibraryController {
     }
 }
 
-/// Passes an aligned copy of `state` to `function`, and copies the result back.
-fn call_with_aligned_state(state: &mut [u8], function: impl FnOnce(*mut c_void)) {
+/// Passes an aligned copy of `state` to `function`, and copies the result back if that returns true.
+fn call_with_aligned_state(state: &mut [u8], function: impl FnOnce(*mut c_void) -> bool) {
     #[repr(align(64))]
     struct Buffer([MaybeUninit<u8>; STATE_SIZE_MAX]);
 
     let mut buffer = Buffer([const { MaybeUninit::uninit() }; STATE_SIZE_MAX]);
     let aligned_state = buffer.0[..state.len()].write_copy_of_slice(state);
-    function(aligned_state.as_mut_ptr().cast());
-    state.copy_from_slice(aligned_state);
+    if function(aligned_state.as_mut_ptr().cast()) {
+        state.copy_from_slice(aligned_state);
+    }
 }
 
 impl ErasedController for LibraryController {
@@ -53,8 +54,11 @@ impl ErasedController for LibraryController {
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         if let Some(initialize_state) = self.initialize_state {
-            // SAFETY: the state is aligned, zeroed and of the declared size.
-            call_with_aligned_state(state, |state| unsafe { initialize_state(state, loop_id) });
+            call_with_aligned_state(state, |state| {
+                // SAFETY: the state is aligned, zeroed and of the declared size.
+                unsafe { initialize_state(state, loop_id) };
+                true
+            });
         }
     }
 
@@ -73,8 +77,11 @@ impl ErasedController for LibraryController {
             ages: ages.as_ptr(),
             command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
         };
-        // SAFETY: every array is aligned, has the declared length and outlives the call.
-        call_with_aligned_state(state, |state| unsafe { (self.step)(state, &raw_input, setpoints.as_mut_ptr()) });
+        call_with_aligned_state(state, |state| {
+            // SAFETY: every array is aligned, has the declared length and outlives the call.
+            unsafe { (self.step)(state, &raw_input, setpoints.as_mut_ptr()) };
+            are_finite(setpoints)
+        });
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {

@@ -131,6 +131,36 @@ fn state_persists_and_unwritten_setpoints_are_safe() {
     assert_eq!(test_loop.execute_step(10, &[]), Ok([17.0, 7.0, 7.0, 7.0]));
 }
 
+/// Counts its calls, and panics on the reading 1 or gives NaN on the reading 2.
+fn fail_on_readings(state: &mut u64, input: &Input, setpoints: &mut [f32]) {
+    *state += 1;
+    assert!(input.get_value(0) != 1.0, "planted");
+    let call_count = if input.get_value(0) == 2.0 { f32::NAN } else { (*state - 5) as f32 };
+    let is_state_lost = u8::from(input.is_state_lost).into();
+    setpoints.copy_from_slice(&[call_count, input.elapsed_periods as f32, is_state_lost, input.get_age(1).into()]);
+}
+
+#[test]
+fn the_step_after_failed_ones_sees_them_as_skipped_periods() {
+    let mut test_loop = TestLoop::new(fail_on_readings);
+    assert_eq!(test_loop.execute_step(1, &[&[0.0, 0.0]]), Ok([1.0, 1.0, 0.0, 0.0]));
+    assert!(test_loop.execute_step(2, &[&[0.0, 1.0]]).is_err());
+    assert!(test_loop.execute_step(3, &[&[f32::NAN, 2.0]]).is_err());
+    assert_eq!(test_loop.execute_step(1, &[&[f32::NAN, 0.0]]), Ok([2.0, 6.0, 0.0, 4.0]));
+    assert_eq!(test_loop.execute_step(1, &[&[0.0, 0.0]]), Ok([3.0, 1.0, 0.0, 0.0]));
+}
+
+#[test]
+fn lost_state_is_reported_until_a_step_succeeds() {
+    let mut test_loop = TestLoop::new(fail_on_readings);
+    test_loop.context.is_state_lost = true;
+    assert!(test_loop.execute_step(1, &[&[0.0, 1.0]]).is_err());
+    test_loop.context.is_state_lost = false;
+    assert!(test_loop.execute_step(1, &[&[f32::NAN, 2.0]]).is_err());
+    assert_eq!(test_loop.execute_step(1, &[&[f32::NAN, 0.0]]), Ok([1.0, 1.0, 1.0, 2.0]));
+    assert_eq!(test_loop.execute_step(1, &[&[0.0, 0.0]]), Ok([2.0, 1.0, 0.0, 0.0]));
+}
+
 #[test]
 fn panics_and_non_finite_setpoints_are_errors() {
     let error = TestLoop::new(|_, _, _| panic!("planted")).execute_step(1, &[]);

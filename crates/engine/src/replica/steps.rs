@@ -1,8 +1,8 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
 
 use crate::{Host, Node, Step};
-use quorumloop_controller::StepContext;
-use quorumloop_protocol::{Settings, StepJob};
+use quorumloop_controller::{StepContext, StepError};
+use quorumloop_protocol::{Settings, StepFailure, StepJob};
 use quorumloop_wire::Time;
 
 /// The expected execution time at which a batch is full. A worker polls its links between batches.
@@ -115,7 +115,7 @@ impl StepBatch {
                 let (input, state, setpoints) = job.get_arguments();
                 let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
                 let result = host.execute_step(&mut Step { program, context, frames: &input.frames, state, setpoints });
-                job.has_failed = result.is_err();
+                job.failure = result.err().map(classify_error);
             }
             let ended_at = host.read_clock().monotonic;
             let total = ended_at - std::mem::replace(&mut started_at, ended_at);
@@ -123,5 +123,15 @@ impl StepBatch {
             let mean = total / group.len() as Time;
             group.iter_mut().for_each(|step| step.duration = if mean <= SHORT_STEP_DURATION { mean } else { total });
         }
+    }
+}
+
+#[cold]
+fn classify_error(error: StepError) -> StepFailure {
+    match error {
+        StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
+        StepError::Panic { .. } => StepFailure::Panic,
+        StepError::Crash { .. } => StepFailure::Crash,
+        StepError::Timeout => StepFailure::Timeout,
     }
 }

@@ -121,7 +121,7 @@ impl Host for TestHost<'_> {
         step.execute()?;
         step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));
         match self.faults.failing == Some(self.node_id) {
-            true => Err(StepError::NonFiniteSetpoint { index: 0, value: f32::NAN }),
+            true => Err(StepError::Crash { signal: "SIGSEGV" }),
             false => Ok(()),
         }
     }

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["c851e41bd15dfc14", "d672659e3f93eef8", "55697faa81f12c9c"]);
+    assert_eq!(digests, ["a2e37c2ceb77bfe8", "dbe22a166e0941f0", "c179d8d3f4de8430"]);
 }
 
 #[test]

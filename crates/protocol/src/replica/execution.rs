@@ -116,20 +116,24 @@ impl Replica {
     pub(super) fn advance_execution(&mut self, effects: &mut impl Effects) {
         while let Some(entry) = self.log.find_entry(self.executor.position.slot + 1) {
             let previous_period = self.executor.period;
-            let (was_candidate, execution_count) = match self.executor.apply_decision(&entry.value) {
+            let (was_candidate, execution_count, failure) = match self.executor.apply_decision(&entry.value) {
                 Outcome::Pending => return,
-                Outcome::Failed => return self.restart(RestartCause::StepFailed, effects),
-                Outcome::Applied { was_candidate, execution_count } => (was_candidate, execution_count),
+                Outcome::Aborted => return self.restart(RestartCause::StepFailed, effects),
+                Outcome::Applied { was_candidate, execution_count, failure } => {
+                    (was_candidate, execution_count, failure)
+                }
             };
             // Agreement waits while execution lags.
             self.needs_agreement |= self.window.head.slot > self.executor.position.slot;
-            self.has_output = entry.is_voted && self.is_voting();
+            let is_voted = entry.is_voted && self.is_voting();
+            self.has_output = is_voted && failure.is_none();
             let (position, period, state) = (self.executor.position, entry.value.period, self.executor.get_state());
             effects.report_execution(&Execution {
                 loop_id: self.loop_id,
                 position,
                 value: &entry.value,
-                setpoints: self.executor.get_setpoints(),
+                setpoints: if failure.is_none() { self.executor.get_setpoints() } else { &[] },
+                failure,
                 state,
                 is_output: self.find_output().is_some(),
                 was_candidate,
@@ -138,7 +142,7 @@ impl Replica {
             });
             let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
             if get_interval(period) > get_interval(previous_period) && !self.is_unreplicated() {
-                self.checkpoints.store_snapshot(position, period, state, self.has_output);
+                self.checkpoints.store_snapshot(position, period, state, is_voted);
                 (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }
         }

@@ -231,15 +231,17 @@ impl EpochLog {
             let step =
                 StepContext { loop_id: context.loop_id, period, previous_period, period_ns, is_state_lost: index == 1 };
             self.setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
-            let result = program.execute_step(&step, &readings, state, &mut self.setpoints);
+            if program.execute_step(&step, &readings, state, &mut self.setpoints).is_err() {
+                self.setpoints.clear();
+            }
             self.setpoint_bytes.clear();
             encode_floats(&self.setpoints, &mut self.setpoint_bytes);
             let expected =
                 Outcome { output_hash: hash_output(&self.setpoint_bytes), state_hash: hash_state(state), ..outcome };
             reexecution = Reexecution::Reproduced;
-            if result.is_err() || expected != outcome {
+            if expected != outcome {
                 reexecution = Reexecution::Differs;
-                let field = if result.is_err() { "output" } else { expected.name_difference(&outcome) };
+                let field = expected.name_difference(&outcome);
                 let detail = format_args!("re-executing slot {index} does not reproduce the recorded {field}");
                 context.report_violation(Check::Reexecution, period, detail);
                 self.slots[position].outcome = expected;

@@ -230,7 +230,7 @@ impl Host for FaultyHost<'_> {
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
         let (state, loop_id) = (&*self.state, step.context.loop_id);
         if state.active.has_kind(loop_id, &FaultKind::PanicStep) {
-            return Err(StepError::Panic { message: "injected fault".into() });
+            return Err(StepError::Crash { signal: "SIGABRT" });
         }
         let result = self.host.execute_step(step);
         if !state.injector.is_simulated {

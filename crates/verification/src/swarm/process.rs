@@ -6,7 +6,9 @@ use super::scenario::NodeFault;
 use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{Clock, Effects, Event, Execution, READINGS_PERIODS, Replica, RestartCause, StepJob};
+use quorumloop_protocol::{
+    Clock, Effects, Event, Execution, READINGS_PERIODS, Replica, RestartCause, StepFailure, StepJob,
+};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -27,6 +29,7 @@ pub struct Executed {
     pub proposal: Proposal,
     pub state_hash: u64,
     pub is_output: bool,
+    pub has_failed: bool,
     /// On the replica's clock.
     pub decided_at: Time,
     /// Distinct values whose step was claimed for the slot.
@@ -56,13 +59,16 @@ pub fn compute_setpoints(state_hash: u64) -> [f32; 2] {
     [(state_hash >> 40) as f32, (state_hash & 0xff_ffff) as f32]
 }
 
-fn execute_step(job: &mut StepJob, is_corrupt: bool) {
+fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
     let context = (job.previous_period as u64) << 1 | u64::from(job.is_state_lost);
     let (input, state, setpoints) = job.get_arguments();
     let hash = xxh3_64_with_seed(&input.period.to_le_bytes(), xxh3_64_with_seed(state, context));
     let hash = input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash)) ^ u64::from(is_corrupt);
     state.as_chunks_mut().0.fill(hash.to_le_bytes());
     setpoints.copy_from_slice(&compute_setpoints(hash));
+    let may_fail = schedule.scenario.node_fault == NodeFault::FailingInputs
+        && schedule.settings.timing.get_tick(input.period) < schedule.faults_end_at;
+    job.failure = (may_fail && hash.is_multiple_of(3)).then_some(StepFailure::Panic);
 }
 
 /// Collects a replica's effects. Injected step faults last until the replica replaces its state.
@@ -88,6 +94,7 @@ impl Effects for Outbox {
             proposal: Proposal::from_value(execution.value),
             state_hash: u64::from_le_bytes(*execution.state.first_chunk().expect("the state has 8 bytes")),
             is_output: execution.is_output,
+            has_failed: execution.failure.is_some(),
             decided_at: execution.milestones.decided_at,
             step_count: self.claimed.drain(..).len(),
             is_corrupt: self.corrupts_steps,
@@ -261,8 +268,8 @@ impl<'a> Process<'a> {
     fn finish_job(&mut self, job: Job) {
         match job {
             Job::Step(mut job) => {
-                execute_step(&mut job, self.outbox.corrupts_steps);
-                job.has_failed = self.outbox.fails_steps;
+                execute_step(&mut job, self.outbox.corrupts_steps, self.schedule);
+                job.failure = self.outbox.fails_steps.then_some(StepFailure::Timeout).or(job.failure);
                 self.replica.complete_step(&mut job);
             }
             Job::Sign => {

@@ -145,7 +145,11 @@ impl<'a> SafetyChecker<'a> {
     }
 
     fn check_setpoints(&self, period: Period, setpoints: &[u8]) -> Result<(), Violation> {
-        let expected = self.results.get(&period).map(|result| compute_setpoints(result.state_hash));
+        let expected = self
+            .results
+            .get(&period)
+            .filter(|result| !result.has_failed)
+            .map(|result| compute_setpoints(result.state_hash));
         let is_agreed = expected.is_some_and(|expected| decode_floats(setpoints).eq(expected));
         check_property!(is_agreed, "agreed setpoints", "period={period}, expected={expected:?}");
         Ok(())

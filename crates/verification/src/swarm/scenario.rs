@@ -46,7 +46,10 @@ pub enum NodeFault {
     ClockSkew,
     /// One replica's steps flip a bit of the state.
     Corruption,
+    /// One replica's steps time out.
     FailedSteps,
+    /// A third of all steps panic, as a function of the state and the input, so on every replica alike.
+    FailingInputs,
     /// Steps take up to 3 periods, so execution lags behind agreement.
     SlowSteps,
     /// The actuator restarts, and its clock steps.
@@ -156,6 +159,8 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("corruption-down", Crash(100), Net::Asynchrony, Node::Corruption, 30, 0, Recovers(150)),
         ("failed-steps", CORRECT, Net::None, Node::FailedSteps, 20, 0, Masked),
         ("failed-steps-byzantine", Byzantine, Net::Asynchrony, Node::FailedSteps, 12, 0, RecoversOrAlarms),
+        ("failing-inputs", Crash(50), Net::None, Node::FailingInputs, 60, 0, Recovers(0)),
+        ("failing-inputs-byzantine", Byzantine, Net::Asynchrony, Node::FailingInputs, 12, 0, Recovers(11)),
         ("slow-steps", Byzantine, Net::None, Node::SlowSteps, 200, 0, Recovers(30)),
         ("repair", Byzantine, Net::None, Node::Repair, 12, 12, Recovers(150)),
         ("repair-async", Byzantine, Net::Asynchrony, Node::Repair, 12, 12, Recovers(150)),

@@ -188,6 +188,7 @@ impl<'a> Schedule<'a> {
         let affected = self.roles[1];
         match self.scenario.node_fault {
             NodeFault::None | NodeFault::Stalls | NodeFault::ClockSkew | NodeFault::SlowSteps => {}
+            NodeFault::FailingInputs => {}
             NodeFault::Pause(count) => {
                 for replica in self.select_replicas(count).iter() {
                     let until = self.faults_end_at - random.draw_number(0..=self.get_period_ns());
