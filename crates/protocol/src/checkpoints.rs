@@ -1,7 +1,7 @@
 //! Signatures on checkpoints, and the newest certified one.
 
 use crate::quorum::find_matching;
-use crate::{Rejection, allocate_bytes, allocate_vector};
+use crate::{OpenedCertificate, Rejection, allocate_bytes, allocate_vector};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet,
@@ -35,7 +35,8 @@ pub struct Checkpoints {
     /// Before the first certificate: the initial state, in epoch 0.
     pub certified: Checkpoint,
     pub signers: ReplicaSet,
-    /// The encoding of `certified`, which ends with its state. Before the first certificate: only the state.
+    certified_state: Box<[u8]>,
+    /// The evidence for `certified`; empty before the first certificate.
     certificate: Vec<u8>,
     /// `certificate` changed since the caller last stored it.
     pub is_unsaved: bool,
@@ -47,7 +48,6 @@ pub struct Checkpoints {
     reset: Option<(Checkpoint, bool)>,
     signatures: Signatures,
     resets: Signatures,
-    scratch: Vec<u8>,
 }
 
 impl Checkpoints {
@@ -57,6 +57,7 @@ impl Checkpoints {
         let mut checkpoints = Self {
             certified: Checkpoint { loop_id, ..Checkpoint::default() },
             signers: ReplicaSet::EMPTY,
+            certified_state: initial_state.into(),
             certificate: allocate_vector(size_max),
             is_unsaved: false,
             has_diverged: false,
@@ -65,7 +66,6 @@ impl Checkpoints {
             reset: None,
             signatures: Signatures::default(),
             resets: Signatures::default(),
-            scratch: allocate_vector(size_max),
         };
         checkpoints.forget_certificate();
         checkpoints
@@ -76,12 +76,12 @@ impl Checkpoints {
         self.certified = Checkpoint { loop_id: self.certified.loop_id, state_digest, ..Checkpoint::default() };
         self.signers = ReplicaSet::EMPTY;
         self.certificate.clear();
-        self.certificate.extend_from_slice(&self.initial_state);
+        self.certified_state.copy_from_slice(&self.initial_state);
     }
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
     pub fn clear(&mut self) {
-        if !Certificate::parse(&self.certificate).is_ok_and(|certificate| certificate.checkpoint == self.certified) {
+        if Digest::compute(&[&self.certified_state]) != self.certified.state_digest {
             self.forget_certificate();
         }
         (self.snapshot.id, self.snapshot.is_voted, self.snapshot.needs_signature) = Default::default();
@@ -93,7 +93,7 @@ impl Checkpoints {
     }
 
     pub fn get_certified_state(&self) -> &[u8] {
-        &self.certificate[self.certificate.len() - self.initial_state.len()..]
+        &self.certified_state
     }
 
     pub fn store_snapshot(&mut self, id: CheckpointId, period: Period, state: &[u8], is_voted: bool) {
@@ -196,17 +196,15 @@ impl Checkpoints {
         if checkpoint.id <= self.certified.id || signers.len() < checkpoint.get_quorum() {
             return;
         }
-        let mut certificate = std::mem::take(&mut self.scratch);
-        certificate.clear();
-        let state = if checkpoint.is_reset() { self.get_certified_state() } else { &self.snapshot.state };
-        Certificate::encode(&checkpoint, proofs, state, &mut certificate);
-        self.scratch = std::mem::replace(&mut self.certificate, certificate);
+        if !checkpoint.is_reset() {
+            self.certified_state.copy_from_slice(&self.snapshot.state);
+        }
+        self.certificate.clear();
+        Certificate::encode(&checkpoint, proofs, &self.certified_state, &mut self.certificate);
         (self.certified, self.signers, self.is_unsaved) = (checkpoint, signers, true);
     }
 
-    /// The signatures of `bytes` must have been verified.
-    pub fn store_certificate(&mut self, bytes: &[u8]) -> Result<(), Rejection> {
-        let certificate = Certificate::parse(bytes).map_err(|_| Rejection::Malformed)?;
+    pub fn store_certificate(&mut self, certificate: OpenedCertificate) -> Result<(), Rejection> {
         let checkpoint = certificate.checkpoint;
         if checkpoint.loop_id != self.certified.loop_id || certificate.state.len() != self.initial_state.len() {
             return Err(Rejection::Malformed);
@@ -214,8 +212,9 @@ impl Checkpoints {
         self.compare_snapshot(checkpoint);
         if checkpoint.id > self.certified.id {
             self.certificate.clear();
-            self.certificate.extend_from_slice(bytes);
-            (self.certified, self.signers, self.is_unsaved) = (checkpoint, certificate.get_signers(), true);
+            self.certificate.extend_from_slice(certificate.bytes);
+            self.certified_state.copy_from_slice(certificate.state);
+            (self.certified, self.signers, self.is_unsaved) = (checkpoint, certificate.signers, true);
         }
         Ok(())
     }

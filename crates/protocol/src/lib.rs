@@ -7,6 +7,7 @@
 mod actuator;
 mod ballots;
 mod candidates;
+mod certificate;
 mod checkpoints;
 mod choice;
 mod effects;
@@ -34,6 +35,7 @@ mod window;
 
 pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
 pub use candidates::Priority;
+pub use certificate::OpenedCertificate;
 pub use effects::{Effects, Event, Execution, Milestones, Rejection, RestartCause};
 pub use executor::{StepFailure, StepJob};
 pub use frames::{FrameLayout, LocalFrames};

@@ -220,7 +220,10 @@ impl ReplicaFuzzer {
     fn store_certificate(&mut self, id: CheckpointId, period: i64) {
         self.buffer.clear();
         Certificate::encode(&create_checkpoint(id, period), [&PROOF; REPLICA_COUNT], &STATE, &mut self.buffer);
-        _ = self.replica.store_certificate(&self.buffer);
+        let Ok(certificate) = quorumloop_protocol::OpenedCertificate::parse(&self.buffer) else { return };
+        for sender in [1, 2] {
+            _ = self.replica.store_certificate(Some(sender), certificate);
+        }
     }
 
     fn store_checkpoint(&mut self, script: &mut Script) {

@@ -21,7 +21,7 @@ use backlog::Backlogs;
 pub(crate) use effects::VisitEffects;
 pub use loop_set::LoopSet;
 use outbox::Outbox;
-use quorumloop_protocol::{Priority, Timing};
+use quorumloop_protocol::{OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
@@ -72,7 +72,7 @@ pub fn create_replica_workers<'a>(
                 certificate.filter(|bytes| verifier.verify_certificate(&node, shard, bytes, None, host).is_ok())
             {
                 // A certificate of another controller has another size. The peers then supply the state.
-                _ = replica.store_certificate(bytes);
+                _ = OpenedCertificate::parse(bytes).map(|certificate| replica.store_certificate(None, certificate));
             }
         }
         Lane::new(&node, shard, state)

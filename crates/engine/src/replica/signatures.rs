@@ -5,7 +5,7 @@ use crate::lane::{Lane, Link};
 use crate::link::Inbox;
 use crate::roots::RootCache;
 use crate::{DropReason, Host, Node, Role, SHARD_SIZE_MAX, Shard};
-use quorumloop_protocol::{Settings, allocate_vector};
+use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
     Certificate, Checkpoint, DatagramBuffer, Kind, MerkleTree, PROOF_SIZE_MAX, REPLICA_COUNT, SignedBatch,
 };
@@ -48,6 +48,8 @@ pub struct Verifier {
     /// Loop index and position in `certificate_bytes`.
     certificates: Vec<(usize, Range<usize>)>,
     certificate_bytes: Vec<u8>,
+    /// The replica that sent `certificates`.
+    pub certificate_sender: usize,
 }
 
 impl Verifier {
@@ -58,6 +60,7 @@ impl Verifier {
             signatures: Vec::with_capacity(REPLICA_COUNT * SIGNATURE_COUNT_MAX),
             signature_counts: [0; _],
             proof_bytes: allocate_vector(REPLICA_COUNT * SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
+            certificate_sender: 0,
             certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
             certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
         }
@@ -77,8 +80,10 @@ impl Verifier {
     }
 
     /// Each verified certificate with its loop index.
-    pub fn get_certificates(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.certificates.iter().map(|(loop_index, range)| (*loop_index, &self.certificate_bytes[range.clone()]))
+    pub fn get_certificates(&self) -> impl Iterator<Item = (usize, OpenedCertificate<'_>)> {
+        self.certificates.iter().filter_map(|(loop_index, range)| {
+            Some((*loop_index, OpenedCertificate::parse(&self.certificate_bytes[range.clone()]).ok()?))
+        })
     }
 
     #[inline]
@@ -168,6 +173,8 @@ impl Verifier {
         host: &mut dyn Host,
     ) {
         let link = &lane.links[link_index];
+        let Role::Replica(sender) = link.role else { return self.certificates.clear() };
+        self.certificate_sender = sender;
         let (mut certificates, bytes) =
             (std::mem::take(&mut self.certificates), std::mem::take(&mut self.certificate_bytes));
         certificates.retain(|(_, range)| {

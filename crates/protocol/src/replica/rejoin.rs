@@ -4,7 +4,7 @@ use super::Replica;
 use crate::membership::{DEGRADED_VOTER_COUNT, Membership};
 use crate::retransmission::Retransmission;
 use crate::transfer::split_certificate;
-use crate::{ALARM_PERIODS, Effects, Event, RESET_PERIODS, Rejection, RestartCause, SLOT_WINDOW};
+use crate::{ALARM_PERIODS, Effects, Event, OpenedCertificate, RESET_PERIODS, Rejection, RestartCause, SLOT_WINDOW};
 use quorumloop_wire::{Body, Checkpoint, Message, Period, ReplicaSet, SlotIndex};
 use std::ops::Range;
 
@@ -21,8 +21,17 @@ impl Replica {
         self.checkpoints.store_signature(signer, checkpoint, proof)
     }
 
-    /// Stores an encoded certificate whose signatures the caller has verified.
-    pub fn store_certificate(&mut self, certificate: &[u8]) -> Result<(), Rejection> {
+    /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
+    pub fn stop_voting(&mut self) {
+        self.set_fence(self.period + Period::from(i32::MAX));
+    }
+
+    /// Stores a certificate from peer `_sender`, or from this replica's disk if there is no sender.
+    pub fn store_certificate(
+        &mut self,
+        _sender: Option<usize>,
+        certificate: OpenedCertificate,
+    ) -> Result<(), Rejection> {
         self.needs_rejoin_rules = true;
         self.checkpoints.store_certificate(certificate)
     }

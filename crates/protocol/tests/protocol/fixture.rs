@@ -1,7 +1,7 @@
 //! One replica whose peers a test plays.
 
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, Replica, Settings, StepJob, Timing,
+    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, OpenedCertificate, Replica, Settings, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, Digest, Input, LoopId, Message, Period, Reader, ReplicaSet, SlotIndex,
@@ -97,7 +97,7 @@ impl Node {
     pub fn start_with_readings_periods(index: usize, period: Period, hop_count: i64, readings_periods: u32) -> Self {
         let settings = Settings { readings_periods, ..create_settings() };
         let mut replica = Replica::new(&settings, 0, index, 0, &[0; 8], create_clock(period, hop_count));
-        replica.store_certificate(&create_certificate(0)).unwrap();
+        replica.store_certificate(None, OpenedCertificate::parse(&create_certificate(0)).unwrap()).unwrap();
         let mut node = Self { replica, recorder: Recorder::default(), step_count: 0 };
         node.apply_rules();
         node
@@ -124,6 +124,12 @@ impl Node {
             _ = self
                 .replica
                 .store_message(sender, &Message { loop_id: 0, voters: ReplicaSet::ALL, epoch: EPOCH, slot, body });
+        }
+    }
+
+    pub fn receive_certificate(&mut self, senders: &[usize], bytes: &[u8]) {
+        for &sender in senders {
+            self.replica.store_certificate(Some(sender), OpenedCertificate::parse(bytes).unwrap()).unwrap();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Checkpoints that are false, stale, early or lost.
 
 use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, encode_certificate};
-use quorumloop_protocol::Rejection;
+use quorumloop_protocol::{OpenedCertificate, Rejection};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, CheckpointPart, History, Message, ReplicaSet, Status};
 
 #[test]
@@ -14,7 +14,7 @@ fn only_signed_fields_of_a_transfer_are_adopted() {
     assert_eq!(node.replica.get_head().0.slot, 0, "nothing is adopted before the verification");
 
     let received = node.replica.take_unverified_certificate(3).unwrap().to_vec();
-    node.replica.store_certificate(&received).unwrap();
+    node.receive_certificate(&[1, 2], &received);
     node.apply_rules();
     assert_eq!(node.replica.get_head(), (create_checkpoint(16).id, EPOCH + 16));
 }
@@ -23,9 +23,9 @@ fn only_signed_fields_of_a_transfer_are_adopted() {
 fn a_certificate_for_another_loop_or_state_is_rejected() {
     let (mut node, checkpoint) = (Node::start_at(0, EPOCH + 20, 0), create_checkpoint(16));
     let other_loop = encode_certificate(&Checkpoint { loop_id: 1, ..checkpoint }, &16_i64.to_le_bytes());
-    for certificate in [other_loop, encode_certificate(&checkpoint, &17_i64.to_le_bytes())] {
-        assert_eq!(node.replica.store_certificate(&certificate), Err(Rejection::Malformed));
-    }
+    let other_loop = OpenedCertificate::parse(&other_loop).unwrap();
+    assert_eq!(node.replica.store_certificate(Some(1), other_loop), Err(Rejection::Malformed));
+    assert!(OpenedCertificate::parse(&encode_certificate(&checkpoint, &17_i64.to_le_bytes())).is_err());
 }
 
 #[test]
@@ -34,7 +34,7 @@ fn a_stale_checkpoint_rolls_nothing_back() {
     node.run_slots(1..=40);
     node.recorder = Default::default();
     for slot in [32, 16, 0] {
-        node.replica.store_certificate(&create_certificate(slot)).unwrap();
+        node.receive_certificate(&[1, 2], &create_certificate(slot));
         node.apply_rules();
     }
     assert_eq!((node.recorder.install_count, node.recorder.sent.len()), (0, 0));
@@ -45,7 +45,7 @@ fn a_stale_checkpoint_rolls_nothing_back() {
 #[test]
 fn a_checkpoint_and_a_decision_for_one_slot_make_one_transition() {
     type Action = fn(&mut Node);
-    let certify: Action = |node| node.replica.store_certificate(&create_certificate(16)).unwrap();
+    let certify: Action = |node| node.receive_certificate(&[1, 2], &create_certificate(16));
     let decide: Action = |node| node.receive_decision(16, EPOCH + 16);
     let apply_without_steps: Action = |node| node.replica.apply_rules(&mut node.recorder);
     for (index, [first, second]) in [[certify, decide], [decide, certify]].into_iter().enumerate() {
@@ -73,7 +73,7 @@ fn votes_that_arrive_before_the_checkpoint_still_decide() {
     }
     node.receive_message(&[1, 2, 3], 17, Body::Commit(period, value));
     node.apply_rules();
-    node.replica.store_certificate(&create_certificate(16)).unwrap();
+    node.receive_certificate(&[1, 2], &create_certificate(16));
     node.apply_rules();
     assert_eq!(node.recorder.executions, [(17, period, 17)]);
 }

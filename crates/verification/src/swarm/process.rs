@@ -7,7 +7,7 @@ use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, READINGS_PERIODS, Replica, RestartCause, StepFailure, StepJob,
+    Clock, Effects, Event, Execution, OpenedCertificate, READINGS_PERIODS, Replica, RestartCause, StepFailure, StepJob,
 };
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ pub enum Job {
     Sign,
     Answer(usize),
     /// The simulation delivers this only if the signatures are valid.
-    Verify(Vec<u8>),
+    Verify(usize, Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,10 @@ pub fn create_state(state_hash: u64, size: usize) -> Vec<u8> {
 
 pub fn compute_setpoints(state_hash: u64) -> [f32; 2] {
     [(state_hash >> 40) as f32, (state_hash & 0xff_ffff) as f32]
+}
+
+fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
+    OpenedCertificate::parse(bytes).expect("the certificate has been verified")
 }
 
 fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
@@ -191,7 +195,7 @@ impl<'a> Process<'a> {
         replica.set_short_votes(schedule.short_votes);
         replica.set_speculation(random.draw_chance(70));
         if let Some(disk_index) = disk_index {
-            replica.store_certificate(&disk[disk_index]).expect("a saved certificate is valid");
+            replica.store_certificate(None, open_certificate(&disk[disk_index])).expect("a saved certificate is valid");
         }
         Self {
             schedule,
@@ -284,7 +288,7 @@ impl<'a> Process<'a> {
                 self.is_answering[peer] = false;
                 self.replica.answer_request(peer, &mut self.outbox);
             }
-            Job::Verify(certificate) => _ = self.replica.store_certificate(&certificate),
+            Job::Verify(peer, bytes) => _ = self.replica.store_certificate(Some(peer), open_certificate(&bytes)),
         }
     }
 
@@ -330,7 +334,7 @@ impl<'a> Process<'a> {
                 effects.push(Effect::Start(random.draw_item(&[1, 1, HOP / 2]), Job::Answer(peer)));
             }
             if let Some(certificate) = replica.take_unverified_certificate(peer) {
-                effects.push(Effect::Start(random.draw_number(1..=HOP), Job::Verify(certificate.to_vec())));
+                effects.push(Effect::Start(random.draw_number(1..=HOP), Job::Verify(peer, certificate.to_vec())));
             }
         }
         replica.save_certificate(|certificate| {

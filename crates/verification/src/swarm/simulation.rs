@@ -159,7 +159,7 @@ impl<'a> Simulation<'a> {
                 trace!(self, "receive to={replica} {packet:?}");
                 self.processes[replica].iter_mut().for_each(|process| process.receive_packet(self.now, packet.clone()));
             }
-            Event::Completion(_, Job::Verify(bytes)) if !self.safety.verify_certificate(&bytes) => {}
+            Event::Completion(_, Job::Verify(_, bytes)) if !self.safety.verify_certificate(&bytes) => {}
             Event::Completion(replica, job) => {
                 if let Some(process) = &mut self.processes[replica] {
                     process.finished_jobs.push(job);

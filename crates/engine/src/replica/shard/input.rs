@@ -60,7 +60,9 @@ impl ReplicaShard {
             });
         }
         for (loop_index, certificate) in verifier.get_certificates() {
-            _ = self.store_input(loop_index, clock, effects, |replica| replica.store_certificate(certificate));
+            _ = self.store_input(loop_index, clock, effects, |replica| {
+                replica.store_certificate(Some(verifier.certificate_sender), certificate)
+            });
         }
         steps.clear();
         verifier.clear();
