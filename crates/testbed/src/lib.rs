@@ -17,3 +17,4 @@ pub mod report;
 pub mod scenario;
 pub mod simulator;
 pub mod timed_load;
+mod verdict;

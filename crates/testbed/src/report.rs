@@ -2,6 +2,7 @@
 
 use crate::scenario::Scenario;
 use crate::timed_load::TimedLoad;
+use crate::verdict::Verdict;
 use anyhow::{Context, Result};
 use quorumloop_wire::{LoopId, Period};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ pub struct Report {
     pub missed_ppm: f64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
+    /// Loop periods in which a hop between correct nodes exceeded the delay bound, whether they were missed or not.
+    #[serde(default)]
+    pub late_count: u64,
     pub timed_load: Option<TimedLoad>,
     pub stale_input_count: u64,
     pub stale_ppm: f64,
@@ -41,6 +45,9 @@ pub struct Report {
     pub latency_us: Latency,
     pub stage_latency_us: BTreeMap<Stage, Latency>,
     pub rejoin_periods_max: i64,
+    /// Rejoins of one replica of one loop that took over 50 periods, for any cause.
+    #[serde(default)]
+    pub slow_rejoin_count: u64,
     pub candidate_count_max: u64,
     pub eager_hit_ratio: f64,
     pub recovery_ballot_count: u64,
@@ -185,6 +192,7 @@ pub enum Check {
     SlotOrder,
     ResultPerPeriod,
     FrameOrigin,
+    StaleFeedback,
     Reexecution,
     EpochOrigin,
     PeriodOrder,
@@ -204,7 +212,7 @@ impl Check {
         use Check::*;
         match self {
             VoteSignature | VoteQuorum | DecidedOutput => 1,
-            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | Reexecution | EpochOrigin => 2,
+            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin => 2,
             PeriodOrder => 3,
             Deadline | MissSignal | SafeDefault | UnexplainedMiss => 4,
             Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,
@@ -320,7 +328,9 @@ impl fmt::Display for Report {
             ("resources", Vec::from_iter(cores.into_iter().chain(memory)).join(", ")),
         ];
         let warnings = self.get_warnings().into_iter().map(|text| ("warning", text));
-        for (label, text) in lines.into_iter().chain(warnings).filter(|(_, text)| !text.is_empty()) {
+        let labels = std::iter::once("verdict").chain(std::iter::repeat(""));
+        let verdict = labels.zip(Verdict::new(self).sentences);
+        for (label, text) in verdict.chain(lines).chain(warnings).filter(|(_, text)| !text.is_empty()) {
             writeln!(formatter, "{label:<11}{text}")?;
         }
         write!(formatter, "{:<11}{}", "violations", self.violation_count)?;

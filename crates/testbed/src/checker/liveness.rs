@@ -7,7 +7,7 @@ use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
 use super::{ACTUATOR_ROLE, Miss, ROLE_COUNT, SENSOR_ROLE};
-use crate::manifest::{Driver, Setup};
+use crate::manifest::Setup;
 use crate::report::{Check, MissCause};
 use crate::scenario::Scenario;
 use quorumloop_engine::Shard;
@@ -110,6 +110,7 @@ impl Liveness {
             facts.timing_evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
         let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);
+        let late_hops = Some(facts.timing_evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let select = |sets| select_loop(sets, index);
             let mut condition = self.loops[index].condition;
@@ -125,11 +126,12 @@ impl Liveness {
                 has_stall_alarm: facts.stall_alarms.contains(index),
                 is_missed: !facts.applied.contains(index),
                 timing_evidence,
-                excuses_own_delay: setup.manifest.driver == Driver::Run,
             };
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
             state.recovery.advance(shard, &loop_period, context);
+            let late_cause = late_hops.and_then(|hops| hops.find_cause(state.recovery.get_suspects(condition)));
+            context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
                 context.statistics.stalled_loops.insert(loop_id);
             }
@@ -204,11 +206,7 @@ impl Liveness {
                 .then_some(MissCause::FaultLimit),
             is_past_limit.then_some(MissCause::LinkFault),
             (recovery.is_recovering() && recovery.suspects.is_empty()).then_some(MissCause::Recovery),
-            timing_evidence.find_cause(if recovery.suspects.is_empty() {
-                condition.suspects
-            } else {
-                recovery.suspects
-            }),
+            timing_evidence.find_cause(recovery.get_suspects(condition)),
             recovery.is_recovering().then_some(MissCause::Recovery),
             (period <= self.sensor_down_until).then_some(MissCause::SensorDown),
             recovery.is_blocked_by_liar(condition).then_some(MissCause::LiarAndRestart),

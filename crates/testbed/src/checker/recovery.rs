@@ -7,7 +7,7 @@ use crate::report::Check;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 
-const REJOIN_PERIODS_MAX: i64 = 50;
+pub const REJOIN_PERIODS_MAX: i64 = 50;
 /// Periods from when 3 correct replicas are connected until a loop that was past the fault limit works again.
 pub const RECOVERY_PERIODS_MAX: i64 = 250;
 
@@ -20,8 +20,6 @@ pub struct LoopPeriod {
     pub has_stall_alarm: bool,
     pub is_missed: bool,
     pub timing_evidence: TimingEvidence,
-    /// A delay of a rejoining replica itself is no fault of the protocol. That holds only on a real machine.
-    pub excuses_own_delay: bool,
 }
 
 /// A time limit that does not run while delays explain the wait.
@@ -69,6 +67,11 @@ impl Recovery {
 
     pub fn is_recovering(&self) -> bool {
         self.outage.is_some()
+    }
+
+    /// The replicas whose delays say nothing about the correct nodes, if one of them is the faulty one.
+    pub fn get_suspects(&self, condition: Condition) -> ReplicaSet {
+        if self.suspects.is_empty() { condition.suspects } else { self.suspects }
     }
 
     pub fn has_recent_alarm(&self, period: Period) -> bool {
@@ -119,7 +122,9 @@ impl Recovery {
             *timer = Timer { started_at: period, undisturbed_count: 0 };
         }
         context.statistics.rejoin_periods_max = context.statistics.rejoin_periods_max.max(period - timer.started_at);
-        let excluded = if facts.excuses_own_delay { condition.suspects } else { ReplicaSet::from_replica(replica) };
+        context.statistics.slow_rejoin_count += u64::from(period - timer.started_at == REJOIN_PERIODS_MAX + 1);
+        // The replica's own delays count, the start of its process among them.
+        let excluded = ReplicaSet::from_replica(replica);
         timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(excluded).is_none());
         if facts.outputs.contains(replica) {
             (self.rejoins[replica], self.fenced) = (None, self.fenced.remove_replica(replica));

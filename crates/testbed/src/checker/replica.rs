@@ -23,6 +23,8 @@ pub struct ReplicaState {
     output_before_rejoin: Option<Period>,
     /// Matching slots that must follow before the state is trusted. 0 if it is.
     unconfirmed_slot_count: u8,
+    /// Slots up to this period confirm nothing: a replay can pass them before it repeats the corrupted one.
+    corrupted_period: Period,
     /// A decision of a replica with an untrusted state, until a correct one records that slot.
     claim: Option<(CheckpointId, Outcome)>,
 }
@@ -30,8 +32,8 @@ pub struct ReplicaState {
 impl ReplicaState {
     /// The replica starts anew in `period`, as a new process or by itself.
     pub fn note_restart(&mut self, period: Period) {
-        let unconfirmed_slot_count = self.unconfirmed_slot_count;
-        *self = Self { fence: period + FENCE_PERIODS, unconfirmed_slot_count, ..Self::default() };
+        let Self { unconfirmed_slot_count, corrupted_period, .. } = *self;
+        *self = Self { fence: period + FENCE_PERIODS, unconfirmed_slot_count, corrupted_period, ..Self::default() };
     }
 
     pub fn note_installation(&mut self, certificate: &Certificate) {
@@ -85,8 +87,8 @@ impl ReplicaState {
         }
     }
 
-    pub fn note_corruption(&mut self) {
-        (self.unconfirmed_slot_count, self.claim) = (CLEAN_SLOT_COUNT, None);
+    pub fn note_corruption(&mut self, period: Period) {
+        (self.unconfirmed_slot_count, self.corrupted_period, self.claim) = (CLEAN_SLOT_COUNT, period, None);
     }
 
     #[inline]
@@ -96,6 +98,9 @@ impl ReplicaState {
 
     /// A flipped bit ends with a self-repair, or earlier if a step overwrites it. Both show as matching slots.
     pub fn compare_untrusted_decision(&mut self, position: CheckpointId, outcome: Outcome, history: &mut History) {
+        if outcome.period <= self.corrupted_period {
+            return;
+        }
         let (claimed_position, claimed) = *self.claim.get_or_insert((position, outcome));
         match history.find_slot(claimed_position) {
             Some(slot) if slot.outcome == claimed => self.unconfirmed_slot_count -= 1,

@@ -83,10 +83,12 @@ pub struct Statistics {
     pub miss_attribution: BTreeMap<(Stage, NodeId), u64>,
     missed_periods: BTreeMap<Period, u64>,
     miss_histogram_ms: BTreeMap<i64, u64>,
+    pub late_count: u64,
     pub stale_input_count: u64,
     pub healthy_stale_input_count: u64,
     pub healthy_loop_count: u64,
     pub rejoin_periods_max: i64,
+    pub slow_rejoin_count: u64,
     pub candidate_count_max: u64,
     pub decision_count: u64,
     pub eager_hit_count: u64,
@@ -147,6 +149,8 @@ impl Statistics {
         add_counts(&mut self.miss_attribution, other.miss_attribution);
         add_counts(&mut self.missed_periods, other.missed_periods);
         add_counts(&mut self.miss_histogram_ms, other.miss_histogram_ms);
+        self.late_count += other.late_count;
+        self.slow_rejoin_count += other.slow_rejoin_count;
         self.stale_input_count += other.stale_input_count;
         self.healthy_stale_input_count += other.healthy_stale_input_count;
         self.healthy_loop_count += other.healthy_loop_count;
@@ -189,6 +193,7 @@ impl Statistics {
             missed_ppm: divide_counts(missed_count * 1_000_000, loop_period_count),
             consecutive_miss_max: self.consecutive_miss_max,
             miss_causes: self.miss_causes,
+            late_count: self.late_count,
             timed_load: None,
             stale_input_count: self.stale_input_count,
             stale_ppm: divide_counts(self.stale_input_count * 1_000_000, loop_period_count),
@@ -199,6 +204,7 @@ impl Statistics {
                 .map(|stage| (stage, self.stage_latencies[stage as usize].get_latency()))
                 .into(),
             rejoin_periods_max: self.rejoin_periods_max,
+            slow_rejoin_count: self.slow_rejoin_count,
             candidate_count_max: self.candidate_count_max,
             eager_hit_ratio: divide_counts(self.eager_hit_count, self.decision_count),
             recovery_ballot_count: self.recovery_ballot_count,

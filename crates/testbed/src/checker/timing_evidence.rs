@@ -28,6 +28,12 @@ impl TimingEvidence {
         self.0[delay as usize] |= ReplicaSet::ALL.to_bits() & !involved.to_bits() | 1 << NO_FAULTY_REPLICA;
     }
 
+    /// Keeps the evidence that a hop exceeded the delay bound.
+    pub fn remove_slow_steps(mut self) -> Self {
+        self.0[Delay::SlowStep as usize] = 0;
+        self
+    }
+
     /// Returns a cause if there is one whichever of `suspects` is the faulty replica. All or none of the replicas as
     /// `suspects` means that no node is excluded.
     pub fn find_cause(self, suspects: ReplicaSet) -> Option<MissCause> {

@@ -11,6 +11,7 @@ pub use time_series::TimeSeries;
 
 use crate::manifest::{Driver, Setup};
 use crate::report::{Latency, Report, Stage, get_variant_name};
+use crate::verdict::Verdict;
 use anyhow::{Context, Result};
 use chart::{convert_to_seconds, format_count};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -35,17 +36,18 @@ pub fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, 
 
 fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
     let period_us = setup.scenario.timing.period_ns as u64 / 1000;
+    let verdict = &Verdict::new(report);
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "quorumloop: " (format_verdict(report)) }
+                title { "quorumloop: " (verdict.sentences[0]) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
-                (render_header(setup, report))
+                (render_header(setup, report, verdict))
                 (render_figures(report, period_us))
                 (render_violations(report))
                 section {
@@ -64,22 +66,14 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
     }
 }
 
-fn format_verdict(report: &Report) -> String {
-    match (report.violation_count, report.period_count) {
-        (0, 0) => "No period was checked".into(),
-        (0, _) => "No promise was violated".into(),
-        (1, _) => "1 violation".into(),
-        (count, _) => format!("{} violations", format_count(count)),
-    }
-}
-
-fn render_header(setup: &Setup, report: &Report) -> Markup {
+fn render_header(setup: &Setup, report: &Report, verdict: &Verdict) -> Markup {
     let (scenario, timing) = (&setup.scenario, setup.scenario.timing);
     let driver =
         if setup.manifest.driver == Driver::Simulate { "simulated in virtual time" } else { "on real processes" };
     html! {
         header {
-            h1.alert[report.violation_count > 0] { (format_verdict(report)) }
+            h1.alert[!verdict.is_clean] { (verdict.sentences[0]) }
+            @for sentence in &verdict.sentences[1..] { p.verdict { (sentence) } }
             p {
                 "quorumloop · " (report.loop_count) " × " (scenario.controller) " at "
                 (format!("{:.0}", 1e9 / timing.period_ns as f64)) " Hz for "

@@ -73,7 +73,7 @@ fn promise_1_compares_an_application_with_a_later_decision() {
         }
         _ => {}
     });
-    trace.expect_violations(&[VoteQuorum, DecidedOutput]);
+    trace.expect_violations(&[VoteQuorum, DecidedOutput, StaleFeedback]);
 }
 
 #[test]

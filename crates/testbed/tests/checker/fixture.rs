@@ -6,7 +6,7 @@ use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{decode_entries, encode_entry};
 use quorumloop_testbed::manifest::{Manifest, Setup};
 use quorumloop_testbed::monitor::Monitor;
-use quorumloop_testbed::report::{Check, Report};
+use quorumloop_testbed::report::{Check, Report, Violation};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, Period, decode_floats};
@@ -48,6 +48,7 @@ pub struct Trace {
     pub setup: Setup,
     pub first_period: Period,
     bytes: Vec<u8>,
+    ignores_feedback: bool,
 }
 
 impl Trace {
@@ -59,7 +60,8 @@ impl Trace {
     pub fn simulate_text(text: &str) -> Self {
         let registry = create_registry();
         let simulator = Simulator::new(&Scenario::parse(text, "test", &registry).unwrap(), &registry).unwrap();
-        let mut trace = Self { setup: simulator.setup.clone(), first_period: 0, bytes: Vec::new() };
+        let mut trace =
+            Self { setup: simulator.setup.clone(), first_period: 0, bytes: Vec::new(), ignores_feedback: false };
         let result = simulator.run_to_end(&mut |entry| {
             if let Entry::Start { first_period } = entry {
                 trace.first_period = first_period;
@@ -107,6 +109,11 @@ impl Trace {
         let mut manifest = self.setup.manifest.clone();
         edit(&mut manifest);
         Self { setup: Setup::new(manifest, &create_registry()).unwrap(), ..self.clone() }
+    }
+
+    /// For a copy in which the actuator's records were edited. Its frames still hold the original feedback.
+    pub fn ignore_feedback(self) -> Self {
+        Self { ignores_feedback: true, ..self }
     }
 
     pub fn get_origin(&self, node: NodeId, bytes: &[u8]) -> Origin {
@@ -161,7 +168,9 @@ impl Trace {
     }
 
     pub fn create_report(&self) -> Report {
-        let report = self.run_monitor(None, 0).unwrap();
+        let mut report = self.run_monitor(None, 0).unwrap();
+        let is_ignored = |violation: &mut Violation| self.ignores_feedback && violation.check == Check::StaleFeedback;
+        report.violation_count -= report.violations.extract_if(.., is_ignored).count() as u64;
         assert_eq!(report.applied_count + report.missed_count, report.loop_period_count);
         report
     }

@@ -13,7 +13,7 @@ const MISSED_PERIOD: Period = 60;
 /// Replaces the application of [`MISSED_PERIOD`] by a correct signal at its deadline.
 fn plant_miss(trace: &Trace) -> Trace {
     let mut held = Vec::new();
-    trace.rewrite_records(|origin, record, writer| match record {
+    trace.clone().ignore_feedback().rewrite_records(|origin, record, writer| match record {
         Record::Applied { loop_id, period, .. } if origin.period == MISSED_PERIOD => {
             let mut setpoints = Vec::new();
             trace.setup.cluster.program.write_safe_setpoints(&mut held);

@@ -79,7 +79,7 @@ fn promise_1_rejects_a_value_that_nobody_signed() {
             *setpoints = flip_bit(setpoints, 0);
         }
     });
-    trace.expect_violations(&[VoteQuorum, DecidedOutput]);
+    trace.expect_violations(&[VoteQuorum, DecidedOutput, StaleFeedback]);
 }
 
 #[test]
@@ -149,6 +149,7 @@ fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
     let trace = trace.remove_records(|origin, record| match record {
         Record::Installed { certificate } => !Certificate::parse(certificate).unwrap().checkpoint.is_reset(),
         Record::Decision(_) | Record::Votes { .. } | Record::Applied { .. } => origin.period < 600,
+        Record::Frame { .. } => origin.period < 600,
         _ => false,
     });
     let entries = trace.get_entries().into_iter().map(|entry| match entry {
@@ -157,7 +158,7 @@ fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
     });
     let trace =
         trace.replace_entries(entries).edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[]));
-    trace.expect_violations(&[EpochOrigin]);
+    trace.ignore_feedback().expect_violations(&[EpochOrigin]);
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn the_checker_rejects_a_wrong_held_value_in_each_phase() {
             Record::Missed { setpoints, .. } if origin.period == period => *setpoints = flip_bit(setpoints, 0),
             _ => {}
         });
-        assert_eq!(edited.expect_violations(&[Check::SafeDefault]).violation_count, 1);
+        assert_eq!(edited.ignore_feedback().expect_violations(&[Check::SafeDefault]).violation_count, 1);
     }
     let without_policy =
         trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replace("[ride_through]", ""));

@@ -88,6 +88,9 @@ impl ShardChecker {
         let latency = (visit.clock.now - visit.clock_offset + delay).saturating_sub(self.timing.get_tick(period));
         let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
         state.actuation.check_application(period, statement.setpoints, latency, visit.clock_offset, context);
+        if let Some(feedback) = &mut state.feedback {
+            feedback.note_report(&self.feedback_layout, period, statement.setpoints, context);
+        }
         let has_correct_voter = signers.is_empty() || signers.iter().any(|signer| self.nodes[signer].is_always_correct);
         state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
         if let Some(facts) = self.timeline.find_facts(period) {
@@ -111,6 +114,9 @@ impl ShardChecker {
         let context = &mut self.reporter.open_context(loop_id, statistics);
         let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
+        if let Some(feedback) = &mut self.loops[index].feedback {
+            feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
+        }
         self.timeline.update_periods(start..=end - 1, |facts| {
             statistics.progress.missed_count +=
                 u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));

@@ -7,6 +7,7 @@ mod sensor_records;
 
 use super::actuation::Actuation;
 use super::faults::{affects_sensors, find_role};
+use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
 use super::history::History;
 use super::liveness::Liveness;
@@ -31,6 +32,8 @@ struct LoopState {
     history: History,
     replicas: [ReplicaState; REPLICA_COUNT],
     actuation: Actuation,
+    /// `None` if a fault of the scenario alters the frames, or separates their periods from the actuator's.
+    feedback: Option<FeedbackCheck>,
 }
 
 /// The origin of a block.
@@ -67,6 +70,7 @@ pub struct ShardChecker {
     timing: Timing,
     reporter: Reporter,
     verifier: SignatureVerifier,
+    feedback_layout: FeedbackLayout,
     loops: Vec<LoopState>,
     nodes: [NodeState; ROLE_COUNT],
     timeline: Timeline,
@@ -90,6 +94,7 @@ impl ShardChecker {
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
                 replicas: Default::default(),
                 actuation: Actuation::new(cluster),
+                feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }
         });
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none());
@@ -98,6 +103,7 @@ impl ShardChecker {
             timing: scenario.timing,
             reporter: Reporter { setup: setup.clone(), periods: 0..0, findings },
             verifier: SignatureVerifier::new(setup, shard)?,
+            feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
             loops: loops.collect(),
             nodes: std::array::from_fn(|role| NodeState::new(scenario, shard, role)),
             timeline: Timeline::default(),
@@ -223,7 +229,9 @@ impl ShardChecker {
         self.verify_queued_votes(statistics);
         self.check_periods(coverage.get_checked_periods().end, statistics);
         for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
-            state.history.finish(&mut self.reporter.open_context(loop_id, statistics));
+            let context = &mut self.reporter.open_context(loop_id, statistics);
+            state.history.finish(context);
+            state.feedback.iter_mut().for_each(|feedback| feedback.finish(context));
         }
         self.reporter.findings.finish(statistics);
     }

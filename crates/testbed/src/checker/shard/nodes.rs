@@ -195,7 +195,7 @@ impl ShardChecker {
             state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { LoopSet::EMPTY };
         }
         if role < REPLICA_COUNT {
-            self.note_corruption(role, new_flips);
+            self.note_corruption(role, new_flips, self.timing.get_period(self.nodes[role].last_block_at));
         }
     }
 

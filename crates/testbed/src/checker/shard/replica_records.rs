@@ -8,7 +8,7 @@ use crate::checker::timing_evidence::Delay;
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, LoopSet, Record, RestartCause};
-use quorumloop_wire::{Certificate, Digest, LoopId};
+use quorumloop_wire::{Certificate, Digest, LoopId, Period};
 
 impl ShardChecker {
     #[inline]
@@ -84,7 +84,7 @@ impl ShardChecker {
         let (LoopState { history, replicas, .. }, node) = (&mut self.loops[index], &self.nodes[visit.role]);
         let state = &mut replicas[visit.role];
         if node.corrupted_loops.contains(index) {
-            state.note_corruption();
+            state.note_corruption(visit.period);
         }
         let may_be_corrupt = state.may_be_corrupt();
         if may_be_corrupt && decision.is_output {
@@ -174,7 +174,7 @@ impl ShardChecker {
         self.loops[index].replicas[visit.role].note_restart(visit.period);
         self.loops[index].history.positions[visit.role] = Default::default();
         if self.nodes[visit.role].flipped_loops.contains(index) {
-            self.loops[index].replicas[visit.role].note_corruption();
+            self.loops[index].replicas[visit.role].note_corruption(visit.period);
         }
         if let Some(facts) = self.timeline.find_facts(visit.period) {
             facts.restarts[visit.role].add_member(index);
@@ -183,8 +183,8 @@ impl ShardChecker {
         Ok(())
     }
 
-    pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopSet) {
-        loops.for_each(|index| self.loops[index].replicas[replica].note_corruption());
+    pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopSet, period: Period) {
+        loops.for_each(|index| self.loops[index].replicas[replica].note_corruption(period));
     }
 
     /// A replica records that it has rejoined after the first output that it may sign, in the same block.

@@ -16,10 +16,18 @@ impl ShardChecker {
         &mut self,
         sample: &Sample<'a>,
         batch: &mut FrameBatch<'a>,
-        statistics: &Statistics,
+        statistics: &mut Statistics,
     ) -> Result<()> {
         if statistics.probe.excludes_loop(sample.loop_id) {
             return Ok(());
+        }
+        let index = self.get_loop_index(sample.loop_id)?;
+        if let Some(feedback) = &mut self.loops[index].feedback {
+            feedback.note_frame(
+                &self.feedback_layout,
+                sample,
+                &mut self.reporter.open_context(sample.loop_id, statistics),
+            );
         }
         batch.push(*sample);
         if batch.is_full() { self.store_frames(batch) } else { Ok(()) }
