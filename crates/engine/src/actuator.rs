@@ -3,6 +3,7 @@
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::simulation_guard::get_feedback_kind;
 use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
@@ -47,6 +48,7 @@ struct ActuatorService {
     /// By lane index: the links on which the last poll left votes that no loop needs.
     surplus_links: Vec<LinkSet>,
     feedback: DatagramBuffer,
+    feedback_kind: Kind,
     setpoint_bytes: Vec<u8>,
 }
 
@@ -67,13 +69,14 @@ pub fn create_actuator_workers(
     };
     let lanes = node.get_shards().map(create_lane).collect();
     let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard)).collect();
-    create_workers(node, lanes, |_| ActuatorService {
+    create_workers(node, lanes, |node| ActuatorService {
         shared: shared.clone(),
         verifier: VoteVerifier::new(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
         surplus_links: vec![0; shared.len()],
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
+        feedback_kind: get_feedback_kind(node.is_simulated),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
     })
 }
@@ -137,7 +140,9 @@ impl ActuatorService {
         if is_witness_period(node, clock) {
             self.record_surplus_votes(lane, inbox, block);
         }
-        let visit = &mut Visit { lane, clock, latest_clock: clock, block, host };
+        let period = node.cluster.settings.timing.get_period(clock.now);
+        let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period);
+        let visit = &mut Visit { lane, is_refusing, clock, latest_clock: clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
             if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
@@ -150,7 +155,7 @@ impl ActuatorService {
                     self.shared[lane_index].demand.publish_loop(loop_index, &state.actuator);
                 }
             }
-            self.shared[lane_index].demand.publish_needed_replicas(node.cluster.settings.timing.get_period(clock.now));
+            self.shared[lane_index].demand.publish_needed_replicas(period);
         }
         if is_due {
             let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
@@ -173,6 +178,13 @@ impl ActuatorService {
                 continue;
             }
             let link = &lane.links[datagram.link_index];
+            if (datagram.kind, link.role) == (Kind::Simulated, Role::Sensor) {
+                if !pool.node.is_simulated {
+                    let guard = &self.shared[lane_index].simulation_guard;
+                    lane.count_drops(link, guard.store_announcement(datagram.payload, period), 1);
+                }
+                continue;
+            }
             let origin = (&lane.shard, &self.shared[lane_index], link);
             match self.verifier.verify_batch(&pool.node, origin, datagram, period, host) {
                 Ok(is_verified) => self.verified.extend(is_verified.then_some(index)),
@@ -202,7 +214,7 @@ impl ActuatorService {
             match state.actuator.poll_action(visit.latest_clock) {
                 None => return,
                 Some(Action::Apply { epoch, period, setpoints, voters }) => {
-                    if !state.held.apply_setpoints(decode_floats(setpoints)) {
+                    if visit.is_refusing || !state.held.apply_setpoints(decode_floats(setpoints)) {
                         self.signal_miss(loop_id, state, period, 1, visit);
                         continue;
                     }
@@ -245,9 +257,13 @@ impl ActuatorService {
 
     #[inline]
     fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
-        Sample::encode_in_buffer(&mut self.feedback, Kind::Feedback, (loop_id, period, 0), setpoints.len(), |values| {
-            values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes())
-        });
+        Sample::encode_in_buffer(
+            &mut self.feedback,
+            self.feedback_kind,
+            (loop_id, period, 0),
+            setpoints.len(),
+            |values| values.iter_mut().zip(setpoints).for_each(|(bytes, value)| *bytes = value.to_le_bytes()),
+        );
     }
 }
 
@@ -262,6 +278,8 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
     lane: &'a Lane<Vec<Loop>>,
+    /// A sensor node of the shard is simulated, and this node is real.
+    is_refusing: bool,
     clock: Clock,
     latest_clock: Clock,
     block: &'a mut BlockWriter,

@@ -214,6 +214,8 @@ pub struct Node {
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
+    /// A deployed sensor or actuator node runs the simulated plant, so it refuses the nodes that do not.
+    pub is_simulated: bool,
 }
 
 impl Node {
@@ -230,7 +232,7 @@ impl Node {
         let public_keys = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)]));
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
-        Ok(Self { cluster, keyring, worker_count, nonce_seed, command_mailbox })
+        Ok(Self { cluster, keyring, worker_count, nonce_seed, is_simulated: false, command_mailbox })
     }
 
     pub fn get_id(&self) -> NodeId {

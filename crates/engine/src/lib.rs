@@ -20,6 +20,7 @@ mod replica;
 mod roots;
 mod schedule;
 mod sensor;
+mod simulation_guard;
 mod vote_demand;
 mod vote_verifier;
 

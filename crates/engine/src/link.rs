@@ -151,7 +151,7 @@ impl Inbox {
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         self.datagrams.push((link_index, kind, start..start + payload.len()));
         // No deadline depends on these kinds, so their delay explains no miss.
-        if !matches!(kind, Kind::Feedback | Kind::EarlyOutputs) {
+        if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs) {
             // Frames name their tick as the cause, but their hop starts after the sensor delay.
             let delay = if kind == Kind::Frames { node.cluster.settings.timing.sensor_delay_ns } else { 0 };
             self.caused_at[link_index] = self.caused_at[link_index].min(header.caused_at.saturating_add(delay));

@@ -4,6 +4,7 @@ use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::simulation_guard::{get_feedback_kind, push_announcement};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
 use quorumloop_protocol::{FRAME_PERIODS, Timing};
@@ -33,6 +34,7 @@ struct SensorShard {
     /// The channels of all loops, in loop order.
     channels: Vec<f32>,
     sampled_period: Period,
+    feedback_kind: Kind,
 }
 
 /// What sampling needs of the controller's description, so that no period searches that.
@@ -107,6 +109,7 @@ pub fn create_sensor_workers(
             sampling_plan,
             // The process before a restart may have sent other readings for the current period.
             sampled_period: timing.get_period(started_at),
+            feedback_kind: get_feedback_kind(node.is_simulated),
         };
         Lane::new(&node, shard, state)
     };
@@ -116,8 +119,10 @@ pub fn create_sensor_workers(
 
 impl SensorShard {
     fn store_feedback(&mut self, lane: &Lane<Self>, datagram: Datagram, period: Period) -> Result<(), DropReason> {
-        if (datagram.kind, lane.links[datagram.link_index].role) != (Kind::Feedback, Role::Actuator) {
-            return Err(DropReason::Malformed);
+        match (datagram.kind, lane.links[datagram.link_index].role) {
+            (kind, Role::Actuator) if kind == self.feedback_kind => {}
+            (Kind::Feedback | Kind::Simulated, Role::Actuator) => return Err(DropReason::DevicesDiffer),
+            _ => return Err(DropReason::Malformed),
         }
         let (reader, mut result) = (&mut Reader::new(datagram.payload), Ok(()));
         while !reader.is_empty() {
@@ -149,7 +154,8 @@ impl SensorShard {
             if !has_feedback {
                 node.cluster.program.write_safe_setpoints(applied);
             }
-            state.has_readings = state.device.read_channels(period, applied, channels);
+            state.has_readings =
+                state.device.read_channels(period, applied, channels) && (has_feedback || !node.is_simulated);
             for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
                 channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
             }
@@ -205,7 +211,8 @@ impl Service for SensorService {
         }
         lane.wake_at.store(timing.get_tick(period + 1) - clock.get_offset(), Relaxed);
         // After a small backward clock step, replicas still hold the frames that were sent for these periods.
-        if !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period) {
+        let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period);
+        if is_new_period {
             state.sample_loops(node, period);
             host.note_work(Work::Messages(state.loops.len()));
             let recipients = (0..lane.shard.replicas.len()).collect::<ReplicaSet>();
@@ -221,6 +228,10 @@ impl Service for SensorService {
         lane.record_block(block, host);
         drop(state);
         sender.send_buffer(node, lane, &mut self.frames, timing.get_tick(period), host, |role| role != Role::Actuator);
+        if node.is_simulated && is_new_period {
+            push_announcement(&mut self.frames, period);
+            sender.send_buffer(node, lane, &mut self.frames, clock.now, host, |role| role == Role::Actuator);
+        }
         true
     }
 }

@@ -5,6 +5,7 @@ use crate::digest_cache::DigestCache;
 use crate::lane::Link;
 use crate::link::Datagram;
 use crate::roots::RootCache;
+use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
 use crate::{DropReason, Host, Node, Role, Shard, Work};
 use quorumloop_wire::{Kind, OutputStatement, Period, REPLICA_COUNT, SignedBatch, Time};
@@ -41,6 +42,7 @@ impl VoteBudget {
 /// What the workers of an actuator node use of a lane without taking its lock.
 pub struct SharedLane {
     pub demand: VoteDemand,
+    pub simulation_guard: SimulationGuard,
     /// By replica index.
     final_budgets: [VoteBudget; REPLICA_COUNT],
     early_budgets: [VoteBudget; REPLICA_COUNT],
@@ -52,6 +54,7 @@ impl SharedLane {
         let create_budgets = |rate, burst| std::array::from_fn(|_| VoteBudget::new(rate, burst, loop_count, period_ns));
         Self {
             demand: VoteDemand::new(loop_count),
+            simulation_guard: SimulationGuard::default(),
             final_budgets: create_budgets(ROOT_RATE, ROOT_BURST),
             early_budgets: create_budgets(EARLY_ROOT_RATE, EARLY_ROOT_BURST),
         }

@@ -52,6 +52,9 @@ impl Exposition<'_> {
     fn add_node_metrics(&mut self, report: &NodeReport) {
         let labels = format!(",kind=\"{}\",version=\"{}\"", self.node.kind, report.version);
         self.add_family("node_info", "The kind and the version of the node.", [(labels, 1)]);
+        if self.node.kind != NodeKind::Replica {
+            self.add_value("simulated", "1 if the node runs the simulated plant.", u8::from(report.is_simulated));
+        }
         self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
         let alarms = [("checkpoints", AlarmKind::CheckpointsUnsaved), ("recording", AlarmKind::RecordingFailed)];
         let alarms = alarms.map(|(data, kind)| (format!(",data=\"{data}\""), u8::from(report.has_alarm(kind))));

@@ -24,6 +24,8 @@ impl Request for ReportRequest {
 pub struct NodeReport {
     pub version: String,
     pub settings: SharedSettings,
+    /// A sensor or actuator node runs the controller's simulated plant.
+    pub is_simulated: bool,
     pub shards: BTreeMap<ShardId, ShardReport>,
     pub peers: BTreeMap<NodeId, PeerReport>,
     pub counters: Counters,
@@ -72,6 +74,7 @@ pub enum Refusal {
     Controller,
     Timing,
     Placement,
+    Devices,
 }
 
 /// The loops on which a replica has recently signed the applied value in time, and those on which it signed another.
@@ -176,6 +179,7 @@ impl Refusal {
             Self::Controller => "its controller differs",
             Self::Timing => "its period_us or delay_bound_us differs, or its sensor_delay_us",
             Self::Placement => "its placement of loops differs",
+            Self::Devices => "one of the two nodes is simulated and the other is real",
         }
     }
 }

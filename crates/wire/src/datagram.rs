@@ -26,6 +26,8 @@ pub enum Kind {
     Feedback = 5,
     /// As [`Self::Outputs`], for early votes. An actuator node may ignore them.
     EarlyOutputs = 6,
+    /// From a simulated actuator node, as [`Self::Feedback`]. From a simulated sensor node, the current period.
+    Simulated = 7,
 }
 
 impl Kind {
@@ -35,8 +37,15 @@ impl Kind {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let value = reader.read_u8()?;
-        let kinds =
-            [Self::Frames, Self::Messages, Self::Checkpoints, Self::Outputs, Self::Feedback, Self::EarlyOutputs];
+        let kinds = [
+            Self::Frames,
+            Self::Messages,
+            Self::Checkpoints,
+            Self::Outputs,
+            Self::Feedback,
+            Self::EarlyOutputs,
+            Self::Simulated,
+        ];
         let kind = kinds.into_iter().find(|&kind| kind as u8 == value);
         kind.ok_or(DecodeError::InvalidField { name: "kind", value: value.into() })
     }

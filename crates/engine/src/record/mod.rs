@@ -131,10 +131,12 @@ pub enum DropReason {
     PlacementDiffers,
     /// The peer has sent far more messages in this period than any other.
     Excessive,
+    /// One of a sensor node and an actuator node is simulated, and the other is real.
+    DevicesDiffer,
 }
 
 impl DropReason {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Unauthenticated,
         Self::Malformed,
         Self::OutOfRange,
@@ -147,6 +149,7 @@ impl DropReason {
         Self::TimingDiffers,
         Self::PlacementDiffers,
         Self::Excessive,
+        Self::DevicesDiffer,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -163,6 +166,7 @@ impl DropReason {
             Self::TimingDiffers => "timing_differs",
             Self::PlacementDiffers => "placement_differs",
             Self::Excessive => "excessive",
+            Self::DevicesDiffer => "devices_differ",
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::Configuration;
 use crate::alarm::format_loops;
-use crate::report::NodeReport;
+use crate::report::{NodeReport, Refusal};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -18,15 +18,16 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
         let shard = &configuration.cluster.shards[usize::from(id)];
         let loops = format!("on loops {} to {}", shard.loops.start, shard.loops.end - 1);
         for (&peer, refusal) in shard_report.links.iter().filter_map(|(peer, link)| Some((peer, link.refusal?))) {
-            let details = format!(
-                "{}; this node has {}",
-                refusal.get_description(),
-                report.settings.describe_expectation(refusal)
-            );
+            let expectation = match refusal {
+                Refusal::Devices if report.is_simulated => "simulated devices".into(),
+                Refusal::Devices => "real devices".into(),
+                _ => report.settings.describe_expectation(refusal),
+            };
+            let details = format!("{}; this node has {expectation}", refusal.get_description());
             alarms.insert(format!("refusing {}", get_name(peer)), details);
         }
         if shard_report.votes.is_some() && shard_report.controlled_loop_count < shard.loops.len() {
-            alarms.entry("holding safe setpoints".into()).or_insert(format!("no agreed setpoints {loops}"));
+            alarms.entry("holding safe setpoints".into()).or_insert(format!("no setpoints applied {loops}"));
             continue;
         }
         for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {

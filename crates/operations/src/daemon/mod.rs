@@ -1,5 +1,6 @@
 //! A deployed node: the engine's threads, and the normal-priority threads that observe and manage them.
 
+mod actuator_devices;
 mod alarms;
 mod peers;
 mod scheduling;
@@ -16,6 +17,7 @@ use crate::preflight::probe::{resolve_probe_address, start_responder};
 use crate::report::ReportRequest;
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
+use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, ensure};
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
@@ -59,6 +61,8 @@ pub struct Daemon {
     data_directory: PathBuf,
     signals: Signals,
     created_at: Time,
+    is_simulated: bool,
+    actuator_devices: Option<ActuatorDevices>,
 }
 
 impl Daemon {
@@ -96,11 +100,17 @@ impl Daemon {
             data_directory: data_directory.clone(),
             signals,
             created_at,
+            is_simulated: false,
+            actuator_devices: None,
         })
     }
 
     fn get_engine_node(&self) -> &Node {
         self.open_node.host.get_node()
+    }
+
+    fn create_device_node(&self) -> Node {
+        Node { is_simulated: self.is_simulated, ..self.get_engine_node().clone() }
     }
 
     /// The node's loops, in the order in which their devices are created.
@@ -122,21 +132,27 @@ impl Daemon {
         self.check_kind(NodeKind::Sensor)?;
         let take_device = self.create_devices(create_device)?;
         let started_at = self.open_node.host.read_clock().now;
-        let workers = create_sensor_workers(self.get_engine_node().clone(), started_at, take_device);
+        let workers = create_sensor_workers(self.create_device_node(), started_at, take_device);
         self.run_workers(workers)
     }
 
-    /// `create_device` is called once for each of the node's loops.
+    /// `create_device` is called once for each of the node's loops. When the node stops, each device gets a last miss
+    /// signal with the safe setpoints.
     pub fn run_actuator(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn ActuatorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Actuator)?;
-        let take_device = self.create_devices(create_device)?;
+        let mut take_device = self.create_devices(create_device)?;
         let clock = self.open_node.host.read_clock();
-        let workers = create_actuator_workers(self.get_engine_node().clone(), clock, take_device);
+        let cluster = &self.configuration.cluster;
+        let mut devices = ActuatorDevices::new(cluster, cluster.settings.timing.get_period(clock.now));
+        let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
+        let workers = create_actuator_workers(self.create_device_node(), clock, take_device);
+        self.actuator_devices = Some(devices);
         self.run_workers(workers)
     }
 
-    /// Runs a sensor node on the controller's simulated plant.
-    pub fn run_simulated_sensor(self) -> Result<()> {
+    /// Runs a sensor node on the controller's simulated plant. It sends frames only to a simulated actuator node's loops.
+    pub fn run_simulated_sensor(mut self) -> Result<()> {
+        self.is_simulated = true;
         let configuration = self.configuration.clone();
         self.run_sensor(|loop_id| {
             let plant = configuration.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
@@ -145,7 +161,8 @@ impl Daemon {
     }
 
     /// Runs an actuator node that drives only the simulated plant.
-    pub fn run_simulated_actuator(self) -> Result<()> {
+    pub fn run_simulated_actuator(mut self) -> Result<()> {
+        self.is_simulated = true;
         self.run_actuator(|_| Ok(Box::new(SimulatedActuator)))
     }
 
@@ -165,9 +182,10 @@ impl Daemon {
     }
 
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
-        let Self { configuration, node, mut handlers, open_node, .. } = self;
+        let Self { configuration, node, mut handlers, open_node, actuator_devices, .. } = self;
         let host = open_node.host.clone();
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
+        telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
@@ -181,10 +199,13 @@ impl Daemon {
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);
         serve_metrics(self.metrics_listener, move || format_metrics(&configuration, &node, &observer.create_report()))?;
         tracing::info!(worker_count, %metrics_address, "{name} is running at {address} with {}", runtime.policy);
+        if self.is_simulated {
+            tracing::info!("{name} runs the simulated plant, not real devices");
+        }
 
-        supervise_node(&host, self.peers, &self.secret_key, &telemetry, &self.signals);
-        // The workers stop first, so that the recording has their last records.
-        drop((runtime, telemetry));
+        supervise_node(&host, self.peers, &self.secret_key, &telemetry, actuator_devices.as_ref(), &self.signals);
+        // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
+        drop((runtime, actuator_devices, telemetry));
         tracing::info!("{name} has stopped");
         Ok(())
     }

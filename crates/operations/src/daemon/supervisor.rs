@@ -1,5 +1,6 @@
 //! The main thread of a running node: signals, reloads and the log.
 
+use super::actuator_devices::ActuatorDevices;
 use super::alarms::AlarmLog;
 use super::peers::Peers;
 use super::telemetry::Telemetry;
@@ -38,6 +39,7 @@ pub fn supervise_node(
     mut peers: Peers,
     secret_key: &SecretKey,
     telemetry: &Telemetry,
+    actuator_devices: Option<&ActuatorDevices>,
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at, mut resolved_at) = (AlarmLog::default(), Instant::now(), Instant::now());
@@ -52,6 +54,9 @@ pub fn supervise_node(
             }
         }
         if logged_at.elapsed() >= ALARM_INTERVAL {
+            if let Some(devices) = actuator_devices {
+                devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
+            }
             alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
             logged_at = Instant::now();
         }

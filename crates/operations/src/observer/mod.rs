@@ -144,7 +144,7 @@ impl Observer {
             };
             ShardReport {
                 links: state.links.iter().map(|(&peer, link)| (peer, report_link(link))).collect(),
-                controlled_loop_count: count_loops(&|votes| is_within(votes.get_applied_period(), timeout)),
+                controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
@@ -188,6 +188,7 @@ fn find_refusal(reason: DropReason) -> Option<Refusal> {
         DropReason::ControllerDiffers => Some(Refusal::Controller),
         DropReason::TimingDiffers => Some(Refusal::Timing),
         DropReason::PlacementDiffers => Some(Refusal::Placement),
+        DropReason::DevicesDiffer => Some(Refusal::Devices),
         _ => None,
     }
 }

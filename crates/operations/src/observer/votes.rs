@@ -1,9 +1,9 @@
-//! Judges each replica of a loop by comparing its signed votes with what the actuator applied.
+//! Judges each replica of a loop by comparing its signed votes with the value that a quorum signed.
 
 use quorumloop_engine::hash_state;
 use quorumloop_wire::{Epoch, OutputStatement, Period, REPLICA_COUNT};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Vote {
     period: Period,
     value: (Epoch, u64),
@@ -37,34 +37,41 @@ impl VoterHistory {
 
 #[derive(Clone, Default)]
 pub struct LoopVotes {
-    applied: Vote,
+    /// The newest value that 2 replicas signed. An actuator that is latched does not apply it.
+    agreed: Vote,
+    pub applied_period: Period,
     /// By replica index.
     pub voters: [VoterHistory; REPLICA_COUNT],
 }
 
 impl LoopVotes {
-    pub fn get_applied_period(&self) -> Period {
-        self.applied.period
-    }
-
     pub fn note_vote(&mut self, replica: usize, statement: &OutputStatement, current_period: Period) {
         let (vote, voter) = (Vote::new(statement), &mut self.voters[replica]);
-        if vote.period == self.applied.period {
-            voter.compare_vote(vote, self.applied, current_period <= vote.period);
+        if vote.period == self.agreed.period {
+            voter.compare_vote(vote, self.agreed, current_period <= vote.period);
         } else if (current_period..=current_period + 1).contains(&vote.period) {
             let earlier = std::mem::replace(&mut voter.pending_votes[vote.period as usize % 2], vote);
             if earlier.period == vote.period && earlier.value != vote.value {
                 voter.contradicted_period = current_period;
             }
+            let supporters = self.voters.iter().filter(|voter| voter.pending_votes[vote.period as usize % 2] == vote);
+            if vote.period == current_period && supporters.count() >= 2 {
+                self.note_agreement(vote);
+            }
         }
     }
 
     pub fn note_application(&mut self, statement: &OutputStatement) {
-        self.applied = Vote::new(statement);
+        self.applied_period = statement.period;
+        self.note_agreement(Vote::new(statement));
+    }
+
+    fn note_agreement(&mut self, agreed: Vote) {
+        self.agreed = agreed;
         for voter in &mut self.voters {
-            let vote = voter.pending_votes[statement.period as usize % 2];
-            if vote.period == statement.period {
-                voter.compare_vote(vote, self.applied, true);
+            let vote = voter.pending_votes[agreed.period as usize % 2];
+            if vote.period == agreed.period {
+                voter.compare_vote(vote, agreed, true);
             }
         }
     }

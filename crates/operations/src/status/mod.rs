@@ -9,7 +9,7 @@ pub use verdict::State;
 
 use crate::alarm::Alarm;
 use crate::management::send_requests;
-use crate::report::{NodeReport, ReportRequest, SharedSettings};
+use crate::report::{NodeReport, Refusal, ReportRequest, SharedSettings};
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use alarms::ConfirmedAlarms;
 use anyhow::Result;
@@ -44,6 +44,8 @@ pub struct NodeStatus {
     pub voting_loop_count: Option<usize>,
     /// The node's own claim.
     pub version: Option<String>,
+    /// A sensor or actuator node runs the controller's simulated plant.
+    pub is_simulated: bool,
     pub warnings: Vec<String>,
     /// Why stopping the node now would cost deadlines; `None` if it would not.
     pub stop_hazard: Option<String>,
@@ -80,6 +82,9 @@ impl FleetStatus {
                 NodeKind::Replica => status.evaluate_replica(configuration, node.id, node_reports),
                 NodeKind::Sensor => status.evaluate_sensor(configuration, node.id, node_reports),
                 NodeKind::Actuator => {}
+            }
+            if node.kind != NodeKind::Replica {
+                status.add_device_refusals(configuration, node.id, node_reports);
             }
             status
         };
@@ -124,6 +129,7 @@ impl NodeStatus {
             loop_count: configuration.cluster.count_loops_of(node.id),
             voting_loop_count: None,
             version: response.as_ref().ok().map(|report| report.version.clone()),
+            is_simulated: node.kind != NodeKind::Replica && response.as_ref().is_ok_and(|report| report.is_simulated),
             warnings,
             stop_hazard: Some(format!("no other node can take over from this {}", node.kind)),
         }
@@ -141,6 +147,19 @@ impl NodeStatus {
         self.warnings.splice(..0, (worst.0 != State::Voting).then(|| worst.1.into()));
         self.stop_hazard =
             shards.filter_map(|shard| find_stop_hazard(configuration, shard, node_id, node_reports)).next();
+    }
+
+    fn add_device_refusals(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {
+        let is_refused = |peer: &&NodeConfiguration| {
+            let links = configuration
+                .cluster
+                .get_shards_of(node_id)
+                .filter_map(|shard| node_reports.find_link(shard, node_id, peer.id));
+            links.into_iter().any(|link| link.refusal == Some(Refusal::Devices))
+        };
+        let (own, other) = if self.is_simulated { ("simulated", "real") } else { ("real", "simulated") };
+        let warnings = configuration.get_peers(node_id).filter(is_refused);
+        self.warnings.splice(..0, warnings.map(|peer| format!("it is {own} and refuses the {other} {}", peer.name)));
     }
 
     fn evaluate_sensor(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {

@@ -35,7 +35,7 @@ fn format_node(node: &NodeStatus) -> [String; 6] {
     [
         node.name.clone(),
         node.address.clone(),
-        format!("{:?}", node.state).to_lowercase(),
+        format!("{:?}{}", node.state, if node.is_simulated { " (simulated)" } else { "" }).to_lowercase(),
         format!("{loops}{}", node.loop_count),
         format_optional(node.version.as_ref()),
         node.warnings.join("; "),
@@ -82,6 +82,13 @@ impl Display for FleetStatus {
         let voting_count = replicas.iter().filter(|node| node.state == State::Voting).count();
         let verdict = if self.is_healthy { "Healthy" } else { "Degraded" };
         write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())?;
+        let device_nodes = self.nodes.iter().filter(|node| node.kind != NodeKind::Replica);
+        let simulated: Vec<_> = device_nodes.clone().filter(|node| node.is_simulated).map(|node| &*node.name).collect();
+        match simulated.len() {
+            0 => {}
+            count if count == device_nodes.count() => write!(formatter, " All devices are simulated.")?,
+            _ => write!(formatter, " Simulated: {}.", simulated.join(", "))?,
+        }
         // An overloaded fleet misses deadlines although every replica votes.
         match self.sites.iter().filter_map(|site| site.recent_missed_count).fold(0, u64::saturating_add) {
             0 => Ok(()),

@@ -174,7 +174,7 @@ fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> boo
         Kind::Messages => decode_messages(payload)
             .filter(|message| is_selected(message.loop_id))
             .for_each(|message| message.encode(&mut bytes)),
-        Kind::Frames | Kind::Feedback => decode_samples(payload)
+        Kind::Frames | Kind::Feedback | Kind::Simulated => decode_samples(payload)
             .filter(|sample| is_selected(sample.loop_id))
             .for_each(|sample| sample.encode(&mut bytes)),
         Kind::Outputs | Kind::EarlyOutputs | Kind::Checkpoints => {

@@ -1,0 +1,102 @@
+//! Follows the calls to an actuator node's devices, to report their latches and to leave them safe when the node stops.
+
+use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_controller::Program;
+use quorumloop_engine::{ActuatorDevice, Cluster};
+use quorumloop_wire::{LoopId, Period};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+/// The time for a device's own thread to output the safe setpoints before the process exits.
+const FLUSH_DURATION: Duration = Duration::from_millis(250);
+
+struct DeviceState {
+    device: Box<dyn ActuatorDevice>,
+    /// Of the last call.
+    period: Option<Period>,
+    setpoints: Vec<f32>,
+}
+
+/// Returns its state to [`ActuatorDevices`] when the workers drop it.
+struct ObservedDevice {
+    state: Option<DeviceState>,
+    is_latched: Arc<AtomicBool>,
+    released_states: Sender<DeviceState>,
+}
+
+impl ObservedDevice {
+    #[inline]
+    fn note_call(&mut self, period: Period, setpoints: &[f32]) -> &mut dyn ActuatorDevice {
+        let state = self.state.as_mut().expect("only drop takes the state");
+        state.period = Some(period);
+        state.setpoints.copy_from_slice(setpoints);
+        &mut *state.device
+    }
+}
+
+impl ActuatorDevice for ObservedDevice {
+    fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
+        self.note_call(period, setpoints).apply_setpoints(period, setpoints);
+    }
+
+    fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
+        self.note_call(period, held_setpoints).signal_miss(period, held_setpoints);
+    }
+
+    /// The engine asks exactly while the loop is latched, and only a reset ends that.
+    fn is_reset_requested(&mut self, period: Period) -> bool {
+        let is_requested = self.state.as_mut().is_some_and(|state| state.device.is_reset_requested(period));
+        self.is_latched.store(!is_requested, Relaxed);
+        is_requested
+    }
+}
+
+impl Drop for ObservedDevice {
+    fn drop(&mut self) {
+        self.state.take().into_iter().for_each(|state| _ = self.released_states.send(state));
+    }
+}
+
+/// Drop it after the workers: it then gives every device its safe setpoints.
+pub struct ActuatorDevices {
+    program: Program,
+    /// The node's first period, for a device that has had no call.
+    first_period: Period,
+    latches: Vec<(LoopId, Arc<AtomicBool>)>,
+    released_states: (Sender<DeviceState>, Receiver<DeviceState>),
+}
+
+impl ActuatorDevices {
+    pub fn new(cluster: &Cluster, first_period: Period) -> Self {
+        Self { program: cluster.program.clone(), first_period, latches: Vec::new(), released_states: channel() }
+    }
+
+    pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
+        let state = DeviceState { device, period: None, setpoints: self.program.get_default_setpoints() };
+        let is_latched = Arc::<AtomicBool>::default();
+        self.latches.push((loop_id, is_latched.clone()));
+        Box::new(ObservedDevice { state: Some(state), is_latched, released_states: self.released_states.0.clone() })
+    }
+
+    pub fn update_alarms(&self, alarms: &mut Alarms) {
+        for (loop_id, is_latched) in &self.latches {
+            let cause = "the actuator holds the safe setpoints after latch_at_miss misses, until it is reset";
+            alarms.set_loop_alarm(AlarmKind::Latched, *loop_id, is_latched.load(Relaxed).then(|| cause.into()));
+        }
+    }
+}
+
+impl Drop for ActuatorDevices {
+    /// Nothing runs a ramp after the exit, so a ride-through policy does not apply.
+    fn drop(&mut self) {
+        let mut states: Vec<_> = self.released_states.1.try_iter().collect();
+        for DeviceState { device, period, setpoints } in &mut states {
+            self.program.write_safe_setpoints(setpoints);
+            device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
+        }
+        tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");
+        std::thread::sleep(FLUSH_DURATION);
+    }
+}
