@@ -95,6 +95,13 @@ impl OutputArguments {
     }
 }
 
+/// Prints what was read from each trace file, so that the user can check it.
+fn read_scenario(path: &Path, registry: &Registry) -> Result<Scenario> {
+    let scenario = Scenario::read_file(path, registry)?;
+    scenario.describe_traces().for_each(|description| eprintln!("{description}"));
+    Ok(scenario)
+}
+
 fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Scenario> {
     let loop_count = get_default_loop_count(core_count);
     if loop_count < DEFAULT_LOOP_COUNT_MAX {
@@ -131,7 +138,7 @@ fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCode {
 pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<ExitCode> {
     let core_count = count_cores();
     let scenario = match &arguments.scenario {
-        Some(path) => Scenario::read_file(path, registry)?,
+        Some(path) => read_scenario(path, registry)?,
         None => create_default_scenario(core_count, registry)?,
     };
     let (plan, directory) = (Plan::new(&scenario, core_count), arguments.output.create_directory()?);
@@ -154,7 +161,7 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
 }
 
 pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Result<ExitCode> {
-    let simulator = Simulator::new(&Scenario::read_file(&arguments.scenario, registry)?, registry)?;
+    let simulator = Simulator::new(&read_scenario(&arguments.scenario, registry)?, registry)?;
     let directory = arguments.output.create_directory()?;
     let mut monitor = Monitor::new(&simulator.setup, Some(&directory), count_cores())?;
     simulator.run_in_parallel(count_cores(), |entry| monitor.push_entry(entry))?;

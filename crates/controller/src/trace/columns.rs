@@ -2,6 +2,53 @@
 
 use super::TraceOptions;
 
+/// A frequency or voltage column with one of these words in its name may hold something other than the grid's value.
+const QUALIFIERS: [&str; 31] = [
+    "dc",
+    "battery",
+    "batt",
+    "bat",
+    "cell",
+    "pack",
+    "pv",
+    "supply",
+    "nominal",
+    "nom",
+    "rated",
+    "setpoint",
+    "set",
+    "ref",
+    "reference",
+    "target",
+    "limit",
+    "threshold",
+    "min",
+    "minimum",
+    "max",
+    "maximum",
+    "deviation",
+    "error",
+    "thd",
+    "unbalance",
+    "neutral",
+    "sampling",
+    "sample",
+    "switching",
+    "response",
+];
+/// What may distinguish the names of three phases.
+const PHASE_LABELS: [[&str; 3]; 9] = [
+    ["1", "2", "3"],
+    ["a", "b", "c"],
+    ["r", "s", "t"],
+    ["r", "y", "b"],
+    ["u", "v", "w"],
+    ["12", "23", "31"],
+    ["1l2", "2l3", "3l1"],
+    ["ab", "bc", "ca"],
+    ["rs", "st", "tr"],
+];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Quantity {
     Time,
@@ -12,22 +59,30 @@ enum Quantity {
 
 /// Column indexes.
 pub struct Columns {
-    /// One column, or a date column and a time column.
+    /// One column, a date column and a time column, or none if `sample_interval_s` is set.
     pub time: Vec<usize>,
     pub frequency: Option<usize>,
     pub voltages: Vec<usize>,
 }
 
-/// Splits a column name into lowercase words.
+/// Splits a column name into lowercase words, also where a capital follows two lowercase letters: `TimeMs`, but not `kV`.
 pub fn split_words(name: &str) -> Vec<String> {
-    name.split(|character: char| !character.is_alphanumeric())
-        .filter(|word| !word.is_empty())
-        .map(str::to_lowercase)
-        .collect()
+    let (mut spaced, mut lowercase_count) = (String::new(), 0);
+    for character in name.chars() {
+        if character.is_uppercase() && lowercase_count >= 2 {
+            spaced.push(' ');
+        }
+        lowercase_count = if character.is_lowercase() { lowercase_count + 1 } else { 0 };
+        spaced.push(if character.is_alphanumeric() { character } else { ' ' });
+    }
+    spaced.split_whitespace().map(str::to_lowercase).collect()
 }
 
 fn classify_name(name: &str) -> Option<Quantity> {
-    const PHASE_SUFFIXES: [&str; 13] = ["", "a", "b", "c", "1", "2", "3", "an", "bn", "cn", "rms", "pu", "mag"];
+    const PHASE_SUFFIXES: [&str; 22] = [
+        "", "a", "b", "c", "1", "2", "3", "l1", "l2", "l3", "an", "bn", "cn", "ab", "bc", "ca", "12", "23", "31",
+        "rms", "pu", "mag",
+    ];
     let words = split_words(name);
     let has_part = |parts: &[&str]| words.iter().any(|word| parts.iter().any(|part| word.contains(part)));
     let first_word = words.first()?.as_str();
@@ -59,28 +114,47 @@ fn find_by_name(names: &[String], key: &str, name: &str) -> Result<usize, String
     }
 }
 
-/// Returns whether at least two of `names` are known or configured; a title above the header has at most one.
-pub fn is_header(names: &[String], options: &TraceOptions) -> bool {
+/// Counts the names that are known or configured. A title above the header has at most one.
+pub fn count_known_names(names: &[String], options: &TraceOptions) -> usize {
     let configured =
         options.time_column.iter().chain(&options.frequency_column).chain(options.voltage_columns.iter().flatten());
     let is_known = |name: &&String| {
         classify_name(name).is_some()
             || configured.clone().any(|configured| configured.trim().eq_ignore_ascii_case(name))
     };
-    names.iter().filter(is_known).count() >= 2
+    names.iter().filter(is_known).count()
 }
 
 impl Columns {
     pub fn select(names: &[String], options: &TraceOptions) -> Result<Self, String> {
         let frequency =
             select_column(names, Quantity::Frequency, "frequency_column", options.frequency_column.as_deref())?;
+        if let (Some(index), None) = (frequency, &options.frequency_column) {
+            check_qualifiers(&names[index], "frequency", "frequency_column")?;
+        }
         let voltages = select_voltages(names, options.voltage_columns.as_deref())?;
         if frequency.is_none() && voltages.is_empty() {
             return Err(format!(
                 "none of {names:?} is a frequency or a voltage; set frequency_column or voltage_columns"
             ));
         }
-        Ok(Self { time: select_time(names, options.time_column.as_deref())?, frequency, voltages })
+        let time = match options.sample_interval_s {
+            Some(_) => Vec::new(),
+            None => select_time(names, options.time_column.as_deref())?,
+        };
+        let columns = Self { time, frequency, voltages };
+        let indexes = columns.get_indexes();
+        match (1..indexes.len()).find(|&position| indexes[..position].contains(&indexes[position])) {
+            Some(position) => Err(format!(
+                "column {:?} is selected twice; check time_column, frequency_column and voltage_columns",
+                names[indexes[position]]
+            )),
+            None => Ok(columns),
+        }
+    }
+
+    pub fn get_indexes(&self) -> Vec<usize> {
+        self.time.iter().chain(&self.frequency).chain(&self.voltages).copied().collect()
     }
 }
 
@@ -105,23 +179,52 @@ fn select_time(names: &[String], configured: Option<&str>) -> Result<Vec<usize>,
     let date = if configured.is_none() { select_column(names, Quantity::Date, "time_column", None)? } else { None };
     let indexes: Vec<_> = date.into_iter().chain(time).collect();
     if indexes.is_empty() {
-        return Err(format!("none of {names:?} is a time; set time_column"));
+        return Err(format!("none of {names:?} is a time; set time_column or sample_interval_s"));
     }
     Ok(indexes)
 }
 
 fn select_voltages(names: &[String], configured: Option<&[String]>) -> Result<Vec<usize>, String> {
-    let indexes = match configured {
-        Some(configured) => {
-            configured.iter().map(|name| find_by_name(names, "voltage_columns", name)).collect::<Result<_, _>>()?
-        }
-        None => find_by_quantity(names, Quantity::Voltage),
-    };
-    match indexes.len() {
-        0 | 1 | 3 => Ok(indexes),
-        count if configured.is_some() => Err(format!("voltage_columns has {count} names, expected 0, 1 or 3")),
-        _ => Err(describe_ambiguity(names, &indexes, "voltage_columns")),
+    const KEY: &str = "voltage_columns";
+    if let Some(configured) = configured {
+        return match configured.len() {
+            0 | 1 | 3 => configured.iter().map(|name| find_by_name(names, KEY, name)).collect(),
+            count => Err(format!("{KEY} has {count} names, expected 0, 1 or 3")),
+        };
     }
+    let indexes = find_by_quantity(names, Quantity::Voltage);
+    let selected = match indexes[..] {
+        [] | [_] => Some(indexes.clone()),
+        [first, second, third] => order_phases(names, [first, second, third]),
+        _ => None,
+    };
+    let selected = selected.ok_or_else(|| describe_ambiguity(names, &indexes, KEY))?;
+    selected.iter().try_for_each(|&index| check_qualifiers(&names[index], "voltage", KEY))?;
+    Ok(selected)
+}
+
+/// Returns `indexes` in phase order, if their names differ in nothing but a phase label.
+fn order_phases(names: &[String], indexes: [usize; 3]) -> Option<Vec<usize>> {
+    let words = indexes.map(|index| split_words(&names[index]).concat());
+    let find_phases = |prefix: &str, labels: &[&str; 3], suffix: &str| -> Option<Vec<usize>> {
+        let find_phase = |label| words.iter().position(|word| *word == format!("{prefix}{label}{suffix}"));
+        labels.iter().map(|label| Some(indexes[find_phase(label)?])).collect()
+    };
+    PHASE_LABELS.iter().find_map(|labels| {
+        let mut matches = labels.iter().flat_map(|label| words[0].match_indices(label));
+        matches.find_map(|(start, label)| find_phases(&words[0][..start], labels, &words[0][start + label.len()..]))
+    })
+}
+
+fn check_qualifiers(name: &str, quantity: &str, key: &str) -> Result<(), String> {
+    let lowercase_name = name.to_lowercase();
+    let is_prefix = |qualifier: &&str| {
+        ["volt", "freq"].iter().any(|stem| lowercase_name.starts_with(&format!("{qualifier}{stem}")))
+    };
+    if split_words(name).iter().any(|word| QUALIFIERS.contains(&&**word)) || QUALIFIERS.iter().any(is_prefix) {
+        return Err(format!("column {name:?} may not be the measured {quantity} of the grid; set {key}"));
+    }
+    Ok(())
 }
 
 fn describe_ambiguity(names: &[String], indexes: &[usize], key: &str) -> String {

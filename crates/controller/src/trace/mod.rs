@@ -1,38 +1,25 @@
 //! Recorded grid frequency and voltage, read from CSV, for a plant to follow.
 
 mod columns;
+mod nominal_values;
+mod options;
 mod series;
 mod table;
+mod time_axis;
+mod time_unit;
 mod timestamps;
 
 use std::path::{Path, PathBuf};
 
-use columns::Columns;
-use series::Series;
+use columns::{Columns, count_known_names};
+use nominal_values::{find_nominal_frequency, find_nominal_voltage};
+pub use options::{GapPolicy, MissingValue, TimeUnit, TraceOptions};
+use series::{Series, compute_median_interval};
 use table::Table;
+use time_axis::TimeAxis;
 
 /// The event kind that a plant registers if it can follow a trace.
 pub const TRACE_EVENT_KIND: &str = "trace";
-
-const NOMINAL_FREQUENCIES_HZ: [f64; 2] = [50.0, 60.0];
-/// A trace is assumed to start within this distance of its nominal frequency.
-const NOMINAL_FREQUENCY_TOLERANCE_HZ: f64 = 4.0;
-
-/// How to read a trace file. The defaults detect everything; the field names are also the keys of a `trace` event.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct TraceOptions {
-    pub time_column: Option<String>,
-    /// A `strftime` format, for timestamps that are ambiguous or unusual.
-    pub time_format: Option<String>,
-    pub frequency_column: Option<String>,
-    /// One column, or one per phase. An empty list ignores the file's voltage.
-    pub voltage_columns: Option<Vec<String>>,
-    /// The value that means 1 pu. By default it is 1 for a trace that starts between 0.5 and 1.5, and otherwise the
-    /// level at which the trace starts.
-    pub nominal_voltage: Option<f64>,
-    /// Seconds after the first row at which the replay starts.
-    pub start_s: f64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("trace {}: {reason}", path.display())]
@@ -44,7 +31,8 @@ pub struct TraceError {
 /// Frequency, voltage or both against time.
 ///
 /// Values between samples are interpolated linearly, also across rows without a number. Within a gap of more than 10
-/// typical sample intervals they are NaN, like the readings of a failed sensor. After the end they keep the last value.
+/// median sample intervals they are NaN, like the readings of a failed sensor, unless the [`GapPolicy`] is to
+/// interpolate. After the end they keep the last value.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trace {
     frequency: Option<Series>,
@@ -54,35 +42,68 @@ pub struct Trace {
     nominal_voltage: f64,
     start_s: f64,
     duration_s: f64,
+    description: String,
 }
 
 impl Trace {
     pub fn read_file(path: &Path, options: &TraceOptions) -> Result<Self, TraceError> {
         let bytes = std::fs::read(path).map_err(|error| error.to_string());
         bytes
-            .and_then(|bytes| Self::parse(&bytes, options))
+            .and_then(|bytes| Self::parse(&bytes, path, options))
             .map_err(|reason| TraceError { path: path.to_owned(), reason })
     }
 
-    fn parse(bytes: &[u8], options: &TraceOptions) -> Result<Self, String> {
-        let table = Table::parse(bytes, |names| columns::is_header(names, options))?;
-        let columns = Columns::select(&table.names, options)?;
-        let times_s = timestamps::parse_times(&table, &columns.time, options.time_format.as_deref())?;
-        let duration_s = times_s[times_s.len() - 1];
-        if !(0.0..duration_s).contains(&options.start_s) {
-            return Err(format!("start_s is {}, but the trace lasts {duration_s} s", options.start_s));
+    fn parse(bytes: &[u8], path: &Path, options: &TraceOptions) -> Result<Self, String> {
+        options.validate_keys()?;
+        let table = read_table(&encoding_rs::UTF_8.decode(bytes).0, options)?;
+        let columns = Columns::select(&table.names, options);
+        let columns = columns.map_err(|reason| format!("line {}: {reason}", table.header_line))?;
+        table.validate_decimal_mark(&columns.get_indexes())?;
+        let TimeAxis { times_s, description: time_description } = TimeAxis::read(&table, &columns.time, options)?;
+        let (start_s, duration_s) = (options.start_s, times_s[times_s.len() - 1]);
+        if !(0.0..duration_s).contains(&start_s) {
+            return Err(format!("start_s is {start_s}, but the trace lasts {duration_s} s"));
         }
-        let read_series = |&column: &usize| Series::read(&table, column, &times_s);
+        let read_series = |&column: &usize| Series::read(&table, column, &times_s, options);
         let frequency = columns.frequency.as_ref().map(read_series).transpose()?;
         let voltages = columns.voltages.iter().map(read_series).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self {
-            nominal_frequency_hz: frequency.as_ref().map(find_nominal_frequency).transpose()?,
-            nominal_voltage: find_nominal_voltage(&voltages, options.nominal_voltage)?,
-            frequency,
-            voltages,
-            start_s: options.start_s,
-            duration_s,
-        })
+
+        let [shown_duration_s, interval_s] =
+            [duration_s, compute_median_interval(&times_s)].map(|time_s| time_s as f32);
+        let mut lines = vec![
+            format!("Trace {}: {} rows, {shown_duration_s} s, one per {interval_s} s", path.display(), times_s.len()),
+            format!("  time       {time_description}"),
+        ];
+        let (mut nominal_frequency_hz, mut nominal_voltage) = (None, 1.0);
+        if let Some(series) = &frequency {
+            let nominal_hz = nominal_frequency_hz.insert(find_nominal_frequency(&table, series)?);
+            let (name, values) = (&table.names[series.column], series.describe_values(1.0, "Hz"));
+            lines.push(format!("  frequency  {name:?}: {values}; nominal {nominal_hz} Hz"));
+        }
+        if !voltages.is_empty() {
+            let (nominal, origin) = find_nominal_voltage(&table, &voltages, options.nominal_voltage)?;
+            nominal_voltage = nominal;
+            lines.extend(voltages.iter().map(|series| {
+                let (name, values) = (&table.names[series.column], series.describe_values(nominal, "pu"));
+                format!("  voltage    {name:?}: {values}; {origin}")
+            }));
+        } else if options.nominal_voltage.is_some() {
+            return Err("nominal_voltage is set, but no voltage column is selected; set voltage_columns".into());
+        }
+        let indexes = columns.get_indexes();
+        let ignored =
+            table.names.iter().enumerate().filter(|(index, name)| !indexes.contains(index) && !name.is_empty());
+        let ignored: Vec<_> = ignored.map(|(_, name)| format!("{name:?}")).collect();
+        if !ignored.is_empty() {
+            lines.push(format!("  ignored    {}", ignored.join(", ")));
+        }
+        let description = lines.join("\n");
+        Ok(Self { frequency, voltages, nominal_frequency_hz, nominal_voltage, start_s, duration_s, description })
+    }
+
+    /// Returns several lines for the user: the file, its duration, and the columns and units that were read.
+    pub fn get_description(&self) -> &str {
+        &self.description
     }
 
     /// Returns 50 or 60, or `None` if the trace has no frequency.
@@ -111,20 +132,15 @@ impl Trace {
     }
 }
 
-fn find_nominal_frequency(frequency: &Series) -> Result<f64, String> {
-    let level_hz = frequency.compute_initial_level();
-    let is_near = |nominal_hz: &f64| (level_hz - nominal_hz).abs() <= NOMINAL_FREQUENCY_TOLERANCE_HZ;
-    let nominal_hz = NOMINAL_FREQUENCIES_HZ.into_iter().find(is_near);
-    nominal_hz.ok_or_else(|| format!("the frequency starts at {level_hz}, expected values in Hz near 50 or 60"))
-}
-
-fn find_nominal_voltage(voltages: &[Series], configured: Option<f64>) -> Result<f64, String> {
-    let level = voltages.iter().map(Series::compute_initial_level).sum::<f64>() / voltages.len() as f64;
-    match configured {
-        Some(nominal) if nominal > 0.0 && nominal.is_finite() => Ok(nominal),
-        Some(nominal) => Err(format!("nominal_voltage is {nominal}, expected a positive number")),
-        None if voltages.is_empty() || (0.5..=1.5).contains(&level) => Ok(1.0),
-        None if level > 1.5 => Ok(level),
-        None => Err(format!("the voltage starts at {level}, so its nominal value is unknown; set nominal_voltage")),
-    }
+fn read_table(text: &str, options: &TraceOptions) -> Result<Table, String> {
+    let find_table = |known_count| Table::find_in_text(text, |names| count_known_names(names, options) >= known_count);
+    let table = find_table(2).or_else(|| options.sample_interval_s.and_then(|_| find_table(1))).ok_or_else(|| {
+        let first_line: String = text.lines().next().unwrap_or_default().chars().take(200).collect();
+        format!(
+            "no row names a time column and a frequency or voltage column (line 1 is {first_line:?}); \
+             add a header or set time_column, sample_interval_s, frequency_column or voltage_columns"
+        )
+    })?;
+    table.validate_shape()?;
+    Ok(table)
 }

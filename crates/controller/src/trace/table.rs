@@ -3,6 +3,7 @@
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 
 pub struct Table {
+    pub header_line: u64,
     pub names: Vec<String>,
     pub rows: Vec<Row>,
     has_decimal_comma: bool,
@@ -18,41 +19,60 @@ impl Row {
     pub fn get_cell(&self, column: usize) -> &str {
         self.cells.get(column).unwrap_or_default()
     }
+
+    fn get_names(&self) -> Vec<String> {
+        self.cells.iter().map(str::to_owned).collect()
+    }
 }
 
 impl Table {
     /// The header is the first row that `is_header` accepts, with the first delimiter that gives one.
-    pub fn parse(bytes: &[u8], is_header: impl Fn(&[String]) -> bool) -> Result<Self, String> {
-        let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
-        for delimiter in DELIMITERS {
+    pub fn find_in_text(text: &str, is_header: impl Fn(&[String]) -> bool) -> Option<Self> {
+        // Comments become empty lines, which keeps the line numbers.
+        let text = text.replace("\r\n", "\n");
+        let lines: Vec<_> = text.split(['\r', '\n']).map(|line| if is_comment(line) { "" } else { line }).collect();
+        let text = lines.join("\n");
+        DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows = read_rows(&text, delimiter);
-            let Some(names) = rows
-                .by_ref()
-                .map(|row| row.cells.iter().map(str::to_owned).collect::<Vec<_>>())
-                .find(|names| is_header(names))
-            else {
-                continue;
-            };
-            let table = Self { names, rows: rows.collect(), has_decimal_comma: delimiter != b',' };
-            table.validate_shape()?;
-            return Ok(table);
-        }
-        let first_line: String = text.lines().next().unwrap_or_default().chars().take(200).collect();
-        Err(format!(
-            "no row names a time column and a frequency or voltage column (line 1 is {first_line:?}); \
-             add a header or set time_column, frequency_column or voltage_columns"
-        ))
+            let is_commented_out = |row: &Row| row.get_cell(0).starts_with('#') && row.get_cell(0) != "#";
+            let header = rows.find(|row| !is_commented_out(row) && is_header(&row.get_names()))?;
+            let (header_line, names) = (header.line, header.get_names());
+            Some(Self { header_line, names, rows: rows.collect(), has_decimal_comma: delimiter != b',' })
+        })
     }
 
-    fn validate_shape(&self) -> Result<(), String> {
-        if self.rows.len() < 2 {
-            return Err(format!("it has {} rows below the header, expected at least 2", self.rows.len()));
-        }
-        // An unquoted decimal comma splits a number in two, and must not be read as its integer part.
-        match self.rows.iter().find(|row| row.cells.iter().skip(self.names.len()).any(|cell| !cell.is_empty())) {
-            Some(row) => {
-                Err(format!("line {} has {} cells, but the header has {}", row.line, row.cells.len(), self.names.len()))
+    pub fn validate_shape(&self) -> Result<(), String> {
+        let name_count = self.names.len();
+        for Row { line, cells } in &self.rows {
+            // An unquoted decimal comma splits a number in two, and must not be read as its integer part.
+            if cells.iter().skip(name_count).any(|cell| !cell.is_empty()) {
+                return Err(format!("line {line} has {} cells, but the header has {name_count}", cells.len()));
             }
+            // A stray quote joins the following rows to its cell.
+            let is_row = |text: &str| text.bytes().filter(|byte| DELIMITERS.contains(byte)).count() + 1 >= name_count;
+            let has_number = |text: &str| text.contains(|character: char| character.is_ascii_digit());
+            if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(|text| is_row(text) && has_number(text)) {
+                return Err(format!("line {line} has a quoted cell that contains the next rows; close its quote"));
+            }
+        }
+        match self.rows.len() {
+            row_count @ ..2 => Err(format!("it has {row_count} rows below the header, expected at least 2")),
+            _ => Ok(()),
+        }
+    }
+
+    /// If the numbers in `columns` have both marks, one of them separates thousands.
+    pub fn validate_decimal_mark(&self, columns: &[usize]) -> Result<(), String> {
+        let find_number = |mark: char| {
+            let mut cells =
+                self.rows.iter().flat_map(|row| columns.iter().map(|&index| (row.line, row.get_cell(index))));
+            cells.find(|(_, cell)| cell.contains(mark) && self.parse_number(cell).is_some())
+        };
+        match self.has_decimal_comma.then(|| find_number(',').zip(find_number('.'))).flatten() {
+            Some(((comma_line, comma), (point_line, point))) => Err(format!(
+                "line {comma_line}: {comma:?} has a decimal comma, but {point:?} in line {point_line} has a decimal \
+                 point; remove the thousands separators"
+            )),
             None => Ok(()),
         }
     }
@@ -60,20 +80,31 @@ impl Table {
     pub fn parse_number(&self, cell: &str) -> Option<f64> {
         if self.has_decimal_comma { cell.replace(',', ".").parse().ok() } else { cell.parse().ok() }
     }
+
+    /// The start of an error message about one cell.
+    pub fn describe_cell(&self, row_index: usize, column: usize) -> String {
+        let row = &self.rows[row_index];
+        format!("line {}: {:?} in column {:?}", row.line, row.get_cell(column), self.names[column])
+    }
 }
 
-/// Skips empty rows, and comments that start with `#`.
+/// A spreadsheet's error values, such as `#DIV/0!` and `####`, also start with `#`, but no space follows it.
+fn is_comment(line: &str) -> bool {
+    line == "#" || line.trim_start_matches('#').starts_with(' ') && line.starts_with('#')
+}
+
+/// Skips empty rows.
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All).comment(Some(b'#'));
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     // A flexible reader of valid UTF-8 in memory has no way to fail.
     let records = builder.from_reader(text.as_bytes()).into_records().flatten();
     let records = records.filter(|cells| cells.iter().any(|cell| !cell.is_empty()));
     records.map(|cells| Row { line: cells.position().map_or(0, |position| find_line(text, position)), cells })
 }
 
-/// The reader's position precedes the line terminators and empty lines before the record.
+/// The reader's position precedes the empty lines before the record.
 fn find_line(text: &str, position: &csv::Position) -> u64 {
-    let terminators = text.as_bytes()[position.byte() as usize..].iter().take_while(|byte| b"\r\n".contains(byte));
-    position.line() + terminators.filter(|&&byte| byte == b'\n').count() as u64
+    position.line()
+        + text.as_bytes()[position.byte() as usize..].iter().take_while(|&&byte| byte == b'\n').count() as u64
 }

@@ -2,7 +2,7 @@
 
 use super::file::Checked;
 use super::{Event, Scenario};
-use quorumloop_controller::{Registry, TRACE_EVENT_KIND, Trace, TraceOptions};
+use quorumloop_controller::{GapPolicy, MissingValue, Registry, TRACE_EVENT_KIND, TimeUnit, Trace, TraceOptions};
 use quorumloop_wire::LoopId;
 use serde::Deserialize;
 use std::path::PathBuf;
@@ -18,31 +18,37 @@ pub struct EventTable {
     file: Option<PathBuf>,
     time_column: Option<String>,
     time_format: Option<String>,
+    time_unit: Option<TimeUnit>,
+    sample_interval_s: Option<f64>,
+    gaps: Option<GapPolicy>,
     frequency_column: Option<String>,
     voltage_columns: Option<Vec<String>>,
     nominal_voltage: Option<f64>,
+    #[serde(default)]
+    missing_values: Vec<MissingValue>,
     #[serde(default)]
     start_s: f64,
 }
 
 impl Scenario {
     pub(super) fn convert_event(&self, table: EventTable, reads_trace: bool) -> Checked<Event> {
-        let EventTable {
-            kind,
-            time_column,
-            time_format,
-            frequency_column,
-            voltage_columns,
-            nominal_voltage,
-            start_s,
-            ..
-        } = table;
+        let kind = table.kind;
         let event_kinds = &self.registration.event_kinds;
         if !event_kinds.contains(&kind) {
             return Err(format!("kind = {kind:?} is unknown: expected one of {event_kinds:?}"));
         }
-        let options =
-            TraceOptions { time_column, time_format, frequency_column, voltage_columns, nominal_voltage, start_s };
+        let options = TraceOptions {
+            time_column: table.time_column,
+            time_format: table.time_format,
+            time_unit: table.time_unit,
+            sample_interval_s: table.sample_interval_s,
+            gaps: table.gaps,
+            frequency_column: table.frequency_column,
+            voltage_columns: table.voltage_columns,
+            nominal_voltage: table.nominal_voltage,
+            missing_values: table.missing_values,
+            start_s: table.start_s,
+        };
         let trace = if kind == TRACE_EVENT_KIND {
             let path = self.directory.join(table.file.ok_or("the key file is missing")?);
             let trace = reads_trace.then(|| Trace::read_file(&path, &options).map(Arc::new));
@@ -53,6 +59,21 @@ impl Scenario {
             None
         };
         Ok(Event { at: self.convert_start(table.at_ms)?, kind, loops: self.convert_loops(table.loops)?, trace })
+    }
+
+    /// Returns one text per trace: what was read from its file, and which part of it the run replays.
+    pub fn describe_traces(&self) -> impl Iterator<Item = String> {
+        self.events.iter().filter_map(|event| {
+            let trace = event.trace.as_ref()?;
+            let (start_s, end_s) = (event.at as f64 / 1e9, self.duration as f64 / 1e9);
+            let trace_end_s = start_s + trace.get_duration_s();
+            let remainder = if trace_end_s < end_s { ", and then its last row" } else { "" };
+            let [start_s, end_s] = [start_s, trace_end_s.min(end_s)].map(|time_s| time_s as f32);
+            let (description, controller) = (trace.get_description(), &self.controller);
+            Some(format!(
+                "{description}\n  replayed   from {start_s} to {end_s} s of the run{remainder}, with {controller}"
+            ))
+        })
     }
 
     /// Replaces the controller with its variant for the nominal frequency of the traces, if it has one.
@@ -66,7 +87,17 @@ impl Scenario {
         if let Some(variant) = registry.find_frequency_variant(&self.controller, frequency_hz) {
             self.controller.clone_from(&variant.program.get_description().name);
             self.registration = variant.clone();
+        } else if let Some(variant_hz) = find_variant_frequency_hz(&self.controller).filter(|&hz| hz != frequency_hz) {
+            let name = &self.controller;
+            return Err(format!(
+                "the trace is from a {frequency_hz} Hz grid, but controller = {name:?} is for {variant_hz} Hz"
+            ));
         }
         Ok(())
     }
+}
+
+/// The frequency in a name like `droop-50hz`.
+fn find_variant_frequency_hz(controller: &str) -> Option<f64> {
+    controller.strip_suffix("hz")?.rsplit_once('-')?.1.parse().ok()
 }

@@ -1,0 +1,68 @@
+//! Finds the unit of a numeric time column.
+
+use std::ops::Range;
+
+use super::TimeUnit::{self, Days, Hours, Microseconds, Milliseconds, Minutes, Nanoseconds, Seconds};
+use super::columns::split_words;
+
+/// From 2001 to 2096. Most other encodings of a date, such as `YYYYMMDDhhmm`, are outside it in every unit.
+const UNIX_TIMES_S: Range<f64> = 1e9..4e9;
+/// A column without a unit holds seconds only if its median interval is in this range. Below it are fractions of a
+/// day, and above it milliseconds.
+const UNNAMED_INTERVALS_S: Range<f64> = 0.0009..10.0;
+/// And only if it starts below this. Above it are a spreadsheet's day numbers, and `hhmmss`.
+const UNNAMED_START_MAX_S: f64 = 1e4;
+/// The words of a column name that cannot be a unit.
+const NEUTRAL_WORDS: [&str; 8] = ["t", "time", "timestamp", "stamp", "elapsed", "relative", "offset", "utc"];
+
+impl TimeUnit {
+    pub(super) fn get_duration_s(self) -> f64 {
+        match self {
+            Days => 86_400.0,
+            Hours => 3600.0,
+            Minutes => 60.0,
+            Seconds => 1.0,
+            Milliseconds => 1e-3,
+            Microseconds => 1e-6,
+            Nanoseconds => 1e-9,
+        }
+    }
+
+    pub(super) fn get_name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
+    fn parse_word(word: &str) -> Option<Self> {
+        Some(match word {
+            "d" | "day" | "days" => Days,
+            "h" | "hr" | "hrs" | "hour" | "hours" => Hours,
+            "min" | "mins" | "minute" | "minutes" => Minutes,
+            "s" | "sec" | "secs" | "second" | "seconds" => Seconds,
+            "ms" | "msec" | "millis" | "milliseconds" => Milliseconds,
+            "us" | "\u{b5}s" | "\u{3bc}s" | "usec" | "micros" | "microseconds" => Microseconds,
+            "ns" | "nsec" | "nanos" | "nanoseconds" => Nanoseconds,
+            _ => return None,
+        })
+    }
+}
+
+/// Returns `None` if neither the column's name nor its numbers determine the unit.
+pub fn find_time_unit(column_name: &str, first_time: f64, median_interval: f64) -> Option<TimeUnit> {
+    let mut words = split_words(column_name);
+    // The last word of "time of day" is not a unit.
+    if let Some(index) = words.array_windows().position(|[first, second]| first == "of" && second == "day") {
+        words.remove(index + 1);
+    }
+    let is_unix_time = |unit: &TimeUnit| UNIX_TIMES_S.contains(&(first_time * unit.get_duration_s()));
+    let unix_unit = [Seconds, Milliseconds, Microseconds, Nanoseconds].into_iter().find(is_unix_time);
+    let mut named_units = words.iter().filter_map(|word| TimeUnit::parse_word(word));
+    if let Some(unit) = named_units.next() {
+        let is_consistent =
+            named_units.all(|other| other == unit) && (unit != Seconds || first_time < UNIX_TIMES_S.end);
+        return is_consistent.then_some(unit);
+    }
+    let is_seconds = words.iter().all(|word| NEUTRAL_WORDS.contains(&&**word))
+        && first_time < UNNAMED_START_MAX_S
+        && UNNAMED_INTERVALS_S.contains(&median_interval);
+    unix_unit.or(is_seconds.then_some(Seconds))
+}
