@@ -113,6 +113,19 @@ typedef struct {
 /* Returns a description that stays valid and unchanged while the library is loaded. */
 __attribute__((visibility("default"))) const quorumloop_controller *quorumloop_get_controller(void);
 
+/* A library may also define any of the following functions. Like step(), they depend only on their arguments. */
+
+/* Narrows the readings that a working sensor can give, which start as -FLT_MAX and FLT_MAX and must stay finite. Any
+ * other reading is invalid, like NaN: the channel keeps its last valid value and ages. */
+__attribute__((visibility("default"))) void quorumloop_get_plausible_range(uint32_t channel_index, float *minimum,
+                                                                           float *maximum);
+
+/* Returns false for a channel that is only recorded, so that its age does not count as stale input. */
+__attribute__((visibility("default"))) bool quorumloop_is_channel_used(uint32_t channel_index);
+
+/* Returns true for command values, such as a trip, that never expire: only a later command ends them. */
+__attribute__((visibility("default"))) bool quorumloop_is_latching_command(const float *values);
+
 #ifdef __cplusplus
 }
 #endif

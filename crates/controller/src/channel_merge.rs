@@ -1,5 +1,7 @@
 //! Merges one period's frames into the held value and age of each channel.
 
+use std::ops::{Range, RangeInclusive};
+
 use zerocopy::FromBytes;
 use zerocopy::little_endian::{F32, U16};
 
@@ -55,12 +57,16 @@ pub(crate) struct MergePlan {
     reading_counts: Vec<usize>,
     runs: Vec<Run>,
     shared_channels: Vec<SharedChannel>,
+    /// The ends of each channel's plausible range. They are finite, so no range contains NaN or infinity.
+    minimums: Vec<f32>,
+    maximums: Vec<f32>,
 }
 
 impl MergePlan {
-    pub fn new(description: &Description) -> Self {
+    pub fn new(description: &Description, plausible_ranges: &[RangeInclusive<f32>]) -> Self {
         let reading_counts = description.sources.iter().map(|source| source.channel_indexes.len()).collect();
-        let mut plan = Self { reading_counts, runs: Vec::new(), shared_channels: Vec::new() };
+        let (minimums, maximums) = plausible_ranges.iter().map(|range| (*range.start(), *range.end())).unzip();
+        let mut plan = Self { reading_counts, runs: Vec::new(), shared_channels: Vec::new(), minimums, maximums };
         for channel_index in 0..description.channels.len() {
             let suppliers = find_suppliers(description, channel_index);
             match suppliers[..] {
@@ -92,13 +98,20 @@ impl MergePlan {
         }
         for run in &self.runs {
             if let Some(readings) = readings[run.source_index].get(run.first_reading..run.first_reading + run.length) {
-                let channels = run.first_channel..run.first_channel + run.length;
-                store_valid_readings(readings, &mut held.values[channels.clone()], &mut held.ages[channels]);
+                let mut channels = Channels {
+                    values: held.values,
+                    ages: held.ages,
+                    minimums: &self.minimums,
+                    maximums: &self.maximums,
+                };
+                channels.select_range(run.first_channel..run.first_channel + run.length).store_valid_readings(readings);
             }
         }
         for channel in &self.shared_channels {
             let supplied = channel.suppliers.iter().filter_map(|&(source, position)| readings[source].get(position));
-            if let Some(median) = compute_valid_median(supplied.map(|reading| reading.get())) {
+            let range = self.minimums[channel.channel_index]..=self.maximums[channel.channel_index];
+            let valid = supplied.map(|reading| reading.get()).filter(|reading| range.contains(reading));
+            if let Some(median) = compute_median(valid) {
                 held.values[channel.channel_index].set(clear_zero_sign(median));
                 held.ages[channel.channel_index].set(0);
             }
@@ -115,41 +128,64 @@ fn find_suppliers(description: &Description, channel_index: usize) -> Vec<(usize
         .collect()
 }
 
-/// Stores [`VECTOR_LENGTH`] readings at a time. The last vector overlaps the one before, so no remainder is left.
-#[inline]
-fn store_valid_readings(readings: &[F32], values: &mut [F32], ages: &mut [U16]) {
-    let Some(last_start) = readings.len().checked_sub(VECTOR_LENGTH) else {
-        return store_each_valid_reading(readings, values, ages);
-    };
-    let mut store_vector = |start: usize| {
-        let range = start..start + VECTOR_LENGTH;
-        let (readings, values, ages) = (&readings[range.clone()], &mut values[range.clone()], &mut ages[range]);
-        let vector: [f32; VECTOR_LENGTH] = std::array::from_fn(|index| readings[index].get());
-        if vector.iter().fold(true, |are_finite, reading| are_finite & reading.is_finite()) {
-            values.copy_from_slice(&vector.map(|reading| F32::new(clear_zero_sign(reading))));
-            ages.fill(U16::ZERO);
-        } else {
-            store_each_valid_reading(readings, values, ages);
-        }
-    };
-    (0..last_start.div_ceil(VECTOR_LENGTH)).for_each(|index| store_vector(index * VECTOR_LENGTH));
-    store_vector(last_start);
+/// The held values, the ages and the plausible ranges of consecutive channels.
+struct Channels<'a> {
+    values: &'a mut [F32],
+    ages: &'a mut [U16],
+    minimums: &'a [f32],
+    maximums: &'a [f32],
 }
 
-#[inline]
-fn store_each_valid_reading(readings: &[F32], values: &mut [F32], ages: &mut [U16]) {
-    for ((reading, value), age) in readings.iter().zip(values).zip(ages) {
-        if reading.get().is_finite() {
-            (*value, *age) = (F32::new(clear_zero_sign(reading.get())), U16::ZERO);
+impl Channels<'_> {
+    #[inline(always)]
+    fn select_range(&mut self, range: Range<usize>) -> Channels<'_> {
+        Channels {
+            values: &mut self.values[range.clone()],
+            ages: &mut self.ages[range.clone()],
+            minimums: &self.minimums[range.clone()],
+            maximums: &self.maximums[range],
+        }
+    }
+
+    #[inline(always)]
+    fn is_valid(&self, index: usize, reading: f32) -> bool {
+        (self.minimums[index] <= reading) & (reading <= self.maximums[index])
+    }
+
+    /// Stores [`VECTOR_LENGTH`] readings at a time. The last vector overlaps the one before, so no remainder is left.
+    #[inline(always)]
+    fn store_valid_readings(mut self, readings: &[F32]) {
+        let Some(last_start) = readings.len().checked_sub(VECTOR_LENGTH) else {
+            return self.store_each_valid_reading(readings);
+        };
+        for start in (0..readings.len()).step_by(VECTOR_LENGTH).map(|start| start.min(last_start)) {
+            let range = start..start + VECTOR_LENGTH;
+            let (readings, channels) = (&readings[range.clone()], self.select_range(range));
+            let vector: [f32; VECTOR_LENGTH] = std::array::from_fn(|index| readings[index].get());
+            if (0..VECTOR_LENGTH).fold(true, |are_valid, index| are_valid & channels.is_valid(index, vector[index])) {
+                channels.values.copy_from_slice(&vector.map(|reading| F32::new(clear_zero_sign(reading))));
+                channels.ages.fill(U16::ZERO);
+            } else {
+                channels.store_each_valid_reading(readings);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn store_each_valid_reading(self, readings: &[F32]) {
+        for (index, reading) in readings.iter().map(|reading| reading.get()).enumerate() {
+            if self.is_valid(index, reading) {
+                (self.values[index], self.ages[index]) = (F32::new(clear_zero_sign(reading)), U16::ZERO);
+            }
         }
     }
 }
 
-/// Returns the median of the finite `readings`; for an even count, the mean of the middle two.
-fn compute_valid_median(readings: impl Iterator<Item = f32>) -> Option<f32> {
+/// Returns the median of `readings`; for an even count, the mean of the middle two.
+fn compute_median(readings: impl Iterator<Item = f32>) -> Option<f32> {
     let mut valid = [0.0; SOURCE_COUNT_MAX];
     let mut count = 0;
-    for reading in readings.filter(|reading| reading.is_finite()) {
+    for reading in readings {
         valid[count] = reading;
         count += 1;
     }

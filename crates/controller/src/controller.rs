@@ -1,8 +1,10 @@
 //! The trait that a control law implements.
 
+use std::ops::RangeInclusive;
+
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Description, Input, StoredState};
+use crate::{Description, Input, StoredState, UNLIMITED_RANGE};
 
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
 ///
@@ -19,6 +21,28 @@ pub trait Controller: Send + Sync + 'static {
 
     /// Returns the state of loop `loop_id` before its first step.
     fn get_initial_state(&self, loop_id: u32) -> Self::State;
+
+    /// Returns the state with which a loop starts in a scenario, and never in a deployment. It lets a controller that
+    /// waits for an operator command do representative work without one.
+    fn get_demonstration_state(&self, loop_id: u32) -> Self::State {
+        self.get_initial_state(loop_id)
+    }
+
+    /// Returns the readings that a working sensor can give. Any other reading is invalid, like NaN: the channel keeps
+    /// its last valid value and ages. Include the readings on which the step must take protective action.
+    fn get_plausible_range(&self, _channel_index: usize) -> RangeInclusive<f32> {
+        UNLIMITED_RANGE
+    }
+
+    /// Returns false for a channel that is only recorded, so that its age does not count as stale input.
+    fn is_channel_used(&self, _channel_index: usize) -> bool {
+        true
+    }
+
+    /// Returns true for command values, such as a trip, that never expire: only a later command ends them.
+    fn is_latching_command(&self, _values: &[f32]) -> bool {
+        false
+    }
 
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.
     fn step(&self, state: &mut Self::State, input: &Input, setpoints: &mut [f32]);

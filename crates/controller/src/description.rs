@@ -18,6 +18,9 @@ pub const COMMAND_FIELD_COUNT_MAX: usize = 8;
 /// The most bytes of state that one loop can have, including 6 bytes per channel and up to 97 for the command.
 pub const STATE_SIZE_MAX: usize = 16384;
 
+/// The plausible range of a channel that declares none: every finite number.
+pub const UNLIMITED_RANGE: RangeInclusive<f32> = f32::MIN..=f32::MAX;
+
 /// The inputs and outputs of a controller.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Description {
@@ -105,12 +108,16 @@ pub struct DescriptionError {
 }
 
 impl Description {
-    /// Checks the description, and the total `state_size` that goes with it, against the limits.
-    pub(crate) fn validate(&self, state_size: usize) -> Result<(), DescriptionError> {
+    /// Checks the description, and the total `state_size` and the ranges that go with it, against the limits.
+    pub(crate) fn validate(
+        &self,
+        state_size: usize,
+        plausible_ranges: &[RangeInclusive<f32>],
+    ) -> Result<(), DescriptionError> {
         self.validate_counts(state_size)
             .and_then(|()| self.validate_names())
             .and_then(|()| self.validate_channel_mapping())
-            .and_then(|()| self.validate_values())
+            .and_then(|()| self.validate_values(plausible_ranges))
             .map_err(|reason| DescriptionError { controller_name: self.name.clone(), reason })
     }
 
@@ -157,22 +164,24 @@ impl Description {
         Ok(())
     }
 
-    fn validate_values(&self) -> Result<(), String> {
+    fn validate_values(&self, plausible_ranges: &[RangeInclusive<f32>]) -> Result<(), String> {
         for Setpoint { name, safe_value, .. } in &self.setpoints {
             if !safe_value.is_finite() {
                 return Err(format!("safe value of setpoint \"{name}\" is {safe_value}, expected a finite number"));
             }
         }
         for CommandField { name, range } in &self.command_fields {
-            if range.is_empty() || !range.start().is_finite() || !range.end().is_finite() {
-                return Err(format!("range of command field \"{name}\" is {range:?}, expected finite and not empty"));
-            }
+            validate_range("range of command field", name, range)?;
+        }
+        for (Channel { name, .. }, range) in self.channels.iter().zip(plausible_ranges) {
+            validate_range("plausible range of channel", name, range)?;
         }
         Ok(())
     }
 
-    /// Hashes every field in an encoding that is the same for all compilers and processors.
-    pub(crate) fn compute_hash(&self) -> u64 {
+    /// Hashes every field, and those of `plausible_ranges` that are limited, in an encoding that is the same for all
+    /// compilers and processors.
+    pub(crate) fn compute_hash(&self, plausible_ranges: &[RangeInclusive<f32>]) -> u64 {
         let mut hasher = Xxh3::new();
         let mut add_record = |kind: u8, texts: &[&str], numbers: &[u64]| {
             hasher.update(&[kind, numbers.len() as u8]);
@@ -195,6 +204,9 @@ impl Description {
         for CommandField { name, range } in &self.command_fields {
             add_record(b'f', &[name], &[range.start().to_bits().into(), range.end().to_bits().into()]);
         }
+        for (index, range) in plausible_ranges.iter().enumerate().filter(|(_, range)| **range != UNLIMITED_RANGE) {
+            add_record(b'r', &[], &[index as u64, range.start().to_bits().into(), range.end().to_bits().into()]);
+        }
         hasher.digest()
     }
 }
@@ -204,6 +216,13 @@ fn validate_count(quantity: &str, count: usize, allowed: RangeInclusive<usize>) 
         return Ok(());
     }
     Err(format!("{quantity} is {count}, expected {} to {}", allowed.start(), allowed.end()))
+}
+
+fn validate_range(kind: &str, name: &str, range: &RangeInclusive<f32>) -> Result<(), String> {
+    if range.is_empty() || !range.start().is_finite() || !range.end().is_finite() {
+        return Err(format!("{kind} \"{name}\" is {range:?}, expected finite and not empty"));
+    }
+    Ok(())
 }
 
 fn validate_unique_names<'a>(kind: &str, names: impl IntoIterator<Item = &'a String>) -> Result<(), String> {

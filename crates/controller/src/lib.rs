@@ -29,7 +29,7 @@ pub use controller::Controller;
 pub use conversion::StoredState;
 pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
-    SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source,
+    SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, UNLIMITED_RANGE,
 };
 pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -50,7 +51,11 @@ pub enum StepError {
 pub(crate) trait ErasedController: Send + Sync {
     fn get_state_size(&self) -> usize;
     fn get_parameter_hash(&self) -> u64;
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32>;
+    fn is_channel_used(&self, channel_index: usize) -> bool;
+    fn is_latching_command(&self, values: &[f32]) -> bool;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
@@ -67,8 +72,24 @@ impl<C: Controller> ErasedController for NativeController<C> {
         self.0.get_parameter_hash()
     }
 
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
+        self.0.get_plausible_range(channel_index)
+    }
+
+    fn is_channel_used(&self, channel_index: usize) -> bool {
+        self.0.is_channel_used(channel_index)
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        self.0.is_latching_command(values)
+    }
+
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.copy_from_slice(self.0.get_initial_state(loop_id).as_bytes());
+    }
+
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.copy_from_slice(self.0.get_demonstration_state(loop_id).as_bytes());
     }
 
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
@@ -90,11 +111,19 @@ impl<C: Controller> ErasedController for NativeController<C> {
 /// channel, the controller's own state, 4 bytes about failed steps, then the last operator command. Methods panic if a state or setpoint slice has
 /// the wrong length.
 #[derive(Clone)]
-pub struct Program(Arc<Parts>);
+pub struct Program(Arc<Parts>, InitialState);
+
+/// Which of the controller's states a loop starts with.
+#[derive(Clone, Copy)]
+enum InitialState {
+    Deployment,
+    Demonstration,
+}
 
 struct Parts {
     controller: Box<dyn ErasedController>,
     description: Description,
+    plausible_ranges: Vec<RangeInclusive<f32>>,
     merge_plan: MergePlan,
     safe_values: Vec<f32>,
     /// Where the command's part of the state starts.
@@ -116,17 +145,42 @@ impl Program {
         let command_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
         let state_size = command_offset.saturating_add(command::get_state_size(description.command_fields.len()));
-        description.validate(state_size)?;
-        let identity = [description.compute_hash(), state_size as u64, controller.get_parameter_hash()];
-        Ok(Self(Arc::new(Parts {
-            merge_plan: MergePlan::new(&description),
+        let plausible_ranges: Vec<_> =
+            (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
+        description.validate(state_size, &plausible_ranges)?;
+        let identity =
+            [description.compute_hash(&plausible_ranges), state_size as u64, controller.get_parameter_hash()];
+        let parts = Parts {
+            merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
             fingerprint: math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()),
             controller,
             description,
+            plausible_ranges,
             command_offset,
             state_size,
-        })))
+        };
+        Ok(Self(Arc::new(parts), InitialState::Deployment))
+    }
+
+    /// Returns the program for a scenario, whose loops start with [`Controller::get_demonstration_state`].
+    pub fn with_demonstration(&self) -> Self {
+        Self(self.0.clone(), InitialState::Demonstration)
+    }
+
+    /// Returns [`Controller::get_plausible_range`] of each channel.
+    pub fn get_plausible_ranges(&self) -> &[RangeInclusive<f32>] {
+        &self.0.plausible_ranges
+    }
+
+    /// See [`Controller::is_channel_used`].
+    pub fn is_channel_used(&self, channel_index: usize) -> bool {
+        self.0.controller.is_channel_used(channel_index)
+    }
+
+    /// See [`Controller::is_latching_command`]. It is false unless `values` has one value per declared field.
+    pub fn is_latching_command(&self, values: &[f32]) -> bool {
+        values.len() == self.0.description.command_fields.len() && self.0.controller.is_latching_command(values)
     }
 
     pub fn get_description(&self) -> &Description {
@@ -167,7 +221,10 @@ impl Program {
         state.fill(0);
         let (mut held, controller_state, _) = self.split_state(state);
         held.increase_ages(AGE_UNKNOWN);
-        self.0.controller.write_initial_state(loop_id, controller_state);
+        match self.1 {
+            InitialState::Deployment => self.0.controller.write_initial_state(loop_id, controller_state),
+            InitialState::Demonstration => self.0.controller.write_demonstration_state(loop_id, controller_state),
+        }
     }
 
     /// Executes one step. It allocates only if the controller panics.

@@ -2,6 +2,8 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
+use libloading::os::unix::Library;
+
 use crate::{Channel, CommandField, Description, Setpoint, Source};
 
 pub const ABI_VERSION: u32 = 1;
@@ -68,6 +70,26 @@ pub struct RawPlant {
 pub type InitializeState = unsafe extern "C" fn(*mut c_void, u32);
 pub type Step = unsafe extern "C" fn(*mut c_void, *const RawInput, *mut f32);
 pub type WriteSafeSetpoints = unsafe extern "C" fn(*mut f32);
+
+/// The functions that a library may export besides `quorumloop_get_controller`.
+pub struct OptionalFunctions {
+    pub get_plausible_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
+    pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
+    pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
+}
+
+impl OptionalFunctions {
+    pub fn find_in_library(library: &'static Library) -> Self {
+        // SAFETY: the header declares these signatures, and the library is never unloaded.
+        unsafe {
+            Self {
+                get_plausible_range: library.get(b"quorumloop_get_plausible_range").ok().map(|symbol| *symbol),
+                is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
+                is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
+            }
+        }
+    }
+}
 
 /// A reference to this type or to [`RawPlant`] exists only for a structure that a library returned, so its non-null
 /// pointers are valid as the header requires.

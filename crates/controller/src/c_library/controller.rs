@@ -2,13 +2,14 @@
 
 use std::ffi::c_void;
 use std::mem::MaybeUninit;
+use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 
-use super::abi::{InitializeState, RawController, RawInput, Step, WriteSafeSetpoints};
+use super::abi::{InitializeState, OptionalFunctions, RawController, RawInput, Step, WriteSafeSetpoints};
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
-use crate::{Input, STATE_SIZE_MAX};
+use crate::{Input, STATE_SIZE_MAX, UNLIMITED_RANGE};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -17,16 +18,18 @@ pub struct LibraryController {
     initialize_state: Option<InitializeState>,
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
+    optional: OptionalFunctions,
 }
 
 impl LibraryController {
-    pub fn new(raw: &RawController, file_hash: u64) -> Result<Self, String> {
+    pub fn new(raw: &RawController, optional: OptionalFunctions, file_hash: u64) -> Result<Self, String> {
         Ok(Self {
             state_size: raw.state_size,
             parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
+            optional,
         })
     }
 }
@@ -50,6 +53,29 @@ impl ErasedController for LibraryController {
 
     fn get_parameter_hash(&self) -> u64 {
         self.parameter_hash
+    }
+
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
+        let (mut minimum, mut maximum) = UNLIMITED_RANGE.into_inner();
+        if let Some(get_plausible_range) = self.optional.get_plausible_range {
+            // SAFETY: the index is that of a declared channel, and both pointers are valid during the call.
+            unsafe { get_plausible_range(channel_index as u32, &mut minimum, &mut maximum) };
+        }
+        minimum..=maximum
+    }
+
+    fn is_channel_used(&self, channel_index: usize) -> bool {
+        // SAFETY: the index is that of a declared channel.
+        self.optional.is_channel_used.is_none_or(|is_channel_used| unsafe { is_channel_used(channel_index as u32) })
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        // SAFETY: `values` has one value per declared field.
+        self.optional.is_latching_command.is_some_and(|is_latching| unsafe { is_latching(values.as_ptr()) })
+    }
+
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
+        self.write_initial_state(loop_id, state);
     }
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {

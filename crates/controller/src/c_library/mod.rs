@@ -13,7 +13,7 @@ use std::hint::black_box;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use abi::{ABI_VERSION, RawController};
+use abi::{ABI_VERSION, OptionalFunctions, RawController};
 use controller::LibraryController;
 use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use plant::{LibraryPlant, PlantModel};
@@ -40,13 +40,13 @@ fn load_registration(path: &Path) -> Result<Registration, String> {
     // An absolute path keeps the dynamic loader from searching its own directories for the name.
     let path = path.canonicalize().map_err(|error| error.to_string())?;
     let file_hash = math::hash_bytes(&std::fs::read(&path).map_err(|error| error.to_string())?);
-    let raw = open_library(&path)?;
+    let (raw, optional_functions) = open_library(&path)?;
     if black_box(f32::MIN_POSITIVE) / black_box(2.0) == 0.0 {
         return Err(
             "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
         );
     }
-    let controller = Box::new(LibraryController::new(raw, file_hash)?);
+    let controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
     let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
     let Some(raw_plant) = raw.plant else {
         return Ok(Registration::new(program, NoisePlant::new, Vec::new()));
@@ -56,7 +56,7 @@ fn load_registration(path: &Path) -> Result<Registration, String> {
     Ok(Registration::new(program, move |settings| LibraryPlant::new(model.clone(), settings), event_kinds))
 }
 
-fn open_library(path: &Path) -> Result<&'static RawController, String> {
+fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions), String> {
     // SAFETY: the user named this library as the controller, and so vouches for its initialisers. RTLD_NOW reports a
     // missing symbol here instead of in a control step.
     let library = unsafe { Library::open(Some(path), RTLD_NOW | RTLD_LOCAL) }.map_err(|error| error.to_string())?;
@@ -76,5 +76,5 @@ fn open_library(path: &Path) -> Result<&'static RawController, String> {
         return Err(format!("abi_version is {abi_version}, expected {ABI_VERSION}"));
     }
     // SAFETY: the structure has this version's layout, and the header requires it to stay valid and unchanged.
-    Ok(unsafe { &*raw })
+    Ok((unsafe { &*raw }, OptionalFunctions::find_in_library(library)))
 }
