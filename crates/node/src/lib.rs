@@ -11,9 +11,12 @@ mod storage;
 mod system;
 
 pub use host::{SystemHost, read_system_clock};
-pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
+pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
 pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, SAVE_DURATION_MAX, Scheduling, count_cores, draw_random_bytes};
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};
+pub use system::clock_status::read_clock_error_bound;
+pub use system::memory_lock::lock_memory;
+pub use system::scheduler::{check_cores, pin_thread};

@@ -13,12 +13,14 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
 pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
 /// Datagrams per send, which is limited to 65,507 bytes.
 pub const SEGMENT_COUNT_MAX: usize = 44;
+/// After its route has refused segmentation, a link does this many sends without it, and then tries again.
+pub const SEGMENTATION_RETRY_SEND_COUNT: u32 = 1000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
@@ -33,7 +35,10 @@ struct Link {
     /// The position of the link's port in the peer's range.
     port_offset: u16,
     socket: Socket,
-    can_segment: AtomicBool,
+    /// False on a kernel without segmentation.
+    can_segment: bool,
+    /// The sends that remain until segmentation is tried again.
+    unsegmented_send_count: AtomicU32,
 }
 
 struct Lane {
@@ -56,36 +61,49 @@ impl Link {
         socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
         socket.bind(&local.into())?;
         if !remote.ip().is_unspecified() {
-            socket.connect(&remote.into())?;
+            // Without a route to the peer, the link stays unconnected until `Network::move_peer` succeeds.
+            _ = socket.connect(&remote.into());
         }
         // Both offloads only save system calls, so a kernel without them still works.
         _ = udp::enable_coalescing(socket.as_fd());
-        let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok().into();
-        Ok(Self { peer, port_offset, socket, can_segment })
+        let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok();
+        Ok(Self { peer, port_offset, socket, can_segment, unsegmented_send_count: 0.into() })
     }
 
-    fn send_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+    fn send_bytes(&self, bytes: &[u8], is_segmented: bool) -> io::Result<usize> {
+        let send = || match is_segmented || !self.can_segment {
+            true => self.socket.send(bytes),
+            false => udp::send_unsegmented(self.socket.as_fd(), bytes),
+        };
         // A pending error is about an earlier datagram, sent while the peer was down.
-        self.socket.send(bytes).or_else(|error| match error.kind() {
-            io::ErrorKind::ConnectionRefused => self.socket.send(bytes),
-            _ => Err(error),
-        })
+        send().or_else(|error| if error.kind() == io::ErrorKind::ConnectionRefused { send() } else { Err(error) })
     }
 
     /// Returns the number of failed sends.
     fn send_datagrams(&self, datagrams: &[u8]) -> u64 {
-        let segment_count = if self.can_segment.load(Relaxed) { SEGMENT_COUNT_MAX } else { 1 };
-        let send_chunk = |chunk: &[u8]| match self.send_bytes(chunk).map_err(|error| Errno::from_io_error(&error)) {
-            Ok(_) => 0,
-            // The route's device cannot segment, or its MTU is too small for that.
-            Err(Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE)) if segment_count > 1 => {
-                self.can_segment.store(false, Relaxed);
-                _ = udp::set_segment_size(self.socket.as_fd(), 0);
-                1 + self.send_datagrams(chunk)
-            }
-            Err(_) => 1,
-        };
-        datagrams.chunks(segment_count * DATAGRAM_SIZE_MAX).map(send_chunk).sum()
+        let is_suspended = self.unsegmented_send_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        if !self.can_segment || is_suspended.is_ok() {
+            return self.send_separately(datagrams);
+        }
+        datagrams.chunks(SEGMENT_COUNT_MAX * DATAGRAM_SIZE_MAX).map(|chunk| self.send_segments(chunk)).sum()
+    }
+
+    fn send_separately(&self, datagrams: &[u8]) -> u64 {
+        datagrams.chunks(DATAGRAM_SIZE_MAX).filter(|datagram| self.send_bytes(datagram, false).is_err()).count() as u64
+    }
+
+    fn send_segments(&self, datagrams: &[u8]) -> u64 {
+        let Err(error) = self.send_bytes(datagrams, true) else { return 0 };
+        // These errors can mean that the route's device cannot segment, or that its MTU is too small for that. They
+        // have other causes too, such as a blackhole route, but then a single datagram fails as well.
+        let (first, others) = datagrams.split_at(datagrams.len().min(DATAGRAM_SIZE_MAX));
+        if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
+            && self.send_bytes(first, false).is_ok()
+        {
+            self.unsegmented_send_count.store(SEGMENTATION_RETRY_SEND_COUNT, Relaxed);
+            return 1 + self.send_separately(others);
+        }
+        1
     }
 }
 
@@ -109,8 +127,8 @@ impl Lane {
 }
 
 impl Network {
-    /// `addresses` has each node's first address, by node id. A peer whose IP address is unspecified is unreachable
-    /// until [`Self::move_peer`].
+    /// `addresses` has each node's first address, by node id. A peer whose IP address is unspecified or has no route
+    /// is unreachable until [`Self::move_peer`].
     pub fn open(node: &Node, addresses: &[SocketAddr]) -> Result<Self, NetworkError> {
         let mut network = Self { lanes: Vec::new(), lane_indexes: Vec::new(), send_error_count: 0.into() };
         let mut lane_counts = vec![0; addresses.len()];
@@ -138,7 +156,7 @@ impl Network {
         Ok(network)
     }
 
-    /// Connects the links of `peer` to its new first address. Workers may use them meanwhile.
+    /// Connects the links of `peer` to its first address. Workers may use them meanwhile.
     pub fn move_peer(&self, peer: NodeId, address: SocketAddr) -> Result<(), NetworkError> {
         for link in self.lanes.iter().flat_map(|lane| &lane.links).filter(|link| link.peer == peer) {
             let port = address.port().checked_add(link.port_offset);

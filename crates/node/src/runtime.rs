@@ -1,10 +1,10 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
-use crate::system::scheduler::{has_real_time_policy, set_fifo_policy, set_normal_policy};
+use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
-use rustix::thread::{CpuSet, sched_setaffinity, set_current_timer_slack};
+use rustix::thread::set_current_timer_slack;
 use std::fmt;
 use std::io;
 use std::num::NonZero;
@@ -164,10 +164,7 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
     // The default slack of 50 us would delay every timer.
     set_current_timer_slack(NonZero::new(1))?;
     if let Some(&core) = scheduling.cores.get(worker_index) {
-        let mut cores = CpuSet::new();
-        cores.set(core.min(CpuSet::MAX_CPU - 1));
-        sched_setaffinity(None, &cores)
-            .map_err(|error| io::Error::other(format!("cannot run on core {core}: {error}")))?;
+        pin_thread(core)?;
     }
     // If a change is not permitted, the worker runs as it is and the result says so.
     if scheduling.polling == Polling::Busy && has_real_time_policy() {

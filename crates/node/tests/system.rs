@@ -3,7 +3,7 @@
 
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Cluster, ExecutionMode, Host, Node, Poll, RECEIVE_SIZE_MAX, Timing, Worker, place_loops};
-use quorumloop_node::{Network, Polling, RecordRings, Runtime, Scheduling, SystemHost};
+use quorumloop_node::{Network, Polling, RecordRings, Runtime, SEGMENTATION_RETRY_SEND_COUNT, Scheduling, SystemHost};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, SecretKey};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::net::SocketAddr;
@@ -80,19 +80,23 @@ fn create_burst(datagram_count: usize) -> Vec<u8> {
     (0..datagram_count * DATAGRAM_SIZE_MAX - 1000).map(|index| (index % 251) as u8).collect()
 }
 
-/// Requires that `burst` arrives whole, in order and in the datagrams in which it was sent.
+/// Requires that `burst` arrives whole, in order and in the datagrams in which it was sent. Returns the number of
+/// receptions: a segmented send crosses a veth pair in one piece.
 #[track_caller]
-fn transfer_burst(sender: &Network, peer_id: NodeId, peer: &Network, burst: &[u8]) {
+fn transfer_burst(sender: &Network, peer_id: NodeId, peer: &Network, burst: &[u8]) -> usize {
     sender.send_datagrams(0, peer_id, burst);
+    let mut reception_count = 0;
     let (mut expected, mut buffer, started_at) =
         (burst.chunks(DATAGRAM_SIZE_MAX), vec![0; RECEIVE_SIZE_MAX], Instant::now());
     while expected.len() > 0 {
         assert!(started_at.elapsed() < TIMEOUT, "{} datagrams did not arrive", expected.len());
         let Some(reception) = peer.receive_datagrams(0, SENDER, &mut buffer) else { continue };
+        reception_count += 1;
         for datagram in buffer[..reception.size].chunks(reception.segment_size) {
             assert!(Some(datagram) == expected.next(), "a datagram of {} bytes differs", datagram.len());
         }
     }
+    reception_count
 }
 
 #[test]
@@ -132,6 +136,28 @@ fn the_largest_bursts_cross_a_link_without_offloads() {
         let error_count = sender.get_send_error_count();
         assert!(expected_error_counts.contains(&error_count), "mtu={mtu}: error_count={error_count}");
     }
+}
+
+#[test]
+#[ignore = "needs root, for network namespaces"]
+fn segmentation_resumes_after_a_blackhole_route_and_after_a_small_mtu() {
+    let hosts = Hosts::create("resume");
+    let ([sender, peer], burst) = ([SENDER, HEALTHY_PEER].map(|id| hosts.open_network(id)), create_burst(20));
+    let count_receptions = || transfer_burst(&sender, HEALTHY_PEER, &peer, &burst);
+    assert_eq!(count_receptions(), 1);
+
+    // A send over this route fails with EINVAL.
+    run_command(&format!("ip -n {} route add blackhole 192.0.2.2", hosts.0[0]));
+    sender.send_datagrams(0, HEALTHY_PEER, &burst);
+    assert_eq!(sender.get_send_error_count(), 1);
+    run_command(&format!("ip -n {} route delete blackhole 192.0.2.2", hosts.0[0]));
+    assert_eq!(count_receptions(), 1);
+
+    hosts.run_on_both("ip link set wire mtu 1280");
+    assert_eq!(count_receptions(), 20);
+    hosts.run_on_both("ip link set wire mtu 1500");
+    (0..SEGMENTATION_RETRY_SEND_COUNT).for_each(|_| assert_eq!(count_receptions(), 20));
+    assert_eq!(count_receptions(), 1);
 }
 
 /// Reports its thread's id once.

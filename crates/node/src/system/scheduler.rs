@@ -1,5 +1,6 @@
-//! Real-time scheduling.
+//! Real-time scheduling and core affinity.
 
+use rustix::thread::{CpuSet, sched_setaffinity};
 use std::io;
 
 fn set_policy(policy: libc::c_int, priority: i32) -> io::Result<()> {
@@ -23,4 +24,23 @@ pub fn has_real_time_policy() -> bool {
     // SAFETY: the call takes no pointer, and 0 names the calling thread.
     let policy = unsafe { libc::sched_getscheduler(0) };
     matches!(policy & !libc::SCHED_RESET_ON_FORK, libc::SCHED_FIFO | libc::SCHED_RR)
+}
+
+/// Restricts the calling thread to `core`.
+pub fn pin_thread(core: usize) -> io::Result<()> {
+    let mut cores = CpuSet::new();
+    if core < CpuSet::MAX_CPU {
+        cores.set(core);
+    }
+    sched_setaffinity(None, &cores).map_err(|_| {
+        io::Error::other(format!("cannot run on core {core}: it is absent, offline or outside this process's cpuset"))
+    })
+}
+
+/// Checks that [`pin_thread`] accepts each of `cores`. The process's affinity would not tell, because it excludes
+/// isolated cores.
+pub fn check_cores(cores: &[usize]) -> io::Result<()> {
+    let check_core =
+        |&core| std::thread::Builder::new().spawn(move || pin_thread(core))?.join().expect("it cannot panic");
+    cores.iter().try_for_each(check_core)
 }
