@@ -166,7 +166,7 @@ fn a_node_with_other_settings_is_refused_with_the_reason() {
     site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 2400");
     site.reload_nodes();
     site.start_node("replica3");
-    site.wait_for_log("replica0", "keeping the previous configuration: quorumloop.toml: delay_bound_us has changed");
+    site.wait_for_log("replica0", "a restart is needed for delay_bound_us = 2400 (running: 2500)");
     site.wait_for_log("replica0", "refusing replica3: its period_us or delay_bound_us differs");
     site.edit_configuration("delay_bound_us = 2400", "delay_bound_us = 2500");
     wait_until("replica3 is disagreeing", || site.fetch_node_status("replica3")["state"] == "disagreeing");

@@ -7,11 +7,30 @@ use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// The name of the key that signs operator commands. No node may have it.
 pub const OPERATOR_NAME: &str = "operator";
 /// Names the format and its version.
 const KEY_PREFIX: &str = "quorumloop-key-1 ";
+
+/// The key that verifies commands now. Clones share it, so a reload reaches every thread.
+#[derive(Clone)]
+pub struct OperatorKey(Arc<Mutex<PublicKey>>);
+
+impl OperatorKey {
+    pub fn new(key: PublicKey) -> Self {
+        Self(Arc::new(key.into()))
+    }
+
+    pub fn get_key(&self) -> PublicKey {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn replace_key(&self, key: PublicKey) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = key;
+    }
+}
 
 /// Where `init` puts the key of `name`, given the directory of the configuration file.
 pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {

@@ -109,6 +109,8 @@ impl Exposition<'_> {
         }
         let refusals = refusals.into_iter().map(|(peer, is_refused)| (format_peer(peer), is_refused));
         self.add_family("peer_refused", "1 while the peer's key or settings differ.", refusals);
+        let offsets = report.clock_offsets_ns.iter().map(|(&id, &offset)| (format_peer(id), offset as f64 / 1e9));
+        self.add_family("clock_offset_seconds", "The replica's clock minus this node's.", offsets);
         let late_hops = report.peers.iter().map(|(&id, peer)| (format_peer(id), peer.late_hop_count));
         self.add_family("late_hops_total", "Receptions later than the delay bound.", late_hops);
         let drops = report.peers.iter().flat_map(|(&id, peer)| {

@@ -1,6 +1,7 @@
 //! What one node says about itself and its peers. A faulty node can say anything here.
 
 use crate::alarm::{Alarm, AlarmKind};
+use crate::configuration::settings::NodeSettings;
 use crate::management::Request;
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
@@ -24,10 +25,14 @@ impl Request for ReportRequest {
 pub struct NodeReport {
     pub version: String,
     pub settings: SharedSettings,
+    /// What the node runs with, as the configuration file states it. Empty in a report of version 0.1.0.
+    pub node_settings: NodeSettings,
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
     pub shards: BTreeMap<ShardId, ShardReport>,
     pub peers: BTreeMap<NodeId, PeerReport>,
+    /// By replica node: its clock minus this node's.
+    pub clock_offsets_ns: BTreeMap<NodeId, Time>,
     pub counters: Counters,
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
@@ -163,6 +168,10 @@ impl SharedSettings {
             .zip(expected.list_settings())
             .filter(|((_, value, _), (_, expected, _))| value != expected);
         pairs.map(|((name, value, _), (_, expected, _))| format!("its {name} is {value}, expected {expected}"))
+    }
+
+    pub fn has_setting(&self, name: &str) -> bool {
+        self.list_settings().iter().any(|setting| setting.0 == name)
     }
 
     /// Says what a refused peer must have instead.

@@ -2,6 +2,7 @@
 
 mod file;
 mod placement;
+pub mod settings;
 mod validation;
 
 use crate::Address;
@@ -62,6 +63,7 @@ pub struct Configuration {
     pub text: String,
     pub cluster: Arc<Cluster>,
     pub registration: Registration,
+    pub controller_library: Option<PathBuf>,
     /// By node id.
     pub nodes: Vec<NodeConfiguration>,
     /// In loop order.
@@ -167,6 +169,7 @@ impl Configuration {
             cluster: Arc::new(cluster),
             text: text.into(),
             registration: registration.clone(),
+            controller_library: table.controller_library.map(|library| path.with_file_name("").join(library)),
             nodes,
             sites,
             operator_public_key: table.operator_public_key,

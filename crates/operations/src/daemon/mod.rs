@@ -2,7 +2,9 @@
 
 mod actuator_devices;
 mod alarms;
+mod clock_monitor;
 mod peers;
+mod reload;
 mod scheduling;
 mod supervisor;
 mod telemetry;
@@ -10,6 +12,7 @@ mod telemetry;
 pub(crate) use scheduling::plan_workers;
 
 use crate::alarm::AlarmKind;
+use crate::configuration::settings::SettingsFile;
 use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
@@ -19,6 +22,7 @@ use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, ensure};
+use clock_monitor::ClockMonitor;
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
@@ -29,8 +33,9 @@ use quorumloop_node::{
     NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, count_cores,
     read_system_clock,
 };
-use quorumloop_wire::{LoopId, SecretKey, Time};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use quorumloop_wire::{LoopId, Time};
+use reload::Reloader;
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use supervisor::{Signals, supervise_node};
@@ -57,7 +62,7 @@ pub struct Daemon {
     management_listener: TcpListener,
     metrics_listener: TcpListener,
     peers: Peers,
-    secret_key: SecretKey,
+    reloader: Reloader,
     data_directory: PathBuf,
     signals: Signals,
     created_at: Time,
@@ -88,6 +93,7 @@ impl Daemon {
         let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
         let open_node = OpenNode::open(settings, RecordRings::create(cluster, node_id)?)?;
         Ok(Self {
+            reloader: Reloader::new(&configuration, &node, secret_key),
             configuration,
             node,
             handlers: Handlers::default(),
@@ -96,7 +102,6 @@ impl Daemon {
             management_listener,
             metrics_listener,
             peers,
-            secret_key: secret_key.clone(),
             data_directory: data_directory.clone(),
             signals,
             created_at,
@@ -121,7 +126,8 @@ impl Daemon {
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let mailbox = self.get_engine_node().command_mailbox.clone();
-        crate::dispatch::add_handlers(&mut self.handlers, self.configuration.clone(), mailbox);
+        let operator_key = self.reloader.operator_key.clone();
+        crate::dispatch::add_handlers(&mut self.handlers, self.configuration.clone(), operator_key, mailbox);
         let OpenNode { host, checkpoints, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| checkpoints.find_certificate(id));
         self.run_workers(workers)
@@ -186,6 +192,9 @@ impl Daemon {
         let host = open_node.host.clone();
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
+        telemetry.observer.lock_observer().totals.node_settings =
+            SettingsFile::parse(&configuration.text)?.list_settings(&node);
+        let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
@@ -203,7 +212,15 @@ impl Daemon {
             tracing::info!("{name} runs the simulated plant, not real devices");
         }
 
-        supervise_node(&host, self.peers, &self.secret_key, &telemetry, actuator_devices.as_ref(), &self.signals);
+        supervise_node(
+            &host,
+            self.peers,
+            &self.reloader,
+            &telemetry,
+            &clock_monitor,
+            actuator_devices.as_ref(),
+            &self.signals,
+        );
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         drop((runtime, actuator_devices, telemetry));
         tracing::info!("{name} has stopped");
@@ -211,10 +228,9 @@ impl Daemon {
     }
 }
 
-/// By default, loopback at the port after the node's own.
+/// By default, the node's own address at the next port, which a central server can reach.
 fn resolve_metrics_address(node: &NodeConfiguration, address: SocketAddr) -> Result<SocketAddr> {
-    let ip = if address.ip().is_loopback() { address.ip() } else { Ipv4Addr::LOCALHOST.into() };
     node.metrics_address
         .as_ref()
-        .map_or(Ok(SocketAddr::new(ip, address.port() + 1)), |configured| configured.resolve_host())
+        .map_or(Ok(SocketAddr::new(address.ip(), address.port() + 1)), |configured| configured.resolve_host())
 }

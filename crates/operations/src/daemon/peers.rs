@@ -1,10 +1,9 @@
-//! Keeps a running node's peers current: their addresses, and their keys after a reload.
+//! Keeps the addresses of a running node's peers current.
 
-use crate::configuration::read_text;
 use crate::{Configuration, NodeConfiguration};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use quorumloop_node::SystemHost;
-use quorumloop_wire::{NodeId, SecretKey};
+use quorumloop_wire::NodeId;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
@@ -87,26 +86,5 @@ impl Peers {
                 Err(error) => tracing::error!("cannot reach {}: {error:#}", peer.name),
             }
         }
-    }
-
-    /// Takes the peers' keys and addresses from the configuration file. Any other difference refuses the whole file.
-    pub fn reload_configuration(&mut self, host: &SystemHost, secret_key: &SecretKey) -> Result<()> {
-        let (old, path) = (self.configuration.clone(), &self.configuration.path);
-        let new = old.parse_revision(&read_text(path)?)?;
-        if let Some(name) = old.find_incompatibility(&new) {
-            bail!("{}: {name} has changed, which needs a restart of all nodes", path.display());
-        }
-        let is_same = old.get_node(self.node_id) == new.get_node(self.node_id)
-            && (old.operator_public_key, old.recording_budget_mib)
-                == (new.operator_public_key, new.recording_budget_mib);
-        ensure!(is_same, "{}: this node's own settings have changed, which needs its restart", path.display());
-        for peer in new.get_peers(self.node_id).filter(|peer| peer.public_key != old.get_node(peer.id).public_key) {
-            let result = host.get_node().keyring.replace_public_key(secret_key, peer.id, &peer.public_key);
-            result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
-            tracing::info!("{} has a new key", peer.name);
-        }
-        self.configuration = Arc::new(new);
-        self.refresh_addresses(host);
-        Ok(())
     }
 }

@@ -2,10 +2,11 @@
 
 use super::actuator_devices::ActuatorDevices;
 use super::alarms::AlarmLog;
+use super::clock_monitor::ClockMonitor;
 use super::peers::Peers;
+use super::reload::Reloader;
 use super::telemetry::Telemetry;
 use quorumloop_node::SystemHost;
-use quorumloop_wire::SecretKey;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_millis(500);
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -37,21 +39,21 @@ impl Signals {
 pub fn supervise_node(
     host: &SystemHost,
     mut peers: Peers,
-    secret_key: &SecretKey,
+    reloader: &Reloader,
     telemetry: &Telemetry,
+    clock_monitor: &ClockMonitor,
     actuator_devices: Option<&ActuatorDevices>,
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at, mut resolved_at) = (AlarmLog::default(), Instant::now(), Instant::now());
+    let mut probed_at = Instant::now();
     while !signals.is_stopping.load(Relaxed) {
         if signals.needs_reload.swap(false, Relaxed) {
-            match peers.reload_configuration(host, secret_key) {
-                Ok(()) => {
-                    telemetry.note_configuration(&peers.configuration);
-                    tracing::info!("reloaded {}", peers.configuration.path.display());
-                }
-                Err(error) => tracing::error!("keeping the previous configuration: {error:#}"),
-            }
+            reloader.reload_configuration(host, &mut peers, telemetry);
+        }
+        if probed_at.elapsed() >= CLOCK_INTERVAL {
+            clock_monitor.request_measurement(&peers);
+            probed_at = Instant::now();
         }
         if logged_at.elapsed() >= ALARM_INTERVAL {
             if let Some(devices) = actuator_devices {

@@ -2,6 +2,7 @@
 
 use crate::Configuration;
 use crate::alarm::AlarmKind;
+use crate::configuration::settings::NodeSettings;
 use crate::observer::Observer;
 use crate::recording::{Recorder, RecorderInput};
 use crate::report::{NodeReport, SharedSettings};
@@ -146,7 +147,8 @@ impl Telemetry {
         Ok(telemetry)
     }
 
-    pub fn note_configuration(&self, configuration: &Arc<Configuration>) {
+    pub fn note_configuration(&self, configuration: &Arc<Configuration>, node_settings: NodeSettings) {
+        self.observer.lock_observer().totals.node_settings = node_settings;
         self.observer.lock_observer().totals.settings = SharedSettings::new(&configuration.cluster);
         self.recorder
             .iter()

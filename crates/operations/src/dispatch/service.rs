@@ -2,6 +2,7 @@
 
 use super::{LEAD_TIME_MAX_S, LastCommand, LastCommandRequest, SignedCommand, read_latest_activation, read_period};
 use crate::Configuration;
+use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Command;
@@ -15,13 +16,19 @@ const WORKER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 struct Service {
     configuration: Arc<Configuration>,
+    operator_key: OperatorKey,
     /// It holds one request per loop, so the lock serializes requests.
     mailbox: Mutex<Arc<CommandMailbox>>,
 }
 
 /// Makes a replica node answer the requests of [`dispatch_command`](super::dispatch_command).
-pub fn add_handlers(handlers: &mut Handlers, configuration: Arc<Configuration>, mailbox: Arc<CommandMailbox>) {
-    let service = Arc::new(Service { configuration, mailbox: mailbox.into() });
+pub fn add_handlers(
+    handlers: &mut Handlers,
+    configuration: Arc<Configuration>,
+    operator_key: OperatorKey,
+    mailbox: Arc<CommandMailbox>,
+) {
+    let service = Arc::new(Service { configuration, operator_key, mailbox: mailbox.into() });
     let status_service = service.clone();
     handlers.add_handler(move |LastCommandRequest { loop_id }| {
         let accepted = read_status(&status_service.lock_mailbox(), loop_id)?.accepted;
@@ -77,7 +84,7 @@ impl Service {
     }
 
     fn verify_command(&self, signed: &SignedCommand) -> Result<Command> {
-        let Configuration { cluster, operator_public_key, .. } = &*self.configuration;
+        let (cluster, operator_public_key) = (&self.configuration.cluster, &self.operator_key.get_key());
         let signature = signed.signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
         ensure!(
             VerifyingKey::new(0, operator_public_key)?

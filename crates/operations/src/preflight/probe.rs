@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 const REQUEST: Time = Time::from_le_bytes(*b"QLPROBE?");
+/// In a request's third word: a running node compares clocks, so `preflight` need not wait for the sender to finish.
+const CLOCK_PROBE: Time = 1;
 const ANSWER: Time = Time::from_le_bytes(*b"QLPROBE!");
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -57,12 +59,14 @@ pub fn start_responder(
     let published = answered_at.clone();
     std::thread::Builder::new().name("probes".into()).spawn(move || {
         loop {
-            if let Ok((Some([REQUEST, sent_at, _]), sender)) = receive_probe(&socket)
+            if let Ok((Some([REQUEST, sent_at, purpose]), sender)) = receive_probe(&socket)
                 && is_allowed(sender.ip())
             {
                 let clock = read_system_clock();
                 _ = socket.send_to(&encode_probe([ANSWER, sent_at, clock.now]), sender);
-                published.store(clock.monotonic, Relaxed);
+                if purpose != CLOCK_PROBE {
+                    published.store(clock.monotonic, Relaxed);
+                }
             }
         }
     })?;
@@ -81,8 +85,17 @@ impl Prober {
 
     /// Returns `None` if the probe or its answer is lost.
     pub fn send_probe(&self) -> Option<ProbeSample> {
+        self.exchange_probe(0)
+    }
+
+    /// As [`Self::send_probe`], for a running node.
+    pub fn send_clock_probe(&self) -> Option<ProbeSample> {
+        self.exchange_probe(CLOCK_PROBE)
+    }
+
+    fn exchange_probe(&self, purpose: Time) -> Option<ProbeSample> {
         let sent = read_system_clock();
-        self.0.send(&encode_probe([REQUEST, sent.monotonic, 0])).ok()?;
+        self.0.send(&encode_probe([REQUEST, sent.monotonic, purpose])).ok()?;
         loop {
             if let (Some([ANSWER, sent_at, peer_time]), _) = receive_probe(&self.0).ok()?
                 && sent_at == sent.monotonic

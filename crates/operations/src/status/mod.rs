@@ -8,6 +8,7 @@ pub(crate) use table::write_table;
 pub use verdict::State;
 
 use crate::alarm::Alarm;
+use crate::configuration::settings::{Difference, SettingsFile};
 use crate::management::send_requests;
 use crate::report::{NodeReport, Refusal, ReportRequest, SharedSettings};
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
@@ -76,8 +77,9 @@ impl FleetStatus {
         let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
         let (node_reports, settings) = (NodeReports(&reports), SharedSettings::new(&configuration.cluster));
         let alarms = ConfirmedAlarms::new(configuration, &reports);
+        let file = SettingsFile::parse(&configuration.text).expect("the configuration was parsed from this text");
         let evaluate_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
-            let mut status = NodeStatus::new(configuration, node, response, &settings, &alarms);
+            let mut status = NodeStatus::new(configuration, node, response, &settings, &file, &alarms);
             match node.kind {
                 NodeKind::Replica => status.evaluate_replica(configuration, node.id, node_reports),
                 NodeKind::Sensor => status.evaluate_sensor(configuration, node.id, node_reports),
@@ -107,17 +109,29 @@ fn find_stalled_loops(reports: &[Option<&NodeReport>]) -> Vec<LoopId> {
     reporters.into_iter().filter(|(_, (first, last))| first != last).map(|(loop_id, _)| loop_id).collect()
 }
 
+/// The differences from the file beyond [`SharedSettings`].
+fn describe_other_differences(report: &NodeReport, node: &NodeConfiguration, file: &SettingsFile) -> Vec<String> {
+    let configured = file.list_settings(node);
+    let differences = report.node_settings.list_differences(&configured).into_iter();
+    differences
+        .filter(|difference| !report.node_settings.is_empty() && !report.settings.has_setting(difference.name))
+        .map(|Difference { name, running, configured }| format!("its {name} is {running}, expected {configured}"))
+        .collect()
+}
+
 impl NodeStatus {
     fn new(
         configuration: &Configuration,
         node: &NodeConfiguration,
         response: &Result<NodeReport>,
         settings: &SharedSettings,
+        file: &SettingsFile,
         alarms: &ConfirmedAlarms,
     ) -> Self {
         let warnings = match response {
             Err(error) => vec![format!("no answer: {error:#}")],
             Ok(report) => (report.settings.describe_differences(settings))
+                .chain(describe_other_differences(report, node, file))
                 .chain(alarms.list_node_alarms(report).iter().map(Alarm::to_string))
                 .collect(),
         };

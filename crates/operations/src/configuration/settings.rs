@@ -1,0 +1,168 @@
+//! Compares two versions of a configuration file, as one node sees them, and takes over what a running node can apply.
+//!
+//! It works on the TOML tables, so a key that is added to the file format needs a restart unless it is listed here.
+
+use super::{DEFAULT_CANDIDATE_LIMIT, DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
+use crate::{NodeConfiguration, NodeKind};
+use anyhow::Result;
+use quorumloop_controller::RideThroughSettings;
+use quorumloop_engine::hash_state;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use toml::{Table, Value};
+
+/// The keys of a node's table that the other nodes either apply while running or do not use.
+const PEER_KEYS: [&str; 6] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores"];
+/// Longer values are keys or hashes, whose start identifies them.
+const SHOWN_LENGTH_MAX: usize = 40;
+
+/// The top-level keys that a node of `kind` either applies while running or does not use.
+fn list_reloadable_keys(kind: NodeKind) -> &'static [&'static str] {
+    match kind {
+        NodeKind::Replica => &["operator_public_key", "ride_through"],
+        NodeKind::Sensor => &["operator_public_key", "ride_through", "candidate_limit", "short_votes", "early_votes"],
+        NodeKind::Actuator => &["operator_public_key", "candidate_limit", "short_votes"],
+    }
+}
+
+/// The value of each setting that concerns one node, by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeSettings(BTreeMap<String, String>);
+
+pub struct Difference<'a> {
+    pub name: &'a str,
+    pub running: &'a str,
+    pub configured: &'a str,
+}
+
+impl NodeSettings {
+    fn insert_value(&mut self, name: &str, value: &Value) {
+        let text = match value {
+            Value::Table(table) => {
+                return table.iter().for_each(|(key, value)| self.insert_value(&format!("{name}.{key}"), value));
+            }
+            Value::Array(values) if values.is_empty() => return,
+            Value::String(text) => text.clone(),
+            Value::Float(number) => number.to_string(),
+            _ => value.to_string(),
+        };
+        self.0.insert(name.into(), text);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn list_differences<'a>(&'a self, configured: &'a Self) -> Vec<Difference<'a>> {
+        let names: BTreeSet<_> = self.0.keys().chain(configured.0.keys()).collect();
+        let get_value = |settings: &'a Self, name| {
+            let value = settings.0.get(name).map_or("unset", String::as_str);
+            value.get(..SHOWN_LENGTH_MAX).filter(|_| !value.contains(['/', ' '])).unwrap_or(value)
+        };
+        let names = names.into_iter().filter(|&name| self.0.get(name) != configured.0.get(name));
+        names
+            .map(|name| Difference { name, running: get_value(self, name), configured: get_value(configured, name) })
+            .collect()
+    }
+}
+
+fn list_tables(value: &mut Value) -> Vec<&mut Table> {
+    match value {
+        Value::Array(values) => values.iter_mut().filter_map(Value::as_table_mut).collect(),
+        _ => value.as_table_mut().into_iter().collect(),
+    }
+}
+
+fn list_node_tables(root: &mut Table) -> Vec<&mut Table> {
+    let tables = root.iter_mut().flat_map(|(key, value)| match &**key {
+        "replica" | "sensor" | "actuator" => list_tables(value),
+        "site" => list_tables(value).into_iter().flat_map(list_node_tables).collect(),
+        _ => Vec::new(),
+    });
+    tables.collect()
+}
+
+fn get_name(node_table: &Table) -> String {
+    node_table.get("name").and_then(Value::as_str).unwrap_or_default().into()
+}
+
+fn copy_keys(source: &Table, target: &mut Table, keys: &[&str]) {
+    for &key in keys {
+        match source.get(key) {
+            Some(value) => target.insert(key.into(), value.clone()),
+            None => target.remove(key),
+        };
+    }
+}
+
+/// One version of the file.
+pub struct SettingsFile {
+    root: Table,
+    /// By name.
+    node_tables: BTreeMap<String, Table>,
+    /// All but those of a node's own table.
+    common_settings: NodeSettings,
+}
+
+impl SettingsFile {
+    pub fn parse(text: &str) -> Result<Self> {
+        let root: Table = text.parse()?;
+        let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
+        for table in list_node_tables(&mut remainder) {
+            node_tables.insert(get_name(table), table.clone());
+            table.retain(|key, _| !PEER_KEYS.contains(&key));
+        }
+        let defaults: [(_, Value); _] = [
+            ("sensor_delay_us", 0.into()),
+            ("candidate_limit", (DEFAULT_CANDIDATE_LIMIT as i64).into()),
+            ("early_votes", false.into()),
+            ("short_votes", false.into()),
+            ("data_directory", DEFAULT_DATA_DIRECTORY.into()),
+            ("recording_budget_mib", (DEFAULT_RECORDING_BUDGET_MIB as i64).into()),
+        ];
+        defaults.into_iter().for_each(|(key, value)| _ = remainder.entry(key).or_insert(value));
+        if let Some(table) = remainder.get_mut("ride_through") {
+            *table = Value::try_from(table.clone().try_into::<RideThroughSettings>()?)?;
+        }
+        let addresses: Vec<_> = node_tables.values().filter_map(|table| table.get("address").cloned()).collect();
+        let lists = [
+            ("list of replicas", remainder.remove("replica")),
+            ("list of sites", remainder.remove("site")),
+            ("set of addresses", Some(addresses.into())),
+        ];
+        let mut common_settings = NodeSettings::default();
+        for (name, list) in lists {
+            let hash = hash_state(list.map(|list| list.to_string()).unwrap_or_default().as_bytes());
+            common_settings.0.insert(name.into(), format!("hash {hash:016x}"));
+        }
+        remainder.iter().for_each(|(key, value)| common_settings.insert_value(key, value));
+        Ok(Self { root, node_tables, common_settings })
+    }
+
+    pub fn find_controller(&self) -> Option<&str> {
+        self.root.get("controller")?.as_str()
+    }
+
+    pub fn list_settings(&self, node: &NodeConfiguration) -> NodeSettings {
+        let mut settings = self.common_settings.clone();
+        self.node_tables
+            .get(&node.name)
+            .into_iter()
+            .flatten()
+            .for_each(|(key, value)| settings.insert_value(key, value));
+        settings
+    }
+
+    /// Returns the text of this version, with those settings of `revision` that `node` can apply while it runs.
+    pub fn merge_reloadable_settings(&self, revision: &Self, node: &NodeConfiguration) -> Result<String> {
+        let mut root = self.root.clone();
+        copy_keys(&revision.root, &mut root, list_reloadable_keys(node.kind));
+        for table in list_node_tables(&mut root) {
+            let name = get_name(table);
+            if let Some(revised) = revision.node_tables.get(&name).filter(|_| name != node.name) {
+                copy_keys(revised, table, &PEER_KEYS);
+            }
+        }
+        Ok(toml::to_string(&root)?)
+    }
+}

@@ -1,0 +1,97 @@
+//! Rereads the configuration file on SIGHUP. It applies what can change while the loops run, and names everything else.
+
+use super::peers::Peers;
+use super::telemetry::Telemetry;
+use crate::alarm::AlarmKind;
+use crate::configuration::read_text;
+use crate::configuration::settings::{Difference, SettingsFile};
+use crate::keys::OperatorKey;
+use crate::{Configuration, NodeConfiguration};
+use anyhow::{Context, Result};
+use quorumloop_engine::hash_state;
+use quorumloop_node::SystemHost;
+use quorumloop_wire::SecretKey;
+use std::sync::Arc;
+
+pub struct Reloader {
+    node: NodeConfiguration,
+    secret_key: SecretKey,
+    pub operator_key: OperatorKey,
+    /// Of the file at the path of `controller_library` when the node started.
+    library_hash: Option<u64>,
+}
+
+fn hash_library(configuration: &Configuration) -> Option<u64> {
+    std::fs::read(configuration.controller_library.as_ref()?).ok().map(|bytes| hash_state(&bytes))
+}
+
+impl Reloader {
+    pub fn new(configuration: &Configuration, node: &NodeConfiguration, secret_key: &SecretKey) -> Self {
+        Self {
+            node: node.clone(),
+            secret_key: secret_key.clone(),
+            operator_key: OperatorKey::new(configuration.operator_public_key),
+            library_hash: hash_library(configuration),
+        }
+    }
+
+    pub fn reload_configuration(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) {
+        let path = peers.configuration.path.clone();
+        let cause = match self.apply_file(host, peers, telemetry) {
+            Ok(unapplied) if unapplied.is_empty() => {
+                tracing::info!("reloaded {}", path.display());
+                None
+            }
+            Ok(unapplied) => {
+                let cause = format!("a restart is needed for {}", unapplied.join(", "));
+                tracing::error!("did not apply all of {}: {cause}", path.display());
+                Some(cause)
+            }
+            Err(error) => {
+                tracing::error!("keeping the previous configuration: {error:#}");
+                Some(format!("{error:#}"))
+            }
+        };
+        telemetry.observer.set_alarm(AlarmKind::ReloadIncomplete, cause);
+    }
+
+    /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
+    fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
+        let old = peers.configuration.clone();
+        let (old_file, text) = (SettingsFile::parse(&old.text)?, read_text(&old.path)?);
+        let file = SettingsFile::parse(&text);
+        // Only the node that runs another controller can validate a file for it.
+        if !file
+            .as_ref()
+            .is_ok_and(|file| file.find_controller().is_some_and(|name| Some(name) != old_file.find_controller()))
+        {
+            old.parse_revision(&text)?;
+        }
+        let file = file?;
+        let merged_text = old_file.merge_reloadable_settings(&file, &self.node)?;
+        let (running, configured) =
+            (SettingsFile::parse(&merged_text)?.list_settings(&self.node), file.list_settings(&self.node));
+        let describe_difference =
+            |Difference { name, running, configured }| format!("{name} = {configured} (running: {running})");
+        let mut unapplied: Vec<_> =
+            running.list_differences(&configured).into_iter().map(describe_difference).collect();
+        let new = Arc::new(old.parse_revision(if unapplied.is_empty() { &text } else { &merged_text })?);
+        if hash_library(&new) != self.library_hash {
+            unapplied.push("the new contents of controller_library".into());
+        }
+
+        if new.operator_public_key != old.operator_public_key {
+            self.operator_key.replace_key(new.operator_public_key);
+            tracing::info!("the operator has a new key");
+        }
+        for peer in new.get_peers(self.node.id).filter(|peer| peer.public_key != old.get_node(peer.id).public_key) {
+            let result = host.get_node().keyring.replace_public_key(&self.secret_key, peer.id, &peer.public_key);
+            result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
+            tracing::info!("{} has a new key", peer.name);
+        }
+        telemetry.note_configuration(&new, running);
+        peers.configuration = new;
+        peers.refresh_addresses(host);
+        Ok(unapplied)
+    }
+}
