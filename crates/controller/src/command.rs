@@ -1,4 +1,4 @@
-//! An operator command: its frame in the agreed input, and its part of the replicated state.
+//! An operator command, and its frame in the agreed input.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use zerocopy::little_endian::{F32, I64, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::channel_merge::clear_zero_sign;
-use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
+use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, Program, SOURCE_COUNT_MAX};
 
 /// The index of the command's frame in a step's input, after those of the sensors.
 pub const COMMAND_SOURCE: usize = SOURCE_COUNT_MAX;
@@ -22,22 +22,22 @@ pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Command {
-    /// At least 1. A loop ignores a command unless this exceeds the sequence number of its last one.
+    /// At least 1. It orders commands with the same activation.
     pub sequence: u64,
     pub activation_period: i64,
     /// The first period in which `fallback` replaces `values`.
     pub expiry_period: i64,
     pub values: CommandValues,
-    /// With `None`, the controller has no command after the expiry.
+    /// With `None`, the loop returns to the previous command after the expiry.
     pub fallback: Option<CommandValues>,
 }
 
-/// The last command that a loop accepted.
-#[derive(Clone, Debug, PartialEq)]
-pub struct AcceptedCommand {
-    pub command: Command,
-    /// The first period whose step used it.
-    pub effect_period: i64,
+/// Commands take effect in this order, one per period. Among those with one activation, a latching one is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CommandOrder {
+    activation_period: i64,
+    is_latching: bool,
+    sequence: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -51,11 +51,19 @@ pub enum CommandError {
 /// A frame is this header, the values, and the fallback values or as many zeros.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-struct Header {
-    sequence: U64,
-    activation_period: I64,
-    expiry_period: I64,
+pub(crate) struct Header {
+    pub sequence: U64,
+    pub activation_period: I64,
+    pub expiry_period: I64,
     has_fallback: u8,
+}
+
+impl Header {
+    /// The first period in which the command gives no values.
+    #[inline]
+    pub fn get_end_period(&self) -> i64 {
+        if self.has_fallback == 0 { self.expiry_period.get() } else { i64::MAX }
+    }
 }
 
 pub(crate) const fn get_frame_size(field_count: usize) -> usize {
@@ -66,6 +74,26 @@ impl Command {
     /// The periods in which replicas offer the command as input, until one is decided with it.
     pub fn get_entry_periods(&self) -> Range<i64> {
         self.activation_period..self.expiry_period.min(self.activation_period.saturating_add(ENTRY_PERIOD_COUNT))
+    }
+
+    pub fn get_order(&self, program: &Program) -> CommandOrder {
+        let is_latching = program.is_latching_command(&self.values);
+        CommandOrder { activation_period: self.activation_period, is_latching, sequence: self.sequence }
+    }
+
+    /// Removes the expiry and the fallback if the values are latching, such as a trip. Returns true if there was one.
+    pub fn remove_latch_expiry(&mut self, program: &Program) -> bool {
+        let has_expiry = self.expiry_period != i64::MAX && program.is_latching_command(&self.values);
+        if has_expiry {
+            (self.expiry_period, self.fallback) = (i64::MAX, None);
+        }
+        has_expiry
+    }
+
+    /// Returns the values that the command gives in `period`, which must not precede its activation.
+    #[inline]
+    pub fn find_values(&self, period: i64) -> Option<&CommandValues> {
+        if period < self.expiry_period { Some(&self.values) } else { self.fallback.as_ref() }
     }
 
     /// Checks the values and the fallback against the declared `fields`.
@@ -113,38 +141,4 @@ pub(crate) fn validate_values(values: &[f32], fields: &[CommandField]) -> Result
             Err(CommandError::OutOfRange { name: name.clone(), value, minimum: *range.start(), maximum: *range.end() })
         }
     }
-}
-
-/// The command's part of a loop's state is the effect period and the frame. It is all zeros before the first command,
-/// and empty for a controller that takes none.
-pub(crate) const fn get_state_size(field_count: usize) -> usize {
-    if field_count == 0 { 0 } else { size_of::<I64>() + get_frame_size(field_count) }
-}
-
-#[inline]
-pub(crate) fn find_accepted_command(state: &[u8]) -> Option<AcceptedCommand> {
-    let (effect_period, frame) = I64::ref_from_prefix(state).ok().filter(|(_, frame)| !frame.starts_with(&[0; 8]))?;
-    Some(AcceptedCommand { command: Command::decode(frame)?, effect_period: effect_period.get() })
-}
-
-/// Replaces the command in `state` by the one in `frame`, if that is valid, newer and due in `period`.
-#[cold]
-pub(crate) fn accept_command(frame: &[u8], period: i64, fields: &[CommandField], state: &mut [u8]) {
-    let last_sequence = find_accepted_command(state).map_or(0, |accepted| accepted.command.sequence);
-    if let Some(command) = Command::decode(frame)
-        && command.sequence > last_sequence
-        && command.get_entry_periods().contains(&period)
-        && command.validate(fields).is_ok()
-    {
-        let (effect_period, stored_frame) = state.split_at_mut(size_of::<I64>());
-        effect_period.copy_from_slice(&period.to_le_bytes());
-        stored_frame.copy_from_slice(frame);
-    }
-}
-
-/// Returns the values that the controller gets in `period`.
-#[inline]
-pub(crate) fn find_values_in_force(state: &[u8], period: i64) -> Option<CommandValues> {
-    let Command { expiry_period, values, fallback, .. } = find_accepted_command(state)?.command;
-    if period < expiry_period { Some(values) } else { fallback }
 }

@@ -15,8 +15,9 @@ pub(crate) const CHANNEL_COUNT_MAX: usize = SOURCE_COUNT_MAX * SOURCE_CHANNEL_CO
 pub const SETPOINT_COUNT_MAX: usize = 32;
 /// The most fields that an operator command can have.
 pub const COMMAND_FIELD_COUNT_MAX: usize = 8;
-/// The most bytes of state that one loop can have, including 6 bytes per channel and up to 97 for the command.
-pub const STATE_SIZE_MAX: usize = 16384;
+/// The most bytes of state that one loop can have. That is 16 KiB for the controller's own state and 6 bytes per
+/// channel, and room for the rest, of which the commands take up to 388 bytes.
+pub const STATE_SIZE_MAX: usize = 16384 + 512;
 
 /// The plausible range of a channel that declares none: every finite number.
 pub const UNLIMITED_RANGE: RangeInclusive<f32> = f32::MIN..=f32::MAX;

@@ -9,6 +9,7 @@ mod channel_merge;
 mod check;
 mod closed_loop;
 mod command;
+mod command_history;
 mod controller;
 mod conversion;
 mod description;
@@ -24,7 +25,8 @@ mod trace;
 pub use c_library::LibraryError;
 pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
-pub use command::{AcceptedCommand, COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandValues};
+pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandOrder, CommandValues};
+pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory};
 pub use controller::Controller;
 pub use conversion::StoredState;
 pub use description::{

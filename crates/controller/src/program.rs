@@ -9,9 +9,13 @@ use std::sync::Arc;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
-use crate::command::{self, accept_command, find_accepted_command, find_values_in_force, validate_values};
+use crate::command::{self, validate_values};
+use crate::command_history::{self, accept_command, find_values_in_force};
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
-use crate::{AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, Controller, Description, DescriptionError, Input, math};
+use crate::{
+    AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Controller, Description, DescriptionError, Input,
+    math,
+};
 
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,8 +112,8 @@ impl<C: Controller> ErasedController for NativeController<C> {
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, the controller's own state, 4 bytes about failed steps, then the last operator command. Methods panic if a state or setpoint slice has
-/// the wrong length.
+/// channel, the controller's own state, 4 bytes about failed steps, then the recent operator commands. Methods panic if
+/// a state or setpoint slice has the wrong length.
 #[derive(Clone)]
 pub struct Program(Arc<Parts>, InitialState);
 
@@ -144,7 +148,8 @@ impl Program {
     ) -> Result<Self, DescriptionError> {
         let command_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
-        let state_size = command_offset.saturating_add(command::get_state_size(description.command_fields.len()));
+        let state_size =
+            command_offset.saturating_add(command_history::get_state_size(description.command_fields.len()));
         let plausible_ranges: Vec<_> =
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.validate(state_size, &plausible_ranges)?;
@@ -203,7 +208,14 @@ impl Program {
 
     /// Returns the last operator command that the loop with `state` accepted. It may have expired.
     pub fn find_accepted_command(&self, state: &[u8]) -> Option<AcceptedCommand> {
-        find_accepted_command(&state[self.0.command_offset..])
+        self.get_command_history(state).0.into_iter().next()
+    }
+
+    /// Returns the operator commands that `state` holds.
+    pub fn get_command_history(&self, state: &[u8]) -> CommandHistory {
+        let fields = &self.0.description.command_fields;
+        let commands = &state[self.0.command_offset..][..command_history::get_state_size(fields.len())];
+        CommandHistory::decode(commands, fields)
     }
 
     /// Returns a hash of the description, the state size and the controller's parameters.
@@ -242,9 +254,9 @@ impl Program {
     ) -> Result<(), StepError> {
         let command_state = &mut state[self.0.command_offset..];
         if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| !frame.is_empty()) {
-            accept_command(frame, context.period, &self.0.description.command_fields, command_state);
+            accept_command(frame, context.period, self, command_state);
         }
-        let command = find_values_in_force(command_state, context.period);
+        let command = find_values_in_force(command_state, &self.0.description.command_fields, context.period);
         self.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
     }
 

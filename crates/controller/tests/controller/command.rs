@@ -2,6 +2,8 @@
 
 use quorumloop_controller::*;
 
+const LATCHING_POWER: f32 = 99.0;
+
 /// Outputs the command in force, or -1. A mode of 2 is a trip, which a miss keeps.
 pub struct Follower;
 
@@ -23,6 +25,10 @@ impl Controller for Follower {
 
     fn step(&self, _state: &mut (), input: &Input, setpoints: &mut [f32]) {
         setpoints[0] = input.command.map_or(-1.0, |command| command[0]);
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        values[0] == LATCHING_POWER
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
@@ -80,4 +86,72 @@ fn a_decided_command_is_ignored_if_it_is_old_early_late_or_invalid() {
             "{command:?}"
         );
     }
+}
+
+/// A command that activates in `periods.start` and expires in `periods.end`, with the step that gets it.
+fn create_timed_step(periods: std::ops::Range<i64>, power: f32) -> (i64, Option<Command>) {
+    let command = Command { activation_period: periods.start, expiry_period: periods.end, ..create_command(1, power) };
+    (periods.start, Some(command))
+}
+
+#[test]
+fn an_expired_command_returns_to_the_newest_earlier_one_that_has_not_expired() {
+    let outputs = execute_steps([
+        create_timed_step(10..i64::MAX, 1.0),
+        create_timed_step(20..100, 2.0),
+        create_timed_step(30..40, 3.0),
+        (40, None),
+        create_timed_step(50..60, 4.0),
+        create_timed_step(55..70, 5.0),
+        create_timed_step(56..58, 6.0),
+        (58, None),
+        (70, None),
+        (100, None),
+    ]);
+    assert_eq!(outputs, [1.0, 2.0, 3.0, 2.0, 4.0, 5.0, 6.0, 5.0, 2.0, 1.0]);
+}
+
+#[test]
+fn any_number_of_renewals_of_a_timed_command_keeps_the_command_before_them() {
+    let outputs = execute_steps::<22>(std::array::from_fn(|index| match 10 * index as i64 {
+        0 => create_timed_step(0..i64::MAX, 1.0),
+        210 => (225, None),
+        start => create_timed_step(start..start + 25, 2.0),
+    }));
+    assert_eq!(outputs[20..], [2.0, 1.0]);
+}
+
+#[test]
+fn a_fallback_replaces_the_earlier_command() {
+    let timed = Command { fallback: Some([5.0].into_iter().collect()), ..create_command(1, 50.0) };
+    assert_eq!(execute_steps([create_timed_step(0..i64::MAX, 1.0), (10, Some(timed)), (1000, None)]), [1.0, 50.0, 5.0]);
+}
+
+#[test]
+fn nesting_beyond_the_history_ends_in_no_command_instead_of_another_one() {
+    let outputs = execute_steps([
+        create_timed_step(0..i64::MAX, 1.0),
+        create_timed_step(1..90, 2.0),
+        create_timed_step(2..80, 3.0),
+        create_timed_step(3..70, 4.0),
+        create_timed_step(4..60, 5.0),
+        (60, None),
+        (70, None),
+        (80, None),
+        (90, None),
+    ]);
+    assert_eq!(outputs[4..], [5.0, 4.0, 3.0, 2.0, -1.0]);
+}
+
+#[test]
+fn the_highest_sequence_number_does_not_block_a_later_activation() {
+    let first = (10, Some(create_command(u64::MAX, 50.0)));
+    assert_eq!(execute_steps([first, create_timed_step(11..1000, 60.0)]), [50.0, 60.0]);
+}
+
+#[test]
+fn a_latching_command_is_ordered_after_the_others_of_its_activation() {
+    let (latching, other) = (Some(create_command(1, LATCHING_POWER)), Some(create_command(2, 50.0)));
+    assert_eq!(execute_steps([(10, latching.clone()), (11, other.clone())]), [LATCHING_POWER; 2]);
+    assert_eq!(execute_steps([(10, other), (11, latching)]), [50.0, LATCHING_POWER]);
 }
