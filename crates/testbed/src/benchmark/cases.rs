@@ -38,13 +38,15 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-const FAULTS: [(&str, &str); 8] = [
+const FAULTS: [(&str, &str); 10] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
     ("liar", LIAR),
     ("quiet-liar", QUIET_LIAR),
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
+    ("vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\n"),
+    ("signed-vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\nis_signed = true\n"),
     ("pause", "[[fault]]\nkind = 'pause'\nnode = 'replica3'\nat_ms = 0.7\nduration_ms = 300\nrepeat_ms = 1000.3\n"),
     ("restart", "[[fault]]\nkind = 'restart'\nnode = 'replica3'\nat_ms = 0.7\nrepeat_ms = 1000.3\n"),
 ];

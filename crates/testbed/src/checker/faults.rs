@@ -29,7 +29,19 @@ pub fn get_faulty_loops(shard: &Shard, fault: &Fault) -> LoopSet {
 
 pub fn is_lie(kind: &FaultKind) -> bool {
     use FaultKind::*;
-    matches!(kind, Equivocate { .. } | Withhold | DelayVotes | FalseOutput | FalseCheckpoint | Replay | Flood { .. })
+    matches!(
+        kind,
+        Equivocate { .. }
+            | Withhold
+            | DelayVotes
+            | FalseOutput
+            | FalseCheckpoint
+            | FutureCheckpoint { .. }
+            | Accomplice
+            | Replay
+            | Flood { .. }
+            | VoteFlood { .. }
+    )
 }
 
 /// True if the fault can keep a frame of the loop from a replica or change it.

@@ -1,26 +1,33 @@
 //! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
 //! and the same wrapper serves real processes and the simulator.
 
+mod collusion;
 mod corruption;
 mod equivocation;
+mod extra_traffic;
 mod flood;
 mod forgery;
 mod links;
 mod replay;
 mod timing;
 mod transport;
+mod vote_flood;
 
 pub use links::{DelayQueue, Delayed};
 
 use crate::orchestration::{Origin, get_scenario_time};
 use crate::scenario::{Fault, FaultKind, Scenario};
+use collusion::Colluder;
 use corruption::Corrupter;
+use extra_traffic::ExtraTraffic;
+use links::Route;
 use quorumloop_controller::StepError;
 use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use replay::Replayer;
 use std::sync::Arc;
 use transport::Transport;
+use vote_flood::VoteFlooder;
 
 /// The faults of one node, shared by its workers.
 pub struct Injector {
@@ -30,6 +37,9 @@ pub struct Injector {
     faults: Vec<Fault>,
     /// It keeps its certificates in the whole run, to alter them during the fault.
     forges_checkpoints: bool,
+    /// It keeps other replicas' lies in the whole run, to support them during the fault.
+    is_accomplice: bool,
+    colluder: Colluder,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
     corrupter: Corrupter,
@@ -49,6 +59,7 @@ impl Injector {
         };
         let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
         let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
+        let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
         let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
         Arc::new(Self {
             node,
@@ -56,6 +67,8 @@ impl Injector {
             origin,
             faults,
             forges_checkpoints,
+            is_accomplice,
+            colluder: Colluder::default(),
             is_simulated,
             corrupter,
             replayer: Replayer::default(),
@@ -107,6 +120,8 @@ impl Injector {
             changes_at: Time::MIN,
             origin: 0,
             transport,
+            extra_traffic: ExtraTraffic::new(&self.node, self.scenario.seed, worker_index),
+            vote_flooder: VoteFlooder::default(),
         }
     }
 }
@@ -137,6 +152,8 @@ struct WorkerState {
     /// The monotonic time of time 0.
     origin: Time,
     transport: Transport,
+    extra_traffic: ExtraTraffic,
+    vote_flooder: VoteFlooder,
 }
 
 impl WorkerState {
@@ -166,6 +183,8 @@ impl Worker for FaultyWorker {
             }
         }
         let flood_at = state.transport.send_flood(&state.injector, &state.active, host);
+        let WorkerState { injector, active, extra_traffic, vote_flooder, .. } = state;
+        let flood_at = flood_at.min(vote_flooder.send_votes(injector, active, extra_traffic, host));
         match self.inner.poll(&mut FaultyHost { host, state }) {
             Poll::Busy => Poll::Busy,
             Poll::Idle { wake_at, is_throttled } => {
@@ -201,16 +220,24 @@ impl Host for FaultyHost<'_> {
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
         let reception = self.host.receive_datagrams(shard, peer, buffer)?;
         let WorkerState { injector, active, transport, .. } = self.state;
+        let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
+        if injector.is_accomplice {
+            let node = &injector.node;
+            injector.colluder.keep_lies(node, &node.cluster.shards[usize::from(shard)], peer, datagrams.clone());
+        }
         if active.has_kind_anywhere(|kind| *kind == FaultKind::FalseCheckpoint) {
-            let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
             transport.answer_fetches(injector, active, shard, peer, datagrams, self.host);
         }
         Some(reception)
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
-        let WorkerState { injector, active, transport, .. } = self.state;
+        let WorkerState { injector, active, transport, extra_traffic, .. } = self.state;
         transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
+        if active.has_kind_anywhere(|kind| matches!(kind, FaultKind::FutureCheckpoint { .. } | FaultKind::Accomplice)) {
+            let route = Route::new(injector, active, shard, peer, self.host.read_clock().now);
+            injector.colluder.send_lies(route, datagrams, extra_traffic, self.host);
+        }
     }
 
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {

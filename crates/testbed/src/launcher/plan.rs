@@ -49,7 +49,8 @@ fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usiz
 
 /// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
 fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
-    let has_flood = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. }));
+    let has_flood =
+        scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }));
     let step_rate_hz = scenario.loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
     !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
 }

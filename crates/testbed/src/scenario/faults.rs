@@ -26,8 +26,11 @@ enum KindName {
     DelayVotes,
     FalseOutput,
     FalseCheckpoint,
+    FutureCheckpoint,
+    Accomplice,
     Replay,
     Flood,
+    VoteFlood,
     DivergentSensor,
 }
 
@@ -63,7 +66,10 @@ pub struct FaultTable {
     interval_periods: Option<i64>,
     variant_count: Option<u32>,
     withholds_commits: Option<bool>,
+    lead_periods: Option<i64>,
+    claims_new_epoch: Option<bool>,
     rate_per_s: Option<f64>,
+    is_signed: Option<bool>,
 }
 
 impl Scenario {
@@ -103,6 +109,8 @@ impl Scenario {
                 | DelayVotes
                 | FalseOutput
                 | FalseCheckpoint
+                | FutureCheckpoint
+                | Accomplice
                 | DivergentSensor
         );
         let loops = self.convert_loops(table.loops.take_if(|_| has_loops))?;
@@ -167,6 +175,15 @@ impl Scenario {
             KindName::Flood => FaultKind::Flood {
                 rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(100e3), 1.0..=10e6)?,
             },
+            KindName::VoteFlood => FaultKind::VoteFlood {
+                rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(60e3), 1.0..=10e6)?,
+                is_signed: table.is_signed.take().unwrap_or(false),
+            },
+            KindName::FutureCheckpoint => FaultKind::FutureCheckpoint {
+                lead_periods: check_range("lead_periods", table.lead_periods.take().unwrap_or(30), 1..=1 << 40)?,
+                claims_new_epoch: table.claims_new_epoch.take().unwrap_or(false),
+            },
+            KindName::Accomplice => FaultKind::Accomplice,
             KindName::Crash => FaultKind::Crash,
             KindName::Pause => FaultKind::Pause,
             KindName::PanicStep => FaultKind::PanicStep,

@@ -136,9 +136,22 @@ pub enum FaultKind {
     DelayVotes,
     FalseOutput,
     FalseCheckpoint,
+    /// Signs a false checkpoint for the slot `lead_periods` after the open one, and announces false decisions.
+    FutureCheckpoint {
+        lead_periods: i64,
+        /// The slot counts from the start of an epoch that does not exist.
+        claims_new_epoch: bool,
+    },
+    /// Supports what earlier faults of the kind [`Self::FutureCheckpoint`] have sent to this replica.
+    Accomplice,
     Replay,
     Flood {
         rate_per_s: f64,
+    },
+    /// Datagrams of votes to each shard's actuator.
+    VoteFlood {
+        rate_per_s: f64,
+        is_signed: bool,
     },
     DivergentSensor,
 }
@@ -182,6 +195,9 @@ impl FaultKind {
             Self::DelayVotes => "delay_votes",
             Self::FalseOutput => "false_output",
             Self::FalseCheckpoint => "false_checkpoint",
+            Self::FutureCheckpoint { .. } => "future_checkpoint",
+            Self::Accomplice => "accomplice",
+            Self::VoteFlood { .. } => "vote_flood",
             Self::Replay => "replay",
             Self::Flood { .. } => "flood",
             Self::DivergentSensor => "divergent_sensor",

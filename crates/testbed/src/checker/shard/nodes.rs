@@ -182,7 +182,9 @@ impl ShardChecker {
                     state.flipped_loops |= own_loops;
                     new_flips |= if index >= first_new_index { own_loops } else { LoopSet::EMPTY };
                 }
-                (FaultKind::Replay | FaultKind::Flood { .. }, Some(peer)) => state.has_false_times[peer] = true,
+                (FaultKind::Replay | FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }, Some(peer)) => {
+                    state.has_false_times[peer] = true
+                }
                 (FaultKind::ClockOffset(offset), Some(peer)) if offset.abs() >= self.timing.period_ns => {
                     state.has_false_times[peer] = true
                 }

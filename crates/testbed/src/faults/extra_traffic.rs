@@ -1,0 +1,42 @@
+//! Sends the datagrams that a fault adds to those of the engine.
+
+use super::links::{Route, impair_datagrams};
+use fastrand::Rng;
+use quorumloop_engine::{Host, Node};
+use quorumloop_wire::{BatchBuilder, DatagramBuffer, NonceSequence};
+
+/// A certificate and 32 decisions for each loop of a small shard. The rest is dropped.
+const DATAGRAM_COUNT_MAX: usize = 128;
+
+pub struct ExtraTraffic {
+    pub buffer: DatagramBuffer,
+    pub batch: BatchBuilder,
+    pub random: Rng,
+    nonces: NonceSequence,
+}
+
+impl ExtraTraffic {
+    pub fn new(node: &Node, seed: u64, worker_index: usize) -> Self {
+        // The lower nonce streams belong to the engine's workers, their transports and their splitters.
+        let stream = 384 + worker_index as u64;
+        Self {
+            buffer: DatagramBuffer::new(DATAGRAM_COUNT_MAX),
+            batch: BatchBuilder::default(),
+            random: Rng::with_seed(seed ^ u64::from(node.get_id()) << 48 ^ stream << 32),
+            nonces: NonceSequence::new(node.nonce_seed.wrapping_add(u128::from(stream) << 64)),
+        }
+    }
+
+    /// Sends the buffer through the link faults of the shard's first loop, and empties it.
+    pub fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
+        if self.buffer.is_empty() {
+            return;
+        }
+        let node = &route.injector.node;
+        let first_loop = node.cluster.shards[usize::from(route.header.shard)].loops.start;
+        let key = node.keyring.get_outgoing_key(route.peer);
+        let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
+        impair_datagrams(route, first_loop, &mut self.random, datagrams, host);
+        self.buffer.clear();
+    }
+}
