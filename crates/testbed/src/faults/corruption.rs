@@ -1,7 +1,7 @@
 //! Flips bits of a replica's controller state.
 
 use crate::scenario::Scenario;
-use quorumloop_controller::StepContext;
+use quorumloop_controller::{Program, StepContext};
 use quorumloop_engine::{Block, Record, RestartCause, Step, Timing};
 use quorumloop_protocol::CHECKPOINT_PERIODS;
 use quorumloop_wire::{LoopId, Period, Time};
@@ -56,21 +56,57 @@ fn flip_state_bit(step: &mut Step, seed: u64) {
         state[random.usize(..step.state.len())] ^= 1 << random.u8(..8);
         state
     };
-    let expected: Vec<_> = predict_states(step, step.state).collect();
-    let is_persistent =
-        |state: &Vec<u8>| predict_states(step, state).zip(&expected).all(|(next, intact)| next != *intact);
+    let intact_steps = predict_steps(step);
+    let is_persistent = |state: &Vec<u8>| {
+        let (mut state, mut setpoints) = (state.clone(), step.setpoints.to_vec());
+        intact_steps.iter().all(|intact| {
+            intact.execute_step(step.program, &mut state, &mut setpoints);
+            state != intact.resulting_state
+        })
+    };
     let flipped = std::iter::repeat_with(&mut flip_bit).take(ATTEMPT_COUNT_MAX).find(is_persistent);
     let flipped = flipped.unwrap_or_else(flip_bit);
     step.state.copy_from_slice(&flipped);
 }
 
-/// The states that follow `state` for one checkpoint interval, if the frames stay those of `step`.
-fn predict_states(step: &Step, state: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    let (mut state, mut setpoints) = (state.to_vec(), step.setpoints.to_vec());
-    (step.context.period..).take(CHECKPOINT_PERIODS as usize).map(move |previous_period| {
+/// A future step of the replicas whose state is intact.
+struct PredictedStep {
+    context: StepContext,
+    frames: Vec<Vec<u8>>,
+    resulting_state: Vec<u8>,
+}
+
+impl PredictedStep {
+    fn execute_step(&self, program: &Program, state: &mut [u8], setpoints: &mut [f32]) {
+        let frames: Vec<_> = self.frames.iter().map(Vec::as_slice).collect();
+        _ = program.execute_step(&self.context, &frames, state, setpoints);
+    }
+}
+
+/// The steps of one checkpoint interval, if the readings stay those of `step` and the feedback follows the setpoints.
+fn predict_steps(step: &Step) -> Vec<PredictedStep> {
+    let (mut state, mut setpoints) = (step.state.to_vec(), step.setpoints.to_vec());
+    let predict_step = |previous_period| {
         let context =
             StepContext { period: previous_period + 1, previous_period, is_state_lost: false, ..step.context };
-        _ = step.program.execute_step(&context, step.frames, &mut state, &mut setpoints);
-        state.clone()
-    })
+        let mut predicted =
+            PredictedStep { context, frames: replace_feedback(step, &setpoints), resulting_state: Vec::new() };
+        predicted.execute_step(step.program, &mut state, &mut setpoints);
+        PredictedStep { resulting_state: state.clone(), ..predicted }
+    };
+    (step.context.period..).take(CHECKPOINT_PERIODS as usize).map(predict_step).collect()
+}
+
+/// Returns the frames of `step` with `applied` in the feedback channels.
+fn replace_feedback(step: &Step, applied: &[f32]) -> Vec<Vec<u8>> {
+    let description = step.program.get_description();
+    let mut frames: Vec<_> = step.frames.iter().map(|frame| frame.to_vec()).collect();
+    for (frame, source) in frames.iter_mut().zip(&description.sources) {
+        for (reading, &channel_index) in frame.as_chunks_mut().0.iter_mut().zip(&source.channel_indexes) {
+            if let Some(setpoint_index) = description.channels[channel_index].feedback_setpoint {
+                *reading = applied[setpoint_index].to_le_bytes();
+            }
+        }
+    }
+    frames
 }
