@@ -23,10 +23,10 @@ pub struct ClosedLoop {
 }
 
 impl ClosedLoop {
-    /// Starts cold, at period 0.
+    /// Starts cold, at period 0, with the state that a loop has in a scenario.
     pub fn new(program: Program, plant: Box<dyn Plant>, loop_id: u32, period_ns: i64) -> Self {
         let mut state = vec![0; program.get_state_size()];
-        program.write_initial_state(loop_id, &mut state);
+        program.with_demonstration().write_initial_state(loop_id, &mut state);
         Self {
             plant,
             context: StepContext { loop_id, period: 0, previous_period: -1, period_ns, is_state_lost: true },

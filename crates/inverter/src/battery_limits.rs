@@ -2,9 +2,11 @@
 
 use quorumloop_controller::{Input, math};
 
+use crate::observation::find_reading;
+use crate::power::Power;
 use crate::settings::{BatterySettings, Derating};
 use crate::signal::{Limits, interpolate, read_channel, read_extremes};
-use crate::site::{RATED_POWER_KW, channel, round_to_integer};
+use crate::site::{RATED_POWER_KW, channel};
 
 impl Derating {
     fn compute_factor(self, value: f64) -> f64 {
@@ -13,20 +15,23 @@ impl Derating {
 }
 
 impl BatterySettings {
-    /// Returns the allowed active power in pu. The interval always contains 0.
-    pub(crate) fn compute_power_limits(&self, input: &Input) -> Limits {
+    /// Returns the allowed active and reactive power in pu. Both intervals always contain 0.
+    pub(crate) fn compute_power_limits(&self, input: &Input) -> (Limits, Limits) {
         let read = |channel_index| read_channel(input, channel_index);
         let cells = read_extremes(input, channel::CELL_TEMPERATURES);
         let heatsinks = read_extremes(input, channel::HEATSINK_TEMPERATURES);
-        let thermal_limit = math::min(
-            self.hottest_cell_celsius.compute_factor(cells.upper),
-            self.heatsink_celsius.compute_factor(heatsinks.upper),
-        );
-        let power_pu_per_ampere = math::max(read(channel::DC_VOLTAGE), 0.0) / (1000.0 * RATED_POWER_KW);
+        let heatsink_factor = self.heatsink_celsius.compute_factor(heatsinks.upper);
+        let thermal_limit = math::min(self.hottest_cell_celsius.compute_factor(cells.upper), heatsink_factor);
+        // Two independent measurements, so that one that reads too high does not raise the current.
+        let cell_voltage_v = 0.5 * (read(channel::CELL_VOLTAGE_MIN) + read(channel::CELL_VOLTAGE_MAX));
+        let dc_voltage_v = math::min(read(channel::DC_VOLTAGE), f64::from(self.series_cell_count) * cell_voltage_v);
+        let power_pu_per_ampere = math::max(dc_voltage_v, 0.0) * (1.0 / (1000.0 * RATED_POWER_KW));
         let discharge_limits = [
             self.discharge_state_of_charge_percent.compute_factor(read(channel::STATE_OF_CHARGE)),
             self.discharge_cell_voltage_v.compute_factor(read(channel::CELL_VOLTAGE_MIN)),
-            math::max(read(channel::DISCHARGE_CURRENT_LIMIT), 0.0) * power_pu_per_ampere,
+            math::max(read(channel::DISCHARGE_CURRENT_LIMIT), 0.0)
+                * power_pu_per_ampere
+                * self.discharge_efficiency_min,
         ];
         let charge_limits = [
             self.charge_state_of_charge_percent.compute_factor(read(channel::STATE_OF_CHARGE)),
@@ -34,10 +39,11 @@ impl BatterySettings {
             self.charge_coldest_cell_celsius.compute_factor(cells.lower),
             math::max(read(channel::CHARGE_CURRENT_LIMIT), 0.0) * power_pu_per_ampere,
         ];
-        Limits {
+        let active_limits = Limits {
             lower: -charge_limits.into_iter().fold(thermal_limit, math::min),
             upper: discharge_limits.into_iter().fold(thermal_limit, math::min),
-        }
+        };
+        (active_limits, Limits::new_symmetric(heatsink_factor * Power::REACTIVE_RATING.upper))
     }
 
     pub(crate) fn compute_cooling_percent(&self, input: &Input) -> f64 {
@@ -46,8 +52,9 @@ impl BatterySettings {
 
     /// Returns whether the battery reports a condition that requires a trip.
     pub(crate) fn has_alarm(&self, input: &Input) -> bool {
-        round_to_integer(input.get_value(channel::BATTERY_ALARMS)) != 0
-            || read_channel(input, channel::INSULATION_RESISTANCE) < self.insulation_min_megohm
-            || read_channel(input, channel::HYDROGEN) > self.hydrogen_max_ppm
+        let read = |channel_index| find_reading(input, channel_index).map(f64::from);
+        read(channel::BATTERY_ALARMS).is_some_and(|alarms| alarms != 0.0)
+            || read(channel::INSULATION_RESISTANCE).is_some_and(|megohm| megohm < self.insulation_min_megohm)
+            || read(channel::HYDROGEN).is_some_and(|ppm| ppm > self.hydrogen_max_ppm)
     }
 }

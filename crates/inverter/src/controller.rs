@@ -1,13 +1,18 @@
 //! One control step: protection, then references, then tracking.
 
-use quorumloop_controller::{Controller, Description, Input, math};
+use std::ops::RangeInclusive;
+
+use quorumloop_controller::{Controller, Description, Input, StoredState, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::grid_support::{GridSupport, Power};
+use crate::conversion;
+use crate::grid_support::GridSupport;
 use crate::mpc::SolverCache;
-use crate::protection::Protection;
+use crate::observation::{Interval, are_inputs_recent};
+use crate::power::Power;
+use crate::protection::{Permission, Protection};
 use crate::settings::Settings;
-use crate::site::{self, Mode, setpoint};
+use crate::site::{self, Mode, channel, setpoint};
 use crate::tracking::Tracker;
 
 /// The site controller.
@@ -20,9 +25,12 @@ pub struct InverterController {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct InverterState {
-    protection: Protection,
-    grid_support: GridSupport,
+    pub(crate) protection: Protection,
+    pub(crate) grid_support: GridSupport,
     tracker: Tracker,
+    last_step_ns: i64,
+    /// The active power of a scenario's loop until its first command; otherwise 0.
+    demonstration_pu: f64,
 }
 
 impl InverterController {
@@ -31,23 +39,33 @@ impl InverterController {
     }
 }
 
-/// Returns the active power that loop `loop_id` delivers while no operator command is in force: 250 to 1250 kW,
-/// discharging for even ids and charging for odd ids. It differs between any 1000 consecutive loops.
-pub fn get_default_dispatch_kw(loop_id: u32) -> f32 {
+/// Returns the active power that loop `loop_id` of a scenario delivers until its first operator command: 250 to
+/// 1250 kW, discharging for even ids and charging for odd ids. It differs between any 1000 consecutive loops.
+pub fn get_demonstration_dispatch_kw(loop_id: u32) -> f32 {
     let magnitude_kw = (250 + (u64::from(loop_id) * 387 + 500) % 1000) as f32;
     if loop_id.is_multiple_of(2) { magnitude_kw } else { -magnitude_kw }
 }
 
-fn get_default_dispatch(loop_id: u32) -> Power {
-    Power::from_kilo_units([get_default_dispatch_kw(loop_id), 0.0])
-}
-
-fn read_command(input: &Input) -> (Power, Mode) {
-    match input.command {
-        Some(&[active_kw, reactive_kvar, mode]) => {
-            (Power::from_kilo_units([active_kw, reactive_kvar]), Mode::from_value(mode))
+impl InverterState {
+    pub(crate) fn new(demonstration_kw: f32) -> Self {
+        let dispatch = Power::from_kilo_units([demonstration_kw, 0.0]);
+        Self {
+            protection: Protection::new(),
+            grid_support: GridSupport::new(dispatch),
+            tracker: Tracker::default(),
+            last_step_ns: 0,
+            demonstration_pu: dispatch.active_pu,
         }
-        _ => (get_default_dispatch(input.loop_id), Mode::Run),
+    }
+
+    /// Returns the requested power and mode. The first command ends the demonstration.
+    fn take_command(&mut self, input: &Input) -> (Power, Option<Mode>) {
+        if let Some(&[active_kw, reactive_kvar, mode]) = input.command {
+            self.demonstration_pu = 0.0;
+            return (Power::from_kilo_units([active_kw, reactive_kvar]), Some(Mode::from_value(mode)));
+        }
+        let power = Power { active_pu: self.demonstration_pu, reactive_pu: 0.0 };
+        (power, (self.demonstration_pu != 0.0).then_some(Mode::Run))
     }
 }
 
@@ -58,29 +76,48 @@ impl Controller for InverterController {
         site::build_description(&self.name)
     }
 
-    fn get_initial_state(&self, loop_id: u32) -> InverterState {
-        InverterState {
-            protection: Protection::new(),
-            grid_support: GridSupport::new(get_default_dispatch(loop_id)),
-            tracker: Tracker::default(),
-        }
+    fn get_initial_state(&self, _loop_id: u32) -> InverterState {
+        InverterState::new(0.0)
+    }
+
+    fn get_demonstration_state(&self, loop_id: u32) -> InverterState {
+        InverterState::new(get_demonstration_dispatch_kw(loop_id))
+    }
+
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
+        site::get_plausible_range(channel_index)
+    }
+
+    fn is_channel_used(&self, channel_index: usize) -> bool {
+        channel::USED_FAST.iter().chain(&channel::USED_SLOW).any(|range| range.contains(&channel_index))
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        Mode::from_value(values[setpoint::MODE]) == Mode::Trip
     }
 
     fn step(&self, state: &mut InverterState, input: &Input, setpoints: &mut [f32]) {
         let settings = &self.settings;
-        let (command, requested_mode) = read_command(input);
-        let permission = state.protection.step(settings, input, requested_mode);
+        let (command, requested_mode) = state.take_command(input);
+        let interval = Interval::new(settings, input, state.last_step_ns);
+        state.last_step_ns = interval.end_ns;
+        let are_inputs_recent = are_inputs_recent(settings, input);
+        let (mode, permission) = state.protection.step(settings, input, interval, are_inputs_recent, requested_mode);
+        let delivery = state.tracker.observe_delivery(input, interval);
+        state.grid_support.follow_delivery(settings, interval, permission, delivery, command);
         let mut power = [0.0; 2];
-        if permission.are_inputs_recent {
-            let reference = state.grid_support.step(settings, input, command, permission.dispatch_limit_pu);
-            if permission.is_power_allowed {
-                power = state.tracker.compute_setpoints(settings, &self.solvers, input, &reference);
+        if are_inputs_recent {
+            let is_granted = permission == Permission::Granted;
+            let is_delivering = is_granted && delivery.is_running;
+            let reference = state.grid_support.step(settings, input, command, interval.observed_s, is_delivering);
+            if is_granted {
+                power = state.tracker.compute_setpoints(settings, &self.solvers, input, delivery.setpoints, &reference);
             }
             setpoints[setpoint::COOLING] = settings.battery.compute_cooling_percent(input) as f32;
         }
         state.tracker.record_setpoints(power);
         [setpoints[setpoint::ACTIVE_POWER], setpoints[setpoint::REACTIVE_POWER]] = power;
-        setpoints[setpoint::MODE] = permission.mode.to_value();
+        setpoints[setpoint::MODE] = mode.to_value();
     }
 
     /// Keeps a trip latched, so that the feedback still shows it if the replicas lose their state.
@@ -95,5 +132,15 @@ impl Controller for InverterController {
     fn get_parameter_hash(&self) -> u64 {
         // `Debug` prints every field, and every float with enough digits to identify it.
         math::hash_bytes(format!("{:?}", self.settings).as_bytes())
+    }
+
+    fn get_typical_readings(&self) -> Vec<f32> {
+        let mut readings = site::get_typical_readings();
+        readings[channel::FREQUENCY] = self.settings.nominal_frequency_hz as f32;
+        readings
+    }
+
+    fn convert_state(&self, stored: &StoredState) -> Option<InverterState> {
+        conversion::convert_state(stored)
     }
 }

@@ -5,16 +5,20 @@
 
 mod battery_limits;
 mod controller;
+mod conversion;
+mod dispatch;
 mod grid_support;
 pub mod mpc;
+mod observation;
 mod plant;
+mod power;
 mod protection;
 pub mod settings;
 mod signal;
 pub mod site;
 mod tracking;
 
-pub use controller::{InverterController, get_default_dispatch_kw};
+pub use controller::{InverterController, get_demonstration_dispatch_kw};
 pub use plant::{EVENT_KINDS, GridModel, InverterPlant};
 use quorumloop_controller::{PlantSettings, Registry, TRACE_EVENT_KIND};
 pub use settings::{Settings, Tracking};

@@ -1,16 +1,12 @@
 //! Selects the operating mode: trips, momentary cessation, stale inputs and the return to service.
 
-use std::ops::Range;
-
-use quorumloop_controller::{AGE_UNKNOWN, Input, math};
+use quorumloop_controller::{AGE_UNKNOWN, Input};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::observation::{Interval, find_reading};
 use crate::settings::{Settings, TRIP_LIMIT_COUNT, TripCondition};
-use crate::signal::{Limits, Timer, read_channel, read_extremes};
+use crate::signal::{Limits, Timer, read_extremes};
 use crate::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, round_to_integer, setpoint, switch};
-
-/// A channel may always be this many periods old, so that one lost frame is tolerated at any period length.
-const AGE_LIMIT_MIN: u16 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
@@ -25,20 +21,24 @@ impl Phase {
     const RECONNECTING: Self = Self(3);
 }
 
-/// What the power functions may do in this period.
-pub(crate) struct Permission {
-    pub mode: Mode,
-    /// Set in run mode once the breaker is closed.
-    pub is_power_allowed: bool,
-    /// The largest magnitude of dispatch in pu, which rises from 0 to 1 after a trip.
-    pub dispatch_limit_pu: f64,
-    pub are_inputs_recent: bool,
+/// Whether the site may deliver power in this period, or why not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Permission {
+    Granted,
+    /// The voltage is outside the cessation limits.
+    Ceased,
+    /// An input is stale or unknown.
+    Suspended,
+    /// The operator has not requested run mode.
+    Stopped,
+    /// The site has tripped, and its breaker has not closed again.
+    Disconnected,
 }
 
+/// Stored states contain this layout; see `conversion`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Protection {
-    dispatch_limit_pu: f64,
     trip_timers: [Timer; TRIP_LIMIT_COUNT],
     enter_service_timer: Timer,
     phase: Phase,
@@ -46,153 +46,144 @@ pub(crate) struct Protection {
 
 impl Protection {
     pub fn new() -> Self {
-        Self {
-            dispatch_limit_pu: 1.0,
-            trip_timers: Default::default(),
-            enter_service_timer: Timer::default(),
-            phase: Phase::SYNCHRONIZING,
-        }
+        Self { trip_timers: Default::default(), enter_service_timer: Timer::default(), phase: Phase::SYNCHRONIZING }
     }
 
-    /// Advances the timers and the phase. `requested_mode` is the operator's.
-    pub fn step(&mut self, settings: &Settings, input: &Input, requested_mode: Mode) -> Permission {
-        let observation = Observation::new(settings, input);
-        if input.is_state_lost {
+    /// Returns the same state for another period length, or `None` if no step can have produced it.
+    pub fn convert_period(mut self, stored_period_ns: i64, period_ns: i64) -> Option<Self> {
+        self.trip_timers = self.trip_timers.map(|timer| timer.convert_period(stored_period_ns, period_ns));
+        self.enter_service_timer = Timer::default();
+        (self.phase.0 <= Phase::RECONNECTING.0).then_some(self)
+    }
+
+    /// Advances the timers and the phase. `requested_mode` is that of the operator's command, if one is in force.
+    pub fn step(
+        &mut self,
+        settings: &Settings,
+        input: &Input,
+        interval: Interval,
+        are_inputs_recent: bool,
+        requested_mode: Option<Mode>,
+    ) -> (Mode, Permission) {
+        let readings = Readings::new(input, are_inputs_recent);
+        if !interval.is_observed {
             self.enter_service_timer = Timer::default();
-            if self.phase != Phase::TRIPPED {
-                self.phase = Phase::SYNCHRONIZING;
-            }
         }
-        if self.phase == Phase::SYNCHRONIZING {
-            self.phase = observation.infer_phase(input);
+        if self.phase == Phase::SYNCHRONIZING || (input.is_state_lost && self.phase != Phase::TRIPPED) {
+            self.phase = readings.infer_phase(input);
         }
-        if requested_mode == Mode::Trip
-            || (self.phase != Phase::SYNCHRONIZING && self.must_trip(settings, input, &observation))
-        {
+        if self.must_trip(settings, input, interval, &readings) || requested_mode == Some(Mode::Trip) {
             self.phase = Phase::TRIPPED;
             self.enter_service_timer = Timer::default();
-        } else {
-            self.advance_phase(settings, input, &observation);
+        } else if matches!(self.phase, Phase::TRIPPED | Phase::RECONNECTING) {
+            let has_delay_passed = self.advance_enter_service_timer(settings, input, interval, &readings);
+            // Without a command the cause of a trip is unknown: it may be an operator's command that was lost.
+            self.phase = if !has_delay_passed || requested_mode.is_none() {
+                Phase::TRIPPED
+            } else if readings.find_switch_bit(switch::BREAKER_CLOSED) == Some(true) {
+                Phase::IN_SERVICE
+            } else {
+                Phase::RECONNECTING
+            };
         }
-        self.dispatch_limit_pu = match self.phase {
-            Phase::SYNCHRONIZING => self.dispatch_limit_pu,
-            Phase::IN_SERVICE if self.dispatch_limit_pu >= 1.0 => 1.0,
-            Phase::IN_SERVICE => {
-                math::min(self.dispatch_limit_pu + input.get_elapsed_s() / settings.enter_service.ramp_time_s, 1.0)
-            }
-            _ => 0.0,
-        };
-        let mode = self.select_mode(settings, &observation, requested_mode);
-        Permission {
-            mode,
-            is_power_allowed: mode == Mode::Run && self.phase == Phase::IN_SERVICE,
-            dispatch_limit_pu: self.dispatch_limit_pu,
-            are_inputs_recent: observation.is_recent,
-        }
+        self.select_mode(settings, &readings, requested_mode.unwrap_or(Mode::Standby))
     }
 
-    /// Uses the last valid readings even if they are stale: losing a sensor during an excursion does not prevent a
-    /// trip.
-    fn must_trip(&mut self, settings: &Settings, input: &Input, observation: &Observation) -> bool {
+    /// Losing a sensor during an excursion does not prevent a trip: a stale reading still counts, and a timer that has
+    /// started keeps running while there is none.
+    fn must_trip(&mut self, settings: &Settings, input: &Input, interval: Interval, readings: &Readings) -> bool {
         let mut has_limit_expired = false;
         for (timer, limit) in self.trip_timers.iter_mut().zip(&settings.trip_limits) {
             if let Some(limit) = limit {
-                has_limit_expired |= timer.advance(observation.meets(limit.condition), input, limit.duration_ms);
+                let is_met = readings.evaluate_condition(limit.condition).unwrap_or(timer.is_running());
+                has_limit_expired |= timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms);
             }
         }
         has_limit_expired
             || settings.battery.has_alarm(input)
-            || observation.has_switch_bit(switch::EMERGENCY_STOP)
-            || !observation.has_switch_bit(switch::CONTACTOR_CLOSED)
-            || (self.phase == Phase::IN_SERVICE && !observation.has_switch_bit(switch::BREAKER_CLOSED))
+            || readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true)
+            || readings.find_switch_bit(switch::CONTACTOR_CLOSED) == Some(false)
+            || (self.phase == Phase::IN_SERVICE && readings.find_switch_bit(switch::BREAKER_CLOSED) == Some(false))
     }
 
-    fn advance_phase(&mut self, settings: &Settings, input: &Input, observation: &Observation) {
-        if matches!(self.phase, Phase::SYNCHRONIZING | Phase::IN_SERVICE) {
-            return;
-        }
+    fn advance_enter_service_timer(
+        &mut self,
+        settings: &Settings,
+        input: &Input,
+        interval: Interval,
+        readings: &Readings,
+    ) -> bool {
         let criteria = &settings.enter_service;
-        let is_grid_normal = observation.is_recent
-            && observation.is_voltage_within(criteria.voltage_pu)
-            && criteria.frequency_hz.contains(observation.frequency_hz);
-        self.phase = if !self.enter_service_timer.advance(is_grid_normal, input, criteria.delay_ms) {
-            Phase::TRIPPED
-        } else if observation.has_switch_bit(switch::BREAKER_CLOSED) {
-            Phase::IN_SERVICE
-        } else {
-            Phase::RECONNECTING
-        };
+        let is_grid_normal = readings.are_recent
+            && readings.is_voltage_within(criteria.voltage_pu)
+            && readings.frequency_hz.is_some_and(|frequency_hz| criteria.frequency_hz.contains(frequency_hz));
+        self.enter_service_timer.advance(is_grid_normal, interval.period_count, input.period_ns, criteria.delay_ms)
     }
 
-    fn select_mode(&self, settings: &Settings, observation: &Observation, requested_mode: Mode) -> Mode {
+    fn select_mode(&self, settings: &Settings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {
         match self.phase {
-            Phase::SYNCHRONIZING => Mode::Standby,
-            Phase::IN_SERVICE | Phase::RECONNECTING if !observation.is_recent => Mode::Standby,
-            Phase::IN_SERVICE if !observation.is_voltage_within(settings.cessation_voltage_pu) => Mode::Cease,
-            Phase::IN_SERVICE | Phase::RECONNECTING => requested_mode,
-            _ => Mode::Trip,
+            Phase::SYNCHRONIZING | Phase::IN_SERVICE if requested_mode != Mode::Run => {
+                (if readings.are_recent { requested_mode } else { Mode::Standby }, Permission::Stopped)
+            }
+            Phase::SYNCHRONIZING | Phase::IN_SERVICE if !readings.are_recent => (Mode::Standby, Permission::Suspended),
+            Phase::IN_SERVICE if !readings.is_voltage_within(settings.cessation_voltage_pu) => {
+                (Mode::Cease, Permission::Ceased)
+            }
+            Phase::IN_SERVICE => (Mode::Run, Permission::Granted),
+            Phase::RECONNECTING => (requested_mode, Permission::Disconnected),
+            _ => (Mode::Trip, Permission::Disconnected),
         }
     }
 }
 
-/// The readings that protection uses.
-struct Observation {
+/// The last valid readings that protection uses; `None` where there has been none since the state was lost.
+struct Readings {
     /// The lowest and the highest phase.
-    voltage_pu: Limits,
-    frequency_hz: f64,
-    switch_status: u32,
-    /// Whether every channel is within its age limit.
-    is_recent: bool,
+    voltage_pu: Option<Limits>,
+    frequency_hz: Option<f64>,
+    switch_status: Option<u32>,
+    /// Whether every used channel is within its age limit.
+    are_recent: bool,
 }
 
-impl Observation {
-    fn new(settings: &Settings, input: &Input) -> Self {
+impl Readings {
+    fn new(input: &Input, are_recent: bool) -> Self {
         let Limits { lower, upper } = read_extremes(input, channel::PHASE_VOLTAGES);
+        let voltage_pu = Limits { lower: lower / NOMINAL_PHASE_VOLTAGE_V, upper: upper / NOMINAL_PHASE_VOLTAGE_V };
         Self {
-            voltage_pu: Limits { lower: lower / NOMINAL_PHASE_VOLTAGE_V, upper: upper / NOMINAL_PHASE_VOLTAGE_V },
-            frequency_hz: read_channel(input, channel::FREQUENCY),
-            switch_status: round_to_integer(input.get_value(channel::SWITCH_STATUS)),
-            is_recent: are_recent(input, channel::FAST, settings.fast_age_max_ms)
-                && are_recent(input, channel::SLOW, settings.slow_age_max_ms)
-                && are_recent(input, channel::STATUS, settings.fast_age_max_ms),
+            voltage_pu: (are_recent || input.get_age_max(channel::PHASE_VOLTAGES) != AGE_UNKNOWN).then_some(voltage_pu),
+            frequency_hz: find_reading(input, channel::FREQUENCY).map(f64::from),
+            switch_status: find_reading(input, channel::SWITCH_STATUS).map(round_to_integer),
+            are_recent,
         }
     }
 
-    /// Finds the phase from the site itself. One sign of a trip is enough; running needs every channel.
+    /// Finds the phase from the site itself. One sign of a trip is enough; running needs every used channel.
     fn infer_phase(&self, input: &Input) -> Phase {
-        let applied_mode = input.get_recent_value(channel::FEEDBACK.start + setpoint::MODE, AGE_UNKNOWN);
-        let is_breaker_open =
-            input.get_age(channel::SWITCH_STATUS) != AGE_UNKNOWN && !self.has_switch_bit(switch::BREAKER_CLOSED);
-        if is_breaker_open || applied_mode.map(Mode::from_value) == Some(Mode::Trip) {
+        let applied_mode = find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value);
+        if self.find_switch_bit(switch::BREAKER_CLOSED) == Some(false) || applied_mode == Some(Mode::Trip) {
             Phase::TRIPPED
-        } else if self.is_recent {
+        } else if self.are_recent {
             Phase::IN_SERVICE
         } else {
             Phase::SYNCHRONIZING
         }
     }
 
-    fn meets(&self, condition: TripCondition) -> bool {
-        match condition {
-            TripCondition::VoltageAbovePu(limit) => self.voltage_pu.upper > limit,
-            TripCondition::VoltageBelowPu(limit) => self.voltage_pu.lower < limit,
-            TripCondition::FrequencyAboveHz(limit) => self.frequency_hz > limit,
-            TripCondition::FrequencyBelowHz(limit) => self.frequency_hz < limit,
-        }
+    fn evaluate_condition(&self, condition: TripCondition) -> Option<bool> {
+        Some(match condition {
+            TripCondition::VoltageAbovePu(limit) => self.voltage_pu?.upper > limit,
+            TripCondition::VoltageBelowPu(limit) => self.voltage_pu?.lower < limit,
+            TripCondition::FrequencyAboveHz(limit) => self.frequency_hz? > limit,
+            TripCondition::FrequencyBelowHz(limit) => self.frequency_hz? < limit,
+        })
     }
 
     fn is_voltage_within(&self, limits: Limits) -> bool {
-        limits.contains(self.voltage_pu.lower) && limits.contains(self.voltage_pu.upper)
+        self.voltage_pu.is_some_and(|voltage_pu| limits.contains(voltage_pu.lower) && limits.contains(voltage_pu.upper))
     }
 
-    fn has_switch_bit(&self, bit: u32) -> bool {
-        self.switch_status & bit != 0
+    fn find_switch_bit(&self, bit: u32) -> Option<bool> {
+        self.switch_status.map(|status| status & bit != 0)
     }
-}
-
-#[inline]
-fn are_recent(input: &Input, channel_indexes: Range<usize>, age_max_ms: u32) -> bool {
-    let age = input.get_age_max(channel_indexes);
-    age <= AGE_LIMIT_MIN
-        || (age != AGE_UNKNOWN && i64::from(age).saturating_mul(input.period_ns) <= i64::from(age_max_ms) * 1_000_000)
 }

@@ -26,6 +26,9 @@ pub struct Settings {
     pub dispatch_ramp_pu_per_s: f64,
     /// Limits every change of the power setpoints in run mode.
     pub output_ramp_pu_per_s: f64,
+    /// After missed periods or stale input for at most this long, the site returns to its previous power at the output
+    /// ramp. After a longer interruption it starts from 0 at the dispatch ramp.
+    pub resume_timeout_ms: u32,
     /// The age limit of electrical, status and feedback channels.
     pub fast_age_max_ms: u32,
     /// The age limit of battery and thermal channels.
@@ -113,7 +116,12 @@ pub struct BatterySettings {
     pub charge_cell_voltage_v: Derating,
     pub hottest_cell_celsius: Derating,
     pub charge_coldest_cell_celsius: Derating,
+    /// Limits reactive power too.
     pub heatsink_celsius: Derating,
+    /// The cell voltages times this count bound the DC voltage by which a current limit is converted to power.
+    pub series_cell_count: u32,
+    /// A lower bound of AC power over DC power, so that the losses do not take the current above the discharge limit.
+    pub discharge_efficiency_min: f64,
     /// Cooling in percent against the temperature of the hottest cell.
     pub cooling_curve: Curve,
     /// The site trips below this value.
@@ -132,6 +140,8 @@ impl Default for BatterySettings {
             hottest_cell_celsius: Derating { start: 45.0, end: 55.0 },
             charge_coldest_cell_celsius: Derating { start: 10.0, end: 0.0 },
             heatsink_celsius: Derating { start: 90.0, end: 105.0 },
+            series_cell_count: 416,
+            discharge_efficiency_min: 0.97,
             cooling_curve: vec![(20.0, 0.0), (40.0, 100.0)],
             insulation_min_megohm: 0.1,
             hydrogen_max_ppm: 1000.0,
@@ -177,6 +187,7 @@ impl Settings {
             battery: BatterySettings::default(),
             dispatch_ramp_pu_per_s: 0.1,
             output_ramp_pu_per_s: 5.0,
+            resume_timeout_ms: 1_000,
             fast_age_max_ms: 100,
             slow_age_max_ms: 3_000,
         }

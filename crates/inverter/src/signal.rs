@@ -30,6 +30,10 @@ impl Limits {
         Self { lower: -magnitude, upper: magnitude }
     }
 
+    pub(crate) fn new_between(first: f64, second: f64) -> Self {
+        Self { lower: math::min(first, second), upper: math::max(first, second) }
+    }
+
     pub(crate) fn clamp(self, value: f64) -> f64 {
         math::clamp(value, self.lower, self.upper)
     }
@@ -92,15 +96,25 @@ pub(crate) struct Timer {
 impl Timer {
     /// Returns whether the condition has now held for `duration_ms`. Periods that were skipped before the condition was
     /// first seen do not count.
-    pub fn advance(&mut self, is_condition_met: bool, input: &Input, duration_ms: u32) -> bool {
+    pub fn advance(&mut self, is_condition_met: bool, elapsed_periods: u32, period_ns: i64, duration_ms: u32) -> bool {
         if !is_condition_met {
             self.period_count = 0;
             return false;
         }
         self.period_count = match self.period_count {
             0 => 1,
-            count => count.saturating_add(input.elapsed_periods),
+            count => count.saturating_add(elapsed_periods),
         };
-        i64::from(self.period_count).saturating_mul(input.period_ns) >= i64::from(duration_ms) * 1_000_000
+        i64::from(self.period_count).saturating_mul(period_ns) >= i64::from(duration_ms) * 1_000_000
+    }
+
+    pub fn is_running(self) -> bool {
+        self.period_count != 0
+    }
+
+    /// Returns the timer with the same time in periods of `period_ns`, rounded up.
+    pub fn convert_period(self, stored_period_ns: i64, period_ns: i64) -> Self {
+        let period_count = f64::from(self.period_count) * stored_period_ns as f64 / period_ns as f64;
+        Self { period_count: period_count.ceil() as u32 }
     }
 }

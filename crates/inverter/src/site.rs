@@ -1,8 +1,9 @@
 //! The ratings, channels and setpoints of one site, which the controller and the plant share.
 
-use std::ops::Range;
+use std::iter::repeat_n;
+use std::ops::{Range, RangeInclusive};
 
-use quorumloop_controller::{Channel, CommandField, Description, Setpoint, Source};
+use quorumloop_controller::{Channel, CommandField, Description, Setpoint, Source, UNLIMITED_RANGE};
 
 pub const RATED_POWER_KW: f64 = 2500.0;
 pub const RATED_APPARENT_POWER_KVA: f64 = 2750.0;
@@ -13,7 +14,7 @@ pub const NOMINAL_PHASE_VOLTAGE_V: f64 = 398.4;
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 
 /// Channel indexes.
 pub mod channel {
@@ -43,7 +44,7 @@ pub mod channel {
     pub const HYDROGEN: usize = 37;
     /// A bit field; see [`switch`](super::switch).
     pub const SWITCH_STATUS: usize = 38;
-    /// A bit field; any set bit trips the site.
+    /// A bit field; any value other than 0 trips the site.
     pub const BATTERY_ALARMS: usize = 39;
     /// The applied or held value of each setpoint, in setpoint order.
     pub const FEEDBACK: Range<usize> = 40..44;
@@ -55,6 +56,17 @@ pub mod channel {
     pub const SLOW: Range<usize> = CELL_VOLTAGE_MIN..SWITCH_STATUS;
     /// Bit fields and feedback, which have no noise.
     pub const STATUS: Range<usize> = SWITCH_STATUS..COUNT;
+
+    /// The feedback of power and mode.
+    pub(crate) const USED_FEEDBACK: Range<usize> = FEEDBACK.start..FEEDBACK.start + super::setpoint::COOLING;
+    /// The channels that a control function reads, by age limit. All others are only recorded.
+    pub(crate) const USED_FAST: [Range<usize>; 4] =
+        [PHASE_VOLTAGES, FREQUENCY..FREQUENCY_RATE, ACTIVE_POWER..DC_CURRENT, SWITCH_STATUS..USED_FEEDBACK.end];
+    pub(crate) const USED_SLOW: [Range<usize>; 3] = [
+        CELL_VOLTAGE_MIN..STATE_OF_HEALTH,
+        CHARGE_CURRENT_LIMIT..COOLANT_TEMPERATURE,
+        INSULATION_RESISTANCE..SWITCH_STATUS,
+    ];
 }
 
 /// Setpoint indexes. The first three are also the indexes of the operator command's fields.
@@ -107,33 +119,48 @@ pub(crate) fn round_to_integer(value: f32) -> u32 {
     (value + 0.5) as u32
 }
 
-/// Name, unit and number of channels, in channel order.
-const MEASUREMENTS: [(&str, &str, usize); 24] = [
-    ("phase_voltage", "V", 3),
-    ("phase_current", "A", 3),
-    ("frequency", "Hz", 1),
-    ("frequency_rate", "Hz/s", 1),
-    ("active_power", "kW", 1),
-    ("reactive_power", "kvar", 1),
-    ("grid_voltage", "pu", 1),
-    ("dc_voltage", "V", 1),
-    ("dc_current", "A", 1),
-    ("rack_current", "A", 4),
-    ("cell_voltage_min", "V", 1),
-    ("cell_voltage_max", "V", 1),
-    ("state_of_charge", "%", 1),
-    ("state_of_health", "%", 1),
-    ("charge_current_limit", "A", 1),
-    ("discharge_current_limit", "A", 1),
-    ("cell_temperature", "degC", 8),
-    ("heatsink_temperature", "degC", 3),
-    ("coolant_temperature", "degC", 1),
-    ("ambient_temperature", "degC", 1),
-    ("insulation_resistance", "Mohm", 1),
-    ("hydrogen", "ppm", 1),
-    ("switch_status", "", 1),
-    ("battery_alarms", "", 1),
+/// Name, unit, number of channels, plausible range and typical reading, in channel order.
+///
+/// A range is wider than the site's operating range, because the readings of a real fault must reach the protection,
+/// and is open towards the readings that trip at once. It excludes the usual error codes, such as 6553.5 and -3276.8.
+const MEASUREMENTS: [(&str, &str, usize, RangeInclusive<f32>, f32); 24] = [
+    ("phase_voltage", "V", 3, -20.0..=800.0, 400.0),
+    ("phase_current", "A", 3, -100.0..=6000.0, 630.0),
+    ("frequency", "Hz", 1, 40.0..=70.0, 60.0),
+    ("frequency_rate", "Hz/s", 1, -50.0..=50.0, 0.0),
+    ("active_power", "kW", 1, -5000.0..=5000.0, 750.0),
+    ("reactive_power", "kvar", 1, -5000.0..=5000.0, 0.0),
+    ("grid_voltage", "pu", 1, -0.05..=2.0, 1.0),
+    ("dc_voltage", "V", 1, -20.0..=1600.0, 1340.0),
+    ("dc_current", "A", 1, -6000.0..=6000.0, 570.0),
+    ("rack_current", "A", 4, -1500.0..=1500.0, 143.0),
+    ("cell_voltage_min", "V", 1, 0.0..=5.0, 3.21),
+    ("cell_voltage_max", "V", 1, 0.0..=5.0, 3.23),
+    ("state_of_charge", "%", 1, -5.0..=105.0, 50.0),
+    ("state_of_health", "%", 1, 0.0..=120.0, 98.0),
+    ("charge_current_limit", "A", 1, -6000.0..=6000.0, 2200.0),
+    ("discharge_current_limit", "A", 1, -6000.0..=6000.0, 2200.0),
+    ("cell_temperature", "degC", 8, -60.0..=300.0, 28.0),
+    ("heatsink_temperature", "degC", 3, -60.0..=300.0, 36.0),
+    ("coolant_temperature", "degC", 1, -60.0..=150.0, 21.0),
+    ("ambient_temperature", "degC", 1, -60.0..=100.0, 25.0),
+    ("insulation_resistance", "Mohm", 1, f32::MIN..=5000.0, 5.0),
+    ("hydrogen", "ppm", 1, -100.0..=f32::MAX, 20.0),
+    ("switch_status", "", 1, UNLIMITED_RANGE, 3.0),
+    ("battery_alarms", "", 1, UNLIMITED_RANGE, 0.0),
 ];
+
+/// A feedback channel is unlimited: the tracker bounds it by the controller's own output.
+pub(crate) fn get_plausible_range(channel_index: usize) -> RangeInclusive<f32> {
+    let mut ranges = MEASUREMENTS.into_iter().flat_map(|(_, _, count, range, _)| repeat_n(range, count));
+    ranges.nth(channel_index).unwrap_or(UNLIMITED_RANGE)
+}
+
+/// Returns the readings of a 60 Hz site that discharges at 750 kW.
+pub(crate) fn get_typical_readings() -> Vec<f32> {
+    let measured = MEASUREMENTS.into_iter().flat_map(|(_, _, count, _, reading)| repeat_n(reading, count));
+    measured.chain([750.0, 0.0, Mode::Run.to_value(), 40.0]).collect()
+}
 
 pub(crate) fn build_description(name: &str) -> Description {
     let setpoints = vec![
@@ -142,7 +169,7 @@ pub(crate) fn build_description(name: &str) -> Description {
         Setpoint::new("mode", "", Mode::Standby.to_value()),
         Setpoint::new("cooling", "%", 100.0),
     ];
-    let measured = MEASUREMENTS.into_iter().flat_map(|(name, unit, count)| {
+    let measured = MEASUREMENTS.into_iter().flat_map(|(name, unit, count, ..)| {
         (1..=count)
             .map(move |number| Channel::new(if count == 1 { name.into() } else { format!("{name}_{number}") }, unit))
     });

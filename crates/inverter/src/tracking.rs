@@ -3,44 +3,95 @@
 use quorumloop_controller::Input;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::grid_support::{Power, Reference};
+use crate::grid_support::Reference;
 use crate::mpc::{Problem, SolverCache};
+use crate::observation::Interval;
+use crate::power::Power;
 use crate::settings::{Settings, Tracking};
-use crate::signal::apply_ramp;
-use crate::site::{Mode, channel, setpoint};
+use crate::signal::{Limits, apply_lag, apply_ramp, read_channel};
+use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel, setpoint};
 
 /// Feedback may lag by this many periods and still be recognised as the controller's own output.
 const HISTORY_LENGTH: usize = 4;
 /// The share of the measured error that proportional tracking adds to the reference.
 const PROPORTIONAL_GAIN: f64 = 0.1;
+/// The most that a power reading, however wrong, moves the MPC's estimate or a proportional setpoint: 10 kW, 11 kvar.
+const CORRECTION_LIMITS: Limits = Limits::new_symmetric(0.004);
+
+/// What the actuator did with the previous setpoints.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery {
+    /// The value from which the output ramp continues.
+    pub setpoints: Power,
+    /// Whether the actuator is in run mode.
+    pub is_running: bool,
+    /// Whether it applies the controller's recent outputs, with no period skipped.
+    pub is_continuous: bool,
+}
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Tracker {
     /// The latest power setpoints in kW and kvar, newest first.
     history: [[f32; 2]; HISTORY_LENGTH],
+    /// The active power that the inverter's lag gives for the applied setpoints. No power reading affects it.
+    modelled_power_pu: f64,
 }
 
 impl Tracker {
-    /// Returns the next power setpoints in kW and kvar.
+    /// Compares the feedback with the recent outputs, and advances the model of the inverter.
+    ///
+    /// Always continuing from the feedback would be wrong if it lags by two periods: odd and even periods would then
+    /// ramp independently. So the feedback is used only when it shows that the actuator holds something else. An
+    /// actuator only holds an output or ramps it to 0, so wrong feedback can neither raise nor reverse the power.
+    pub fn observe_delivery(&mut self, input: &Input, interval: Interval) -> Delivery {
+        let read_feedback = |setpoint_index| input.get_value(channel::FEEDBACK.start + setpoint_index);
+        let applied = [read_feedback(setpoint::ACTIVE_POWER), read_feedback(setpoint::REACTIVE_POWER)];
+        let has_gap = input.is_state_lost || input.elapsed_periods > 1;
+        let is_current = input.get_age_max(channel::USED_FEEDBACK) == 0;
+        let is_running = Mode::from_value(read_feedback(setpoint::MODE)) == Mode::Run && (is_current || !has_gap);
+        let is_continuous = is_running && !has_gap && (!is_current || self.history.contains(&applied));
+
+        let latest = Power::from_kilo_units(self.history[0]);
+        let setpoints = if is_continuous {
+            latest
+        } else if is_running {
+            let applied = Power::from_kilo_units(applied);
+            Power {
+                active_pu: Limits::new_between(0.0, latest.active_pu).clamp(applied.active_pu),
+                reactive_pu: Limits::new_between(0.0, latest.reactive_pu).clamp(applied.reactive_pu),
+            }
+        } else {
+            Power::default()
+        };
+        let elapsed_ns = f64::from(interval.period_count) * input.period_ns as f64;
+        let time_constant_count = elapsed_ns * (1e-9 / INVERTER_TIME_CONSTANT_S);
+        self.modelled_power_pu = apply_lag(self.modelled_power_pu, setpoints.active_pu, time_constant_count);
+        Delivery { setpoints, is_running, is_continuous }
+    }
+
+    /// Returns the next power setpoints in kW and kvar, which are at most one step of the ramp from `previous`.
     pub fn compute_setpoints(
         &self,
         settings: &Settings,
         solvers: &SolverCache,
         input: &Input,
+        previous: Power,
         reference: &Reference,
     ) -> [f32; 2] {
-        let previous = Power::from_kilo_units(self.find_previous_setpoints(input));
-        let measured =
-            Power::from_kilo_units([input.get_value(channel::ACTIVE_POWER), input.get_value(channel::REACTIVE_POWER)]);
+        let measured = Power {
+            active_pu: read_channel(input, channel::ACTIVE_POWER) * (1.0 / RATED_POWER_KW),
+            reactive_pu: read_channel(input, channel::REACTIVE_POWER) * (1.0 / RATED_APPARENT_POWER_KVA),
+        };
         let step_max = settings.output_ramp_pu_per_s * input.get_period_s();
-        let Reference { power: target, active_limits } = *reference;
+        let Reference { power: target, active_limits, reactive_limits } = *reference;
 
         let active_pu = match settings.tracking {
             Tracking::Predictive => solvers.solve_first_input(
                 input.period_ns,
                 &Problem {
-                    power: measured.active_pu,
+                    power: self.modelled_power_pu
+                        + CORRECTION_LIMITS.clamp(measured.active_pu - self.modelled_power_pu),
                     previous_input: previous.active_pu,
                     reference: target.active_pu,
                     input_limits: active_limits,
@@ -52,7 +103,7 @@ impl Tracker {
         let reactive_pu = correct_reference(target.reactive_pu, measured.reactive_pu);
         let output = Power {
             active_pu: apply_ramp(previous.active_pu, active_limits.clamp(active_pu), step_max),
-            reactive_pu: apply_ramp(previous.reactive_pu, Power::REACTIVE_RATING.clamp(reactive_pu), step_max),
+            reactive_pu: apply_ramp(previous.reactive_pu, reactive_limits.clamp(reactive_pu), step_max),
         };
         output.to_kilo_units()
     }
@@ -61,23 +112,8 @@ impl Tracker {
         self.history.copy_within(..HISTORY_LENGTH - 1, 1);
         self.history[0] = setpoints;
     }
-
-    /// Returns the value from which the output ramp continues.
-    ///
-    /// Always continuing from the feedback would be wrong if it lags by two periods: odd and even periods would then
-    /// ramp independently. So the feedback is used only when it shows that the actuator holds something else.
-    fn find_previous_setpoints(&self, input: &Input) -> [f32; 2] {
-        let has_gap = input.is_state_lost || input.elapsed_periods > 1;
-        if input.get_age_max(channel::FEEDBACK) > 0 {
-            return if has_gap { [0.0; 2] } else { self.history[0] };
-        }
-        let read_feedback = |setpoint_index| input.get_value(channel::FEEDBACK.start + setpoint_index);
-        let applied = [read_feedback(setpoint::ACTIVE_POWER), read_feedback(setpoint::REACTIVE_POWER)];
-        let is_running = Mode::from_value(read_feedback(setpoint::MODE)) == Mode::Run;
-        if is_running && !has_gap && self.history.contains(&applied) { self.history[0] } else { applied }
-    }
 }
 
 fn correct_reference(reference: f64, measured: f64) -> f64 {
-    reference + PROPORTIONAL_GAIN * (reference - measured)
+    reference + CORRECTION_LIMITS.clamp(PROPORTIONAL_GAIN * (reference - measured))
 }

@@ -215,9 +215,10 @@ impl Setup {
             loop_count == Some(scenario.loop_count as LoopId),
             "{FILE_NAME}: the shards do not hold the loops in order"
         );
+        let program = &registration.program;
         let cluster = Cluster::new(
             manifest.cluster_id,
-            registration.program.clone(),
+            if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() },
             scenario.timing,
             scenario.mode,
             scenario.candidate_limit,

@@ -92,7 +92,7 @@ impl Replay<'_> {
         let loops = self.steps.chunk_by(|first, second| first.input.context.loop_id == second.input.context.loop_id);
         loops.map(|steps| &steps[0]).find_map(|step| {
             let mut state = step.input.state.clone();
-            self.program.write_initial_state(step.input.context.loop_id, &mut state);
+            self.program.with_demonstration().write_initial_state(step.input.context.loop_id, &mut state);
             Some(create_mismatch(Trial::InitialState, step, self.describe_state_difference(&step.input.state, &state)?))
         })
     }

@@ -167,8 +167,15 @@ impl TestCluster {
         assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
         let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
         let timing = Timing { sensor_delay_ns, ..TIMING };
-        let cluster =
-            Cluster::new([1; 16], registration.program.clone(), timing, ExecutionMode::Eager, 8, shards, keys);
+        let cluster = Cluster::new(
+            [1; 16],
+            registration.program.with_demonstration(),
+            timing,
+            ExecutionMode::Eager,
+            8,
+            shards,
+            keys,
+        );
         let world = World { now: HOUR, ..World::default() };
         let mut nodes = Self { cluster: Arc::new(cluster.unwrap()), registration, workers: Default::default(), world };
         (0..=ACTUATOR).for_each(|node_id| nodes.restart_node(node_id));

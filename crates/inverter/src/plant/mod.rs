@@ -15,8 +15,8 @@ pub use grid::GridModel;
 use noise::Noise;
 use quorumloop_controller::{Plant, PlantSettings, Trace, math};
 
-use crate::get_default_dispatch_kw;
-use crate::grid_support::Power;
+use crate::get_demonstration_dispatch_kw;
+use crate::power::Power;
 use crate::signal::apply_lag;
 use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, NOMINAL_PHASE_VOLTAGE_V, RATED_POWER_KW, channel, setpoint, switch};
 
@@ -53,7 +53,7 @@ impl InverterPlant {
     pub fn new(settings: &PlantSettings, model: GridModel) -> Self {
         Self {
             model,
-            scheduled_power_pu: f64::from(get_default_dispatch_kw(settings.loop_id)) / RATED_POWER_KW,
+            scheduled_power_pu: f64::from(get_demonstration_dispatch_kw(settings.loop_id)) / RATED_POWER_KW,
             time_s: 0.0,
             power: Power::default(),
             is_breaker_closed: true,

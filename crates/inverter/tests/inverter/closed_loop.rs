@@ -2,7 +2,7 @@
 
 use quorumloop_controller::{ClosedLoop, math};
 use quorumloop_inverter::site::{Mode, channel, setpoint};
-use quorumloop_inverter::{GridModel, Settings, get_default_dispatch_kw};
+use quorumloop_inverter::{GridModel, Settings, get_demonstration_dispatch_kw};
 
 use crate::fixture::*;
 
@@ -20,7 +20,7 @@ fn loops_start_in_service_and_setpoints_vary_every_period() {
                 assert_ne!(site.applied, previous);
                 assert_near(get_power_kw(&site), previous[setpoint::ACTIVE_POWER], STEP_MAX_KW.into());
             }
-            assert_near(site.readings[channel::ACTIVE_POWER], get_default_dispatch_kw(loop_id), 5.0);
+            assert_near(site.readings[channel::ACTIVE_POWER], get_demonstration_dispatch_kw(loop_id), 5.0);
         }
     }
 }
@@ -144,15 +144,15 @@ fn battery_limits_override_dispatch_and_frequency_response() {
         (-2500.0, channel::HEATSINK_TEMPERATURES.start + 1, 99.0, -1000.0),
         (2500.0, channel::CELL_VOLTAGE_MIN, 2.6, 1250.0),
         (-2500.0, channel::CELL_VOLTAGE_MAX, 3.7, 0.0),
-        (2500.0, channel::DISCHARGE_CURRENT_LIMIT, 1000.0, 1350.0),
-        (-2500.0, channel::CHARGE_CURRENT_LIMIT, 500.0, -675.0),
+        (2500.0, channel::DISCHARGE_CURRENT_LIMIT, 1000.0, 0.97 * 1300.0),
+        (-2500.0, channel::CHARGE_CURRENT_LIMIT, 500.0, -650.0),
     ];
     for (command_kw, channel_index, reading, expected_kw) in cases {
         let mut site = create_settled_loop(Settings { dispatch_ramp_pu_per_s: 5.0, ..Settings::new_gb() });
         site.command = Some(vec![command_kw, 0.0, Mode::Run.to_value()]);
         run_periods(&mut site, PERIODS_PER_S, |readings| {
             readings[channel::FREQUENCY] = if command_kw > 0.0 { 49.0 } else { 51.0 };
-            readings[channel::DC_VOLTAGE] = 1350.0;
+            readings[channel::DC_VOLTAGE] = 1300.0;
             readings[channel_index] = reading;
         });
         assert_near(get_power_kw(&site), expected_kw, 0.1);

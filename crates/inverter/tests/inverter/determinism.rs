@@ -36,7 +36,9 @@ fn compute_run_digest(name: &str) -> u64 {
             site.readings[period / 4 % channel::COUNT] = SPECIAL_READINGS[period / 4 % SPECIAL_READINGS.len()];
         }
         let setpoints = site.execute_step().unwrap();
-        digest = math::hash_bytes(&[&digest.to_le_bytes(), &site.state[..], setpoints.as_bytes()].concat());
+        digest = math::hash_bytes(
+            &[&digest.to_le_bytes(), &site.state[..CONTROLLER_STATE_RANGE.end], setpoints.as_bytes()].concat(),
+        );
         // Some replaced readings trip the site; restart it so that the rest of the run still covers the control law.
         if Mode::from_value(setpoints[2]) == Mode::Trip {
             site.state.clone_from(&initial_state);
@@ -55,7 +57,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["a2e37c2ceb77bfe8", "dbe22a166e0941f0", "c179d8d3f4de8430"]);
+    assert_eq!(digests, ["78028115ae7e848c", "ee2b3298c234ad25", "d7af5d3c9b8d4e60"]);
 }
 
 #[test]

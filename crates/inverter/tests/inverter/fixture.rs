@@ -1,15 +1,22 @@
 //! Builds loops and runs them with imposed readings.
 
-use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Registry};
+use std::ops::Range;
+
+use quorumloop_controller::{ClosedLoop, Controller, PlantSettings, Program, Registry};
 use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, setpoint};
 use quorumloop_inverter::{GridModel, InverterController, InverterPlant, Settings, register_controllers};
 
 pub const PERIOD_NS: i64 = 2_000_000;
 pub const PERIODS_PER_S: usize = 500;
-/// The default dispatch of loop 0.
+/// The demonstration dispatch of loop 0.
 pub const DISPATCH_KW: f32 = 750.0;
 /// The output ramp limit per period, plus rounding.
 pub const STEP_MAX_KW: f32 = 25.001;
+
+const CHANNEL_STATE_SIZE: usize = 6 * channel::COUNT;
+/// The controller's own bytes in a loop's state, which follow those of the channels.
+pub const CONTROLLER_STATE_RANGE: Range<usize> =
+    CHANNEL_STATE_SIZE..CHANNEL_STATE_SIZE + size_of::<<InverterController as Controller>::State>();
 
 pub fn create_registered_loop(name: &str, loop_id: u32, noise_scale: f64) -> ClosedLoop {
     let mut registry = Registry::default();
@@ -22,7 +29,8 @@ pub fn create_registered_loop(name: &str, loop_id: u32, noise_scale: f64) -> Clo
 /// Returns loop 0 without noise, before its first step.
 pub fn create_loop(settings: Settings, grid: GridModel) -> ClosedLoop {
     let plant = InverterPlant::new(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 0.0 }, grid);
-    ClosedLoop::new(Program::new(InverterController::new("test", settings)).unwrap(), Box::new(plant), 0, PERIOD_NS)
+    let program = Program::new(InverterController::new("test", settings)).unwrap();
+    ClosedLoop::new(program, Box::new(plant), 0, PERIOD_NS)
 }
 
 /// Returns loop 0 without noise, settled at its dispatch.

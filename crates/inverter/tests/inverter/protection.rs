@@ -28,7 +28,7 @@ fn create_replacement_states() -> [Vec<u8>; 2] {
 fn stale_channels_give_the_safe_setpoints_until_they_return() {
     for (channel_index, age_limit) in [
         (channel::FREQUENCY, 50),
-        (channel::DC_CURRENT, 50),
+        (channel::DC_VOLTAGE, 50),
         (channel::STATE_OF_CHARGE, 1500),
         (channel::FEEDBACK.start, 50),
     ] {
@@ -131,7 +131,7 @@ fn after_lost_state_the_controller_waits_for_the_feedback_and_the_breaker() {
 
 #[test]
 fn the_operator_can_stop_and_trip_the_site() {
-    for (requested_mode, mode_after_expiry) in [(Mode::Standby, Mode::Run), (Mode::Trip, Mode::Trip)] {
+    for (requested_mode, mode_after_expiry) in [(Mode::Standby, Mode::Standby), (Mode::Trip, Mode::Trip)] {
         let mut site = create_settled_loop(Settings::new_ieee_1547());
         site.command = Some(vec![1000.0, 0.0, requested_mode.to_value()]);
         site.run_period().unwrap();

@@ -89,7 +89,7 @@ fn predict_steps(step: &Step) -> Vec<PredictedStep> {
     let predict_step = |previous_period| {
         let context =
             StepContext { period: previous_period + 1, previous_period, is_state_lost: false, ..step.context };
-        let mut predicted =
+        let predicted =
             PredictedStep { context, frames: replace_feedback(step, &setpoints), resulting_state: Vec::new() };
         predicted.execute_step(step.program, &mut state, &mut setpoints);
         PredictedStep { resulting_state: state.clone(), ..predicted }

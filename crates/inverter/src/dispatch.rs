@@ -1,0 +1,75 @@
+//! Ramps the operator's command, and decides from which power the site resumes after an interruption.
+
+use quorumloop_controller::math;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::observation::Interval;
+use crate::power::Power;
+use crate::protection::Permission;
+use crate::settings::Settings;
+use crate::signal::{Limits, apply_ramp};
+
+/// The value of `last_delivery_ns` with which no interruption times out.
+const BEFORE_FIRST_DELIVERY: i64 = i64::MAX;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Dispatch {
+    /// The operator's command after the ramp.
+    pub power: Power,
+    /// The largest magnitude of active power in pu, which rises from 0 to 1 after a trip.
+    pub enter_service_limit_pu: f64,
+    /// When the actuator last ran the site, or the site last rode through a voltage excursion.
+    last_delivery_ns: i64,
+}
+
+impl Dispatch {
+    /// Returns a dispatch that starts at `power` without a ramp.
+    pub fn new(power: Power) -> Self {
+        Self { power, enter_service_limit_pu: 1.0, last_delivery_ns: BEFORE_FIRST_DELIVERY }
+    }
+
+    /// Returns whether the site has to start anew instead of returning to its previous power.
+    pub fn track_interruption(
+        &mut self,
+        settings: &Settings,
+        interval: Interval,
+        permission: Permission,
+        is_delivering: bool,
+    ) -> bool {
+        let has_timed_out = self.last_delivery_ns != BEFORE_FIRST_DELIVERY
+            && interval.end_ns.abs_diff(self.last_delivery_ns) > u64::from(settings.resume_timeout_ms) * 1_000_000
+            && (!is_delivering || interval.period_count > 1);
+        if is_delivering || permission == Permission::Ceased {
+            self.last_delivery_ns = interval.end_ns;
+        }
+        if permission == Permission::Disconnected {
+            self.enter_service_limit_pu = 0.0;
+        }
+        has_timed_out || matches!(permission, Permission::Stopped | Permission::Disconnected)
+    }
+
+    /// Skips the part of a ramp towards 0 that the site has already made: it is at `actual`, and would otherwise first
+    /// move away from `command`. With `command` equal to `actual`, the ramp starts anew from there.
+    pub fn skip_ramp(&mut self, actual: Power, command: Power) {
+        let skip = |dispatch, actual, command| {
+            Limits::new_between(0.0, dispatch).clamp(Limits::new_between(actual, command).clamp(dispatch))
+        };
+        self.power.active_pu = skip(self.power.active_pu, actual.active_pu, command.active_pu);
+        self.power.reactive_pu = skip(self.power.reactive_pu, actual.reactive_pu, command.reactive_pu);
+    }
+
+    /// Advances the ramps by `elapsed_s` of delivery. `is_frozen` holds the active power.
+    pub fn advance_ramps(&mut self, settings: &Settings, command: Power, elapsed_s: f64, is_frozen: bool) {
+        if self.enter_service_limit_pu < 1.0 {
+            self.enter_service_limit_pu =
+                math::min(self.enter_service_limit_pu + elapsed_s / settings.enter_service.ramp_time_s, 1.0);
+        }
+        let step_pu = settings.dispatch_ramp_pu_per_s * elapsed_s;
+        if !is_frozen {
+            let target_pu = Limits::new_symmetric(self.enter_service_limit_pu).clamp(command.active_pu);
+            self.power.active_pu = apply_ramp(self.power.active_pu, target_pu, step_pu);
+        }
+        self.power.reactive_pu = apply_ramp(self.power.reactive_pu, command.reactive_pu, step_pu);
+    }
+}

@@ -1,0 +1,32 @@
+//! Active and reactive power in per unit.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::signal::Limits;
+use crate::site::{RATED_APPARENT_POWER_KVA, RATED_POWER_KW, REACTIVE_POWER_MAX_KVAR};
+
+/// Active and reactive power, each in per unit of its own base.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Power {
+    pub active_pu: f64,
+    pub reactive_pu: f64,
+}
+
+impl Power {
+    pub const ACTIVE_RATING: Limits = Limits::new_symmetric(1.0);
+    pub const REACTIVE_RATING: Limits = Limits::new_symmetric(REACTIVE_POWER_MAX_KVAR / RATED_APPARENT_POWER_KVA);
+
+    /// Converts from kW and kvar, limited to the ratings.
+    pub fn from_kilo_units([active_kw, reactive_kvar]: [f32; 2]) -> Self {
+        Self {
+            active_pu: Self::ACTIVE_RATING.clamp(f64::from(active_kw) / RATED_POWER_KW),
+            reactive_pu: Self::REACTIVE_RATING.clamp(f64::from(reactive_kvar) / RATED_APPARENT_POWER_KVA),
+        }
+    }
+
+    /// Converts to kW and kvar.
+    pub fn to_kilo_units(self) -> [f32; 2] {
+        [(self.active_pu * RATED_POWER_KW) as f32, (self.reactive_pu * RATED_APPARENT_POWER_KVA) as f32]
+    }
+}
