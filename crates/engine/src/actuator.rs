@@ -4,6 +4,7 @@ use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::get_feedback_kind;
+use crate::timeline::{ClockOutbox, OwnedTimeline, select_roles};
 use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
@@ -19,6 +20,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
+///
+/// It gets one call in every period of elapsed time, whatever the wall clocks do. Period numbers increase strictly, and
+/// jump ahead when the replicas' clocks do.
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
     /// signed.
@@ -39,6 +43,13 @@ struct Loop {
     held: HeldSetpoints,
 }
 
+struct ActuatorShard {
+    loops: Vec<Loop>,
+    timeline: OwnedTimeline,
+    /// The clock's offset when the lane's timer was set.
+    timer_offset: Time,
+}
+
 struct ActuatorService {
     shared: Arc<[SharedLane]>,
     verifier: VoteVerifier,
@@ -49,6 +60,7 @@ struct ActuatorService {
     surplus_links: Vec<LinkSet>,
     feedback: DatagramBuffer,
     feedback_kind: Kind,
+    clock_outbox: ClockOutbox,
     setpoint_bytes: Vec<u8>,
 }
 
@@ -65,7 +77,8 @@ pub fn create_actuator_workers(
             device: create_device(loop_id),
             held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
         });
-        Lane::new(&node, shard, loops.collect())
+        let timeline = OwnedTimeline::new(&node, clock);
+        Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset: clock.get_offset() })
     };
     let lanes = node.get_shards().map(create_lane).collect();
     let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard)).collect();
@@ -77,6 +90,7 @@ pub fn create_actuator_workers(
         surplus_links: vec![0; shared.len()],
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         feedback_kind: get_feedback_kind(node.is_simulated),
+        clock_outbox: ClockOutbox::new(),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
     })
 }
@@ -91,20 +105,18 @@ impl ActuatorService {
         links & links.wrapping_neg()
     }
 
-    fn select_surplus_links(&self, lane: &Lane<Vec<Loop>>, lane_index: usize, links: LinkSet) -> LinkSet {
+    fn select_surplus_links(&self, lane: &Lane<ActuatorShard>, lane_index: usize, links: LinkSet) -> LinkSet {
         if links == 0 {
             return 0;
         }
         let demand = &self.shared[lane_index].demand;
-        let is_surplus = |role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica));
-        let bits = lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_surplus(link.role)) << index);
-        links & bits.sum::<LinkSet>()
+        links & select_roles(lane, |role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica)))
     }
 
     /// Fills the inbox from one of `links`. Returns false if none had anything to read.
     fn receive_votes(
         &mut self,
-        context: &mut WorkerContext<Vec<Loop>>,
+        context: &mut WorkerContext<ActuatorShard>,
         lane_index: usize,
         mut links: LinkSet,
         now: Time,
@@ -124,7 +136,7 @@ impl ActuatorService {
     /// Handles the inbox and the lane's timer.
     fn visit_lane(
         &mut self,
-        context: &mut WorkerContext<Vec<Loop>>,
+        context: &mut WorkerContext<ActuatorShard>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
@@ -133,18 +145,21 @@ impl ActuatorService {
 
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let Some((mut loops, clock)) = lane.lock_state(now, host) else { return };
-        block.start_block(clock);
+        let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
+        let ActuatorShard { loops, timeline, timer_offset } = &mut *state;
+        let clock = timeline.serve_requests(lane, inbox, wall, &mut self.clock_outbox);
+        block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
-        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic);
+        let has_moved = std::mem::replace(timer_offset, clock.get_offset()) != clock.get_offset();
+        let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic) || has_moved;
         if is_witness_period(node, clock) {
             self.record_surplus_votes(lane, inbox, block);
         }
         let period = node.cluster.settings.timing.get_period(clock.now);
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period);
-        let visit = &mut Visit { lane, is_refusing, clock, latest_clock: clock, block, host };
+        let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
-            if let Err(reason) = store_votes(lane, &mut loops, datagram, visit) {
+            if let Err(reason) = store_votes(lane, loops, datagram, visit) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         }
@@ -157,24 +172,29 @@ impl ActuatorService {
             }
             self.shared[lane_index].demand.publish_needed_replicas(period);
         }
+        if visit.has_miss {
+            timeline.owner.note_miss();
+        }
         if is_due {
             let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
             lane.wake_at.store(wake_times.min().expect("a shard has a loop"), Relaxed);
         }
         lane.record_block(block, host);
-        drop(loops);
+        drop(state);
         sender.send_buffer(node, lane, &mut self.feedback, clock.now, host, |role| role == Role::Sensor);
+        self.clock_outbox.send_messages(node, lane, sender, host);
     }
 
     /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
-    fn verify_batches(&mut self, context: &WorkerContext<Vec<Loop>>, lane_index: usize, host: &mut dyn Host) {
+    fn verify_batches(&mut self, context: &WorkerContext<ActuatorShard>, lane_index: usize, host: &mut dyn Host) {
         let (pool, lane) = (&*context.pool, &context.pool.lanes[lane_index]);
-        let period = pool.node.cluster.settings.timing.get_period(host.read_clock().now);
+        let period =
+            pool.node.cluster.settings.timing.get_period(host.read_clock().monotonic + lane.timeline.get_offset());
         self.verified.clear();
         for (index, datagram) in context.inbox.get_datagrams().enumerate() {
             let is_superseded = datagram.kind == Kind::EarlyOutputs
                 && context.inbox.get_datagrams().skip(index).any(|later| later.kind == Kind::Outputs);
-            if is_superseded {
+            if is_superseded || datagram.kind == Kind::Clock {
                 continue;
             }
             let link = &lane.links[datagram.link_index];
@@ -193,7 +213,7 @@ impl ActuatorService {
         }
     }
 
-    fn record_surplus_votes(&self, lane: &Lane<Vec<Loop>>, inbox: &Inbox, block: &mut BlockWriter) {
+    fn record_surplus_votes(&self, lane: &Lane<ActuatorShard>, inbox: &Inbox, block: &mut BlockWriter) {
         let datagrams = inbox.get_datagrams().enumerate().filter(|(index, _)| !self.verified.contains(index));
         // The limit keeps a flood out of the recording.
         for (_, Datagram { link_index, kind, payload }) in datagrams.take(2 * ROOT_BURST) {
@@ -209,7 +229,8 @@ impl ActuatorService {
     fn poll_loop(&mut self, loop_id: LoopId, state: &mut Loop, visit: &mut Visit) {
         loop {
             if state.actuator.has_quorum() {
-                visit.latest_clock = visit.host.read_clock();
+                let monotonic = visit.host.read_clock().monotonic;
+                visit.latest_clock = Clock { now: monotonic + visit.clock.get_offset(), monotonic };
             }
             match state.actuator.poll_action(visit.latest_clock) {
                 None => return,
@@ -227,6 +248,7 @@ impl ActuatorService {
                     }
                 }
                 Some(Action::SignalMiss { first_period, period_count }) => {
+                    visit.has_miss = true;
                     self.signal_miss(loop_id, state, first_period, period_count, visit)
                 }
             }
@@ -277,9 +299,11 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
 
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
-    lane: &'a Lane<Vec<Loop>>,
+    lane: &'a Lane<ActuatorShard>,
     /// A sensor node of the shard is simulated, and this node is real.
     is_refusing: bool,
+    /// A period has ended without a quorum.
+    has_miss: bool,
     clock: Clock,
     latest_clock: Clock,
     block: &'a mut BlockWriter,
@@ -292,14 +316,14 @@ impl Visit<'_> {
         if self.clock != self.latest_clock {
             self.lane.record_block(self.block, self.host);
             self.clock = self.latest_clock;
-            self.block.start_block(self.clock);
+            self.block.start_shifted_block(self.clock, self.lane.timeline.get_shift());
         }
     }
 }
 
 /// Stores the votes of a verified batch.
 fn store_votes(
-    lane: &Lane<Vec<Loop>>,
+    lane: &Lane<ActuatorShard>,
     loops: &mut [Loop],
     datagram: Datagram,
     visit: &mut Visit,
@@ -317,7 +341,7 @@ fn store_votes(
 }
 
 impl Service for ActuatorService {
-    type State = Vec<Loop>;
+    type State = ActuatorShard;
 
     fn get_lease_duration(timing: Timing) -> Time {
         timing.delay_bound_ns
@@ -325,7 +349,7 @@ impl Service for ActuatorService {
 
     fn serve_lane(
         &mut self,
-        context: &mut WorkerContext<Vec<Loop>>,
+        context: &mut WorkerContext<ActuatorShard>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
@@ -346,7 +370,7 @@ impl Service for ActuatorService {
     /// Surplus votes wait until no lane has needed ones.
     fn serve_background(
         &mut self,
-        context: &mut WorkerContext<Vec<Loop>>,
+        context: &mut WorkerContext<ActuatorShard>,
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {

@@ -1,6 +1,7 @@
 //! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
 
 use crate::CommandMailbox;
+use crate::PublishedTimeline;
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
@@ -214,6 +215,8 @@ pub struct Node {
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
+    /// By shard id. Only the entries of this node's shards change.
+    pub timelines: Arc<[Arc<PublishedTimeline>]>,
     /// A deployed sensor or actuator node runs the simulated plant, so it refuses the nodes that do not.
     pub is_simulated: bool,
 }
@@ -232,7 +235,8 @@ impl Node {
         let public_keys = node_ids.into_iter().map(|id| (id, cluster.public_keys[usize::from(id)]));
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
-        Ok(Self { cluster, keyring, worker_count, nonce_seed, is_simulated: false, command_mailbox })
+        let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
+        Ok(Self { cluster, keyring, timelines, worker_count, nonce_seed, is_simulated: false, command_mailbox })
     }
 
     pub fn get_id(&self) -> NodeId {
@@ -241,6 +245,12 @@ impl Node {
 
     pub fn get_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
         self.cluster.get_shards_of(self.get_id())
+    }
+
+    /// Returns the timeline that defines the periods of `loop_id`, if the node has a role in that loop.
+    pub fn find_timeline(&self, loop_id: LoopId) -> Option<&Arc<PublishedTimeline>> {
+        let shard = self.get_shards().find(|shard| shard.loops.contains(&loop_id))?;
+        Some(&self.timelines[usize::from(shard.id)])
     }
 
     /// The loop count of the node's largest shard, which sizes the workers' buffers.

@@ -1,11 +1,13 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
 use crate::budget::Budget;
+use crate::timeline::PublishedTimeline;
 use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::{Clock, Rejection};
 use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
 
 /// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
@@ -33,6 +35,7 @@ pub struct InputClaim {
 pub struct Lane<State> {
     pub shard: Shard,
     pub links: Vec<Link>,
+    pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
     /// See [`Self::try_claim_input`].
     claimed_until: CachePadded<AtomicI64>,
@@ -68,6 +71,7 @@ impl<State> Lane<State> {
         Self {
             shard: shard.clone(),
             links: links.collect(),
+            timeline: node.timelines[usize::from(shard.id)].clone(),
             state: SpinMutex::new(state).into(),
             claimed_until: AtomicI64::new(Time::MIN).into(),
             wake_at: AtomicI64::new(Time::MIN),
@@ -100,7 +104,7 @@ impl<State> Lane<State> {
         _ = self.claimed_until.compare_exchange(claim.expires_at, Time::MIN, Relaxed, Relaxed);
     }
 
-    /// Returns the state and a clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then
+    /// Returns the state and a wall clock reading taken under the lock, or `None` after [`LOCK_TIMEOUT`]. The caller then
     /// drops its input: retransmission and repetition recover it, and the worker stays available for other lanes.
     #[inline]
     pub fn lock_state(&self, polled_at: Time, host: &mut dyn Host) -> Option<(SpinMutexGuard<'_, State>, Clock)> {

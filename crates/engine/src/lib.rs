@@ -21,6 +21,7 @@ mod roots;
 mod schedule;
 mod sensor;
 mod simulation_guard;
+mod timeline;
 mod vote_demand;
 mod vote_verifier;
 
@@ -32,3 +33,4 @@ pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Se
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
 pub use replica::{LoopSet, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
+pub use timeline::PublishedTimeline;

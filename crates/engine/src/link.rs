@@ -2,6 +2,7 @@
 
 use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
+use crate::timeline::select_roles;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
 use quorumloop_protocol::{Clock, SLOT_WINDOW, allocate_bytes};
 use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
@@ -33,6 +34,10 @@ pub struct Inbox {
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
     pub unfinished_links: LinkSet,
+    /// Links with a datagram whose sender counts periods on its wall clock, and those with one whose sender does not.
+    pub unshifted_links: LinkSet,
+    pub shifted_links: LinkSet,
+    pub has_clock_messages: bool,
     /// When to look again at a link that is paused or over its budget, or at a lane that another worker is using.
     pub throttled_until: Option<Time>,
 }
@@ -47,6 +52,9 @@ impl Inbox {
             caused_at: [Time::MAX; _],
             polled_at: 0,
             unfinished_links: 0,
+            unshifted_links: 0,
+            shifted_links: 0,
+            has_clock_messages: false,
             throttled_until: None,
         }
     }
@@ -55,6 +63,7 @@ impl Inbox {
     pub fn clear(&mut self) {
         (self.used_size, self.unfinished_links, self.caused_at) = (0, 0, [Time::MAX; _]);
         self.read_counts = [0; _];
+        (self.unshifted_links, self.shifted_links, self.has_clock_messages) = (0, 0, false);
         self.datagrams.clear();
     }
 
@@ -150,8 +159,10 @@ impl Inbox {
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         self.datagrams.push((link_index, kind, start..start + payload.len()));
+        *if header.is_shifted { &mut self.shifted_links } else { &mut self.unshifted_links } |= 1 << link_index;
+        self.has_clock_messages |= kind == Kind::Clock;
         // No deadline depends on these kinds, so their delay explains no miss.
-        if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs) {
+        if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs | Kind::Clock) {
             // Frames name their tick as the cause, but their hop starts after the sensor delay.
             let delay = if kind == Kind::Frames { node.cluster.settings.timing.sensor_delay_ns } else { 0 };
             self.caused_at[link_index] = self.caused_at[link_index].min(header.caused_at.saturating_add(delay));
@@ -210,13 +221,27 @@ impl Sender {
         host: &mut dyn Host,
         is_recipient: impl Fn(Role) -> bool,
     ) {
-        if buffer.is_empty() {
-            return;
+        if !buffer.is_empty() {
+            self.send_on_links(node, lane, buffer, caused_at, host, select_roles(lane, is_recipient));
         }
-        let header =
-            Header { sender: node.get_id(), shard: lane.shard.id, fingerprint: node.cluster.fingerprint, caused_at };
+    }
+
+    /// Sends `buffer`, which must not be empty, on `links`, and empties it.
+    pub fn send_on_links<State>(
+        &mut self,
+        node: &Node,
+        lane: &Lane<State>,
+        buffer: &mut DatagramBuffer,
+        caused_at: Time,
+        host: &mut dyn Host,
+        links: LinkSet,
+    ) {
+        let (sender, shard, fingerprint) = (node.get_id(), lane.shard.id, node.cluster.fingerprint);
+        let has_shift = lane.timeline.get_shift() != 0 && sender != lane.shard.actuator;
         let overflow_count = buffer.take_overflow_count();
-        for link in lane.links.iter().filter(|link| is_recipient(link.role)) {
+        for (_, link) in select_links(lane, links) {
+            let is_shifted = has_shift && matches!(link.role, Role::Replica(_));
+            let header = Header { sender, shard, fingerprint, caused_at, is_shifted };
             let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
             host.send_datagrams(lane.shard.id, link.peer, datagrams);
             if overflow_count > 0 {

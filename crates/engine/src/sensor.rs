@@ -5,9 +5,10 @@ use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::{get_feedback_kind, push_announcement};
+use crate::timeline::{ClockOutbox, follow_timeline};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
-use quorumloop_protocol::{FRAME_PERIODS, Timing};
+use quorumloop_protocol::{FRAME_PERIODS, FollowerKind, TimelineFollower, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,7 @@ struct Loop {
 }
 
 struct SensorShard {
+    timeline: TimelineFollower,
     sampling_plan: SamplingPlan,
     loops: Vec<Loop>,
     /// The setpoints of all loops, in loop order.
@@ -87,6 +89,7 @@ impl SamplingPlan {
 
 struct SensorService {
     frames: DatagramBuffer,
+    clock_outbox: ClockOutbox,
 }
 
 pub fn create_sensor_workers(
@@ -103,6 +106,7 @@ pub fn create_sensor_workers(
         };
         let sampling_plan = SamplingPlan::new(&node, shard);
         let state = SensorShard {
+            timeline: TimelineFollower::new(timing, FollowerKind::Sensor),
             loops: shard.loops.clone().map(create_loop).collect(),
             applied: program.get_default_setpoints().repeat(shard.loops.len()),
             channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
@@ -114,7 +118,10 @@ pub fn create_sensor_workers(
         Lane::new(&node, shard, state)
     };
     let lanes = node.get_shards().map(create_lane).collect();
-    create_workers(node, lanes, |_| SensorService { frames: DatagramBuffer::new(SHARD_SIZE_MAX) })
+    create_workers(node, lanes, |_| SensorService {
+        frames: DatagramBuffer::new(SHARD_SIZE_MAX),
+        clock_outbox: ClockOutbox::new(),
+    })
 }
 
 impl SensorShard {
@@ -201,15 +208,18 @@ impl Service for SensorService {
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {
             return false;
         }
-        let Some((mut state, clock)) = lane.lock_state(now, host) else { return true };
-        block.start_block(clock);
+        let Some((mut state, wall)) = lane.lock_state(now, host) else { return true };
+        let clock = follow_timeline(&mut state.timeline, lane, inbox, wall);
+        self.clock_outbox.push_request(lane, state.timeline.take_request(clock, || 0));
+        block.start_shifted_block(clock, clock.now - wall.now);
         let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
-        for datagram in inbox.get_datagrams() {
+        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Clock) {
             if let Err(reason) = state.store_feedback(lane, datagram, period) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         }
-        lane.wake_at.store(timing.get_tick(period + 1) - clock.get_offset(), Relaxed);
+        let next_tick = timing.get_tick(period + 1) - clock.get_offset();
+        lane.wake_at.store(next_tick.min(state.timeline.get_request_time()), Relaxed);
         // After a small backward clock step, replicas still hold the frames that were sent for these periods.
         let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period);
         if is_new_period {
@@ -232,6 +242,7 @@ impl Service for SensorService {
             push_announcement(&mut self.frames, period);
             sender.send_buffer(node, lane, &mut self.frames, clock.now, host, |role| role == Role::Actuator);
         }
+        self.clock_outbox.send_messages(node, lane, sender, host);
         true
     }
 }

@@ -16,17 +16,20 @@ const CLOCK_PAIR_TOLERANCE: Time = 2_000;
 /// In between, one reading of the monotonic clock gives both times.
 const STEP_CHECK_INTERVAL: Time = 10_000;
 
+/// The engine's monotonic clock. Unlike `CLOCK_MONOTONIC`, it counts the time during which the host was suspended.
+const ELAPSED_CLOCK: ClockId = ClockId::Boottime;
+
 #[inline]
 fn read_time(clock: ClockId) -> Time {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
-/// The shared clock is `CLOCK_REALTIME`, which NTP or PTP must keep within the delay bound of the other hosts.
+/// The wall clock is `CLOCK_REALTIME`, which NTP or PTP must keep within the delay bound of the other hosts.
 pub fn read_system_clock() -> Clock {
     let mut tolerance = CLOCK_PAIR_TOLERANCE;
     loop {
-        let [before, now, monotonic] = [ClockId::Monotonic, ClockId::Realtime, ClockId::Monotonic].map(read_time);
+        let [before, now, monotonic] = [ELAPSED_CLOCK, ClockId::Realtime, ELAPSED_CLOCK].map(read_time);
         if monotonic - before <= tolerance {
             return Clock { now, monotonic };
         }
@@ -136,7 +139,7 @@ impl SystemHost {
 impl Host for SystemHost {
     #[inline]
     fn read_clock(&mut self) -> Clock {
-        let monotonic = read_time(ClockId::Monotonic);
+        let monotonic = read_time(ELAPSED_CLOCK);
         if monotonic - self.clock.monotonic > STEP_CHECK_INTERVAL {
             let offset = self.clock.get_offset();
             let has_stepped = (read_time(ClockId::Realtime) - monotonic - offset).abs() > 2 * CLOCK_PAIR_TOLERANCE;

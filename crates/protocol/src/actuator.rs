@@ -4,8 +4,6 @@ use crate::tally::{Quorum, Tally};
 use crate::{Clock, Rejection, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 
-/// Misses after which the actuator believes a backward clock step.
-const DISTRUST_PERIODS: Period = 128;
 /// Periods for which a replica is suspected after it has contradicted an applied quorum.
 pub const ACTUATOR_SUSPICION_PERIODS: Period = 512;
 
@@ -18,7 +16,8 @@ pub enum Action<'a> {
 }
 
 /// Call [`store_vote`](Self::store_vote) for verified votes, then [`poll_action`](Self::poll_action) with a fresh
-/// clock reading until it returns `None`. Poll again at [`get_wake_time`](Self::get_wake_time).
+/// clock reading until it returns `None`. Poll again at [`get_wake_time`](Self::get_wake_time). Every clock reading
+/// must come from a [`TimelineOwner`](crate::TimelineOwner), so that no period number recurs.
 #[derive(Clone)]
 pub struct Actuator {
     timing: Timing,
@@ -26,12 +25,8 @@ pub struct Actuator {
     open_period: Period,
     /// No period up to this one is ever applied.
     applied_period: Period,
-    /// Misses since the last application on a trusted clock.
-    miss_count: i64,
-    polled_at: Time,
-    /// The clock offset under which setpoints arrived in time. A backward step would extend deadlines, so the
-    /// actuator keeps this offset until it has cost [`DISTRUST_PERIODS`] misses.
-    trusted_offset: Time,
+    /// The clock's offset at the last poll.
+    offset: Time,
     /// At most one replica.
     suspects: ReplicaSet,
     suspected_until: Period,
@@ -47,24 +42,17 @@ impl Actuator {
             timing: settings.timing,
             open_period: period + 1,
             applied_period: 0,
-            miss_count: 0,
-            polled_at: clock.monotonic,
-            trusted_offset: clock.get_offset(),
+            offset: clock.get_offset(),
             suspects: ReplicaSet::EMPTY,
             suspected_until: 0,
             tallies: std::array::from_fn(|_| Tally::new(settings)),
         }
     }
 
-    #[inline]
-    fn get_current_period(&self, clock: Clock) -> Period {
-        self.timing.get_period(clock.now.max(clock.monotonic + self.trusted_offset))
-    }
-
     /// `replica` must have signed `vote`.
     #[inline]
     pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement, clock: Clock) -> Result<(), Rejection> {
-        let current_period = self.get_current_period(clock);
+        let current_period = self.timing.get_period(clock.now);
         let tally = &mut self.tallies[vote.period as usize % 2];
         tally.check_vote(vote)?;
         if (current_period.max(self.open_period)..=current_period + 1).contains(&vote.period) {
@@ -82,21 +70,16 @@ impl Actuator {
     /// The caller must carry out the action at once: `clock` is what shows that it is in time.
     #[inline]
     pub fn poll_action(&mut self, clock: Clock) -> Option<Action<'_>> {
-        if self.miss_count >= DISTRUST_PERIODS {
-            self.trusted_offset = self.trusted_offset.min(clock.get_offset());
+        if clock.get_offset() != self.offset {
+            // Periods that the timeline jumps over took no time, so the open period only gets a new number.
+            self.open_period += (clock.get_offset() - self.offset) / self.timing.period_ns;
+            self.offset = clock.get_offset();
         }
-        let period = self.get_current_period(clock);
-        let elapsed = clock.monotonic - std::mem::replace(&mut self.polled_at, clock.monotonic);
+        let period = self.timing.get_period(clock.now);
         if period > self.open_period {
-            // Periods that a forward clock step jumps over took no time, so they are not misses.
-            let first_period = self.open_period.max(period - 1 - elapsed / self.timing.period_ns);
-            (self.open_period, self.miss_count) = (period, self.miss_count + period - first_period);
+            let first_period = std::mem::replace(&mut self.open_period, period);
             self.suspects = ReplicaSet::EMPTY;
             return Some(Action::SignalMiss { first_period, period_count: period - first_period });
-        }
-        if period < self.open_period - DISTRUST_PERIODS {
-            // The clock was far ahead. Waiting for it to get there again could take hours.
-            self.open_period = period.max(self.applied_period + 1);
         }
         let tally = &self.tallies[period as usize % 2];
         if period != self.open_period || tally.period != period {
@@ -109,13 +92,6 @@ impl Actuator {
             self.suspected_until = period + ACTUATOR_SUSPICION_PERIODS;
         } else if period >= self.suspected_until {
             self.suspects = ReplicaSet::EMPTY;
-        }
-        // An offset that leaves only part of each period lets some quorums through, and must still be given up.
-        if clock.get_offset() >= self.trusted_offset {
-            self.miss_count = 0;
-        }
-        if clock.get_offset() > self.trusted_offset + self.timing.period_ns {
-            self.trusted_offset = clock.get_offset();
         }
         Some(Action::Apply { epoch, period, setpoints, voters })
     }
@@ -136,6 +112,6 @@ impl Actuator {
     /// Returns the monotonic time of the next tick.
     #[inline]
     pub fn get_wake_time(&self, clock: Clock) -> Time {
-        self.timing.get_tick(self.get_current_period(clock) + 1) - clock.get_offset().max(self.trusted_offset)
+        self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset()
     }
 }

@@ -28,6 +28,7 @@ mod slot;
 mod statuses;
 mod suspicion;
 mod tally;
+mod timeline;
 mod transfer;
 mod unanimous;
 mod votes;
@@ -44,3 +45,6 @@ pub use recovery::RecoveryPool;
 pub use replica::{Output, Replica};
 pub use settings::*;
 pub use slot::{Context, Slot};
+pub use timeline::{
+    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, TimelineFollower, TimelineOwner, get_lag_tolerance,
+};

@@ -7,8 +7,8 @@ use crate::orchestration::Origin;
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
 use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
-    ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
-    create_sensor_workers,
+    ActuatorDevice, Host, Node, PublishedTimeline, SensorDevice, Worker, create_actuator_workers,
+    create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{CheckpointFile, SimulatedSensors};
 use quorumloop_wire::{LoopId, Period, Time};
@@ -51,6 +51,9 @@ impl SensorDevice for ScenarioSensors {
 struct ScenarioActuator {
     scenario: Arc<Scenario>,
     first_period: FirstPeriod,
+    timeline: Arc<PublishedTimeline>,
+    /// True time minus the monotonic clock.
+    clock_offset: Time,
 }
 
 impl ActuatorDevice for ScenarioActuator {
@@ -58,6 +61,7 @@ impl ActuatorDevice for ScenarioActuator {
     fn signal_miss(&mut self, _period: Period, _held_setpoints: &[f32]) {}
 
     fn is_reset_requested(&mut self, period: Period) -> bool {
+        let period = period - self.scenario.timing.round_to_periods(self.timeline.get_offset() - self.clock_offset);
         (self.first_period)().is_some_and(|first_period| self.scenario.is_latch_reset(period - first_period))
     }
 }
@@ -81,8 +85,14 @@ pub fn assemble_workers(
     let (timing, origin) = (scenario.timing, origin.clone());
     let first_period: FirstPeriod =
         Arc::new(move || Some(timing.get_period(origin()? + clock_offset + timing.period_ns / 2)));
-    let create_actuator = |_| -> Box<dyn ActuatorDevice> {
-        Box::new(ScenarioActuator { scenario: scenario.clone(), first_period: first_period.clone() })
+    let create_actuator = |loop_id| -> Box<dyn ActuatorDevice> {
+        let timeline = node.find_timeline(loop_id).expect("the node has the loop").clone();
+        Box::new(ScenarioActuator {
+            scenario: scenario.clone(),
+            first_period: first_period.clone(),
+            timeline,
+            clock_offset,
+        })
     };
     let mut workers = injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
         SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),

@@ -109,6 +109,8 @@ impl Stage {
 #[serde(rename_all = "snake_case")]
 pub enum MissCause {
     ActuatorDown,
+    /// The clocks of most replicas stepped together.
+    ClockStep,
     ActuatorClock,
     /// The ride-through policy waits for an operator's reset.
     Latched,
@@ -135,7 +137,8 @@ impl MissCause {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::ActuatorDown => "the actuator node was stopped or starting",
-            Self::ActuatorClock => "the actuator's clock was off by the delay bound or more",
+            Self::ClockStep => "the replicas' clocks had just stepped together",
+            Self::ActuatorClock => "the actuator's clock differed from the replicas' by the delay bound or more",
             Self::Latched => "the ride-through policy was latched, and waited for a reset",
             Self::FaultLimit => "more replicas were faulty than the loop tolerates",
             Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",

@@ -4,6 +4,8 @@ use crate::{DecodeError, LinkKey, NodeId, Reader, ShardId, Time};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 
 const VERSION: u8 = 1;
+/// The bit of the kind byte that holds [`Header::is_shifted`].
+const SHIFTED_FLAG: u8 = 0x80;
 /// Fits a 1,500-byte MTU over IPv4 and IPv6.
 pub const DATAGRAM_SIZE_MAX: usize = 1452;
 const HEADER_SIZE: usize = 36;
@@ -28,6 +30,8 @@ pub enum Kind {
     EarlyOutputs = 6,
     /// From a simulated actuator node, as [`Self::Feedback`]. From a simulated sensor node, the current period.
     Simulated = 7,
+    /// A [`ClockMessage`](crate::ClockMessage) to or from an actuator node.
+    Clock = 8,
 }
 
 impl Kind {
@@ -35,8 +39,7 @@ impl Kind {
         matches!(self, Self::Outputs | Self::EarlyOutputs)
     }
 
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let value = reader.read_u8()?;
+    fn decode(value: u8) -> Result<Self, DecodeError> {
         let kinds = [
             Self::Frames,
             Self::Messages,
@@ -45,6 +48,7 @@ impl Kind {
             Self::Feedback,
             Self::EarlyOutputs,
             Self::Simulated,
+            Self::Clock,
         ];
         let kind = kinds.into_iter().find(|&kind| kind as u8 == value);
         kind.ok_or(DecodeError::InvalidField { name: "kind", value: value.into() })
@@ -67,6 +71,8 @@ pub struct Header {
     /// When the input or timer that led to this datagram was handled or due, on the sender's shared clock. It serves
     /// only to measure hops.
     pub caused_at: Time,
+    /// The sender's periods differ from those of its wall clock. Set only in datagrams to a replica node.
+    pub is_shifted: bool,
 }
 
 /// Nonces that count up from a random 96-bit start, so that none repeats across threads or restarts.
@@ -163,7 +169,7 @@ impl DatagramBuffer {
             self.bytes[total_size..index * DATAGRAM_SIZE_MAX].fill(0);
             let datagram = &mut self.bytes[index * DATAGRAM_SIZE_MAX..];
             let nonce = nonces.take_nonce();
-            datagram[..2].copy_from_slice(&[VERSION, kind as u8]);
+            datagram[..2].copy_from_slice(&[VERSION, kind as u8 | if header.is_shifted { SHIFTED_FLAG } else { 0 }]);
             datagram[2..4].copy_from_slice(&(size as u16).to_le_bytes());
             datagram[4..6].copy_from_slice(&header.sender.to_le_bytes());
             datagram[6..8].copy_from_slice(&header.shard.to_le_bytes());
@@ -186,7 +192,8 @@ pub fn parse_datagram(datagram: &[u8]) -> Result<(Header, Kind, &[u8]), DecodeEr
     let reader = &mut Reader::new(datagram);
     let version = reader.read_u8()?;
     DecodeError::check_field(version == VERSION, "version", version)?;
-    let (kind, payload_size) = (Kind::decode(reader)?, usize::from(reader.read_u16()?));
+    let kind_byte = reader.read_u8()?;
+    let (kind, payload_size) = (Kind::decode(kind_byte & !SHIFTED_FLAG)?, usize::from(reader.read_u16()?));
     DecodeError::check_field(payload_size <= PAYLOAD_SIZE_MAX, "payload_size", payload_size)?;
     let header = Header {
         sender: reader.read_u16()?,
@@ -197,6 +204,7 @@ pub fn parse_datagram(datagram: &[u8]) -> Result<(Header, Kind, &[u8]), DecodeEr
             placement: reader.read_u16()?,
         },
         caused_at: reader.read_number("caused_at")?,
+        is_shifted: kind_byte & SHIFTED_FLAG != 0,
     };
     reader.read_bytes(NONCE_SIZE)?;
     Ok((header, kind, reader.read_bytes(payload_size)?))

@@ -4,6 +4,7 @@
 
 mod batch;
 mod checkpoint;
+mod clock;
 mod codec;
 mod datagram;
 mod digest;
@@ -20,6 +21,7 @@ mod verifying_key;
 
 pub use batch::{BATCH_SIZE_MAX, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
 pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
+pub use clock::ClockMessage;
 pub use codec::{DecodeError, NUMBER_MAX, Reader, decode_floats, encode_floats};
 pub use datagram::{
     DATAGRAM_SIZE_MAX, DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, PAYLOAD_SIZE_MAX, open_datagram,
@@ -37,7 +39,7 @@ pub use verifying_key::VerifyingKey;
 
 /// Nanoseconds on the shared clock or on the monotonic clock.
 pub type Time = i64;
-/// `floor(shared clock / period length)`.
+/// `floor(shared clock / period length)`. The shared clock is the shard's timeline.
 pub type Period = i64;
 /// The period in which an epoch started; 0 before the first.
 pub type Epoch = i64;

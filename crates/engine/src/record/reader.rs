@@ -2,7 +2,9 @@
 
 use super::{Decision, DropReason, Record};
 use quorumloop_protocol::{Clock, Milestones, RestartCause};
-use quorumloop_wire::{CheckpointId, DecodeError, REPLICA_COUNT, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time};
+use quorumloop_wire::{
+    CheckpointId, DecodeError, NUMBER_MAX, REPLICA_COUNT, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
+};
 
 const RESTART_CAUSES: [RestartCause; 3] =
     [RestartCause::StateDiverged, RestartCause::StepFailed, RestartCause::ClockSteppedBack];
@@ -10,17 +12,26 @@ const RESTART_CAUSES: [RestartCause; 3] =
 /// Decodes a block. Iterating yields its records, and ends after the first error.
 #[derive(Clone, Copy, Debug)]
 pub struct Block<'a> {
+    /// On the shard's timeline.
     pub clock: Clock,
+    /// `clock.now` minus the node's wall clock.
+    pub shift: Time,
     reader: Reader<'a>,
 }
 
 impl<'a> Block<'a> {
+    /// Follows the clock reading, in place of a record's tag, if the shift is not 0.
+    pub(super) const SHIFT_TAG: u8 = 255;
+
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
-        Ok(Self {
-            clock: Clock { now: reader.read_number("now")?, monotonic: reader.read_number("monotonic")? },
-            reader,
-        })
+        let clock = Clock { now: reader.read_number("now")?, monotonic: reader.read_number("monotonic")? };
+        let (mut shift, mut remainder) = (0, reader);
+        if remainder.read_u8() == Ok(Self::SHIFT_TAG) {
+            shift = Time::from_le_bytes(remainder.read_array()?).clamp(-NUMBER_MAX, NUMBER_MAX);
+            reader = remainder;
+        }
+        Ok(Self { clock, shift, reader })
     }
 
     /// Decodes the record at `remainder`, and continues after it only if it is valid.

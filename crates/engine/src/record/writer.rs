@@ -1,6 +1,6 @@
 //! Encodes records into blocks.
 
-use super::{Decision, Record};
+use super::{Block, Decision, Record};
 use quorumloop_protocol::{Clock, allocate_vector};
 use quorumloop_wire::Time;
 
@@ -8,25 +8,34 @@ use quorumloop_wire::Time;
 pub struct BlockWriter {
     bytes: Vec<u8>,
     now: Time,
+    header_size: usize,
 }
 
 impl BlockWriter {
-    const HEADER_SIZE: usize = 16;
-
     pub fn new(capacity: usize) -> Self {
-        Self { bytes: allocate_vector(capacity), now: 0 }
+        Self { bytes: allocate_vector(capacity), now: 0, header_size: 0 }
     }
 
     #[inline]
     pub fn start_block(&mut self, clock: Clock) {
+        self.start_shifted_block(clock, 0);
+    }
+
+    /// See [`Block::shift`].
+    #[inline]
+    pub fn start_shifted_block(&mut self, clock: Clock, shift: Time) {
         self.now = clock.now;
         self.bytes.clear();
         self.put(clock.now.to_le_bytes()).put(clock.monotonic.to_le_bytes());
+        if shift != 0 {
+            self.put([Block::SHIFT_TAG]).put(shift.to_le_bytes());
+        }
+        self.header_size = self.bytes.len();
     }
 
     /// Returns `None` if the block has no record.
     pub fn find_block(&self) -> Option<&[u8]> {
-        (self.bytes.len() > Self::HEADER_SIZE).then_some(&self.bytes)
+        (self.bytes.len() > self.header_size).then_some(&self.bytes)
     }
 
     #[inline]

@@ -27,6 +27,12 @@ impl<'a> VisitEffects<'a> {
         self.block.push_record(&Record::Command(sample));
     }
 
+    /// Records `sample` as the frame of replica `index`. The sensor node knows it under another period.
+    #[cold]
+    pub fn record_shifted_frame(&mut self, index: usize, sample: Sample) {
+        self.block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(index) });
+    }
+
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
     pub fn record_certificate(&mut self, certificate: &[u8]) {
         let checkpoint = certificate.get(..Checkpoint::ENCODED_SIZE).and_then(|bytes| Checkpoint::parse(bytes).ok());

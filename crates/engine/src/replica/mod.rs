@@ -16,12 +16,13 @@ mod steps;
 use crate::lane::{InputClaim, Lane};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
+use crate::timeline::ClockOutbox;
 use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::Backlogs;
 pub(crate) use effects::VisitEffects;
 pub use loop_set::LoopSet;
 use outbox::Outbox;
-use quorumloop_protocol::{OpenedCertificate, Priority, Timing};
+use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
@@ -42,6 +43,7 @@ enum Purpose {
 struct ReplicaService {
     backlogs: Arc<Backlogs>,
     outbox: Outbox,
+    clock_outbox: ClockOutbox,
     steps: StepBatch,
     verifier: Verifier,
     batch: BatchBuilder,
@@ -82,6 +84,7 @@ pub fn create_replica_workers<'a>(
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
+        clock_outbox: ClockOutbox::new(),
         steps: StepBatch::new(&node.cluster.settings),
         verifier: Verifier::new(&node.cluster.settings),
         batch: BatchBuilder::default(),
@@ -142,7 +145,9 @@ impl ReplicaService {
         };
         let WorkerContext { pool, sender, assignment, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let clock = host.read_clock();
+        self.clock_outbox.send_messages(node, lane, sender, host);
+        let monotonic = host.read_clock().monotonic;
+        let clock = Clock { now: monotonic + lane.timeline.get_offset(), monotonic };
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
         assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
@@ -186,16 +191,18 @@ impl ReplicaService {
         purpose: Purpose,
         host: &mut dyn Host,
     ) -> Option<(Task, Time)> {
-        let Self { outbox, steps, verifier, batch, .. } = self;
+        let Self { outbox, clock_outbox, steps, verifier, batch, .. } = self;
         let WorkerContext { pool, inbox, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         verifier.verify_signature_batches(node, lane, inbox, host);
 
-        let (mut state, clock) = lane.lock_state(inbox.polled_at, host)?;
-        block.start_block(clock);
+        let (mut state, wall) = lane.lock_state(inbox.polled_at, host)?;
+        let clock = state.update_clock(lane, inbox, wall);
+        block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard);
+        state.guard_fences(lane, inbox, clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams(lane, inbox, clock, effects, host);
         state.advance_loops(is_repeat, clock, effects, host);
@@ -212,6 +219,7 @@ impl ReplicaService {
         if purpose == Purpose::Background {
             state.prefetch_next_period(clock);
         }
+        clock_outbox.push_request(lane, state.take_clock_request(clock));
         state.publish_status(lane, &self.backlogs.lanes[lane_index], clock);
         lane.record_block(block, host);
         Some((task.unwrap_or(Task::None), caused_at))

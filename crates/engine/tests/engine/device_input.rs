@@ -24,7 +24,8 @@ fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
 }
 
 fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> Vec<u8> {
-    let header = Header { sender: sender.get_id(), shard: 0, fingerprint: sender.cluster.fingerprint, caused_at: 0 };
+    let header =
+        Header { sender: sender.get_id(), shard: 0, fingerprint: sender.cluster.fingerprint, ..Header::default() };
     buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
 }
 

@@ -6,6 +6,7 @@ mod execution;
 mod fast_path;
 mod input;
 mod rejoin;
+mod timeline;
 mod timers;
 
 pub use execution::Output;

@@ -156,7 +156,7 @@ impl Replica {
         }
     }
 
-    fn set_fence(&mut self, fence: Period) {
+    pub(super) fn set_fence(&mut self, fence: Period) {
         self.leave_fast_path();
         self.membership.set_fence(fence, self.clock);
         self.fence = fence;

@@ -1,14 +1,15 @@
 //! The actuator's promises, under duplicates, clock steps and restarts.
 
 use crate::fixture::{TIMING, create_clock, create_settings};
-use quorumloop_protocol::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator, Clock, Rejection};
-use quorumloop_wire::{OutputStatement, Period, ReplicaSet, Time};
+use quorumloop_protocol::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator, Clock, Rejection, TimelineOwner};
+use quorumloop_wire::{ClockMessage, OutputStatement, Period, ReplicaSet, Time};
 use std::ops::RangeInclusive;
 
 const START: Period = 10_000_000;
 const HOUR: Time = 3_600_000_000_000;
 
 struct Device {
+    timeline: TimelineOwner,
     actuator: Actuator,
     clock_error: Time,
     applied: Vec<Period>,
@@ -17,14 +18,15 @@ struct Device {
 
 impl Device {
     fn start_at(period: Period, hop_count: i64) -> Self {
-        let actuator = Actuator::new(&create_settings(), create_clock(period, hop_count));
-        Self { actuator, clock_error: 0, applied: Vec::new(), missed: Vec::new() }
+        let (settings, clock) = (&create_settings(), create_clock(period, hop_count));
+        let (timeline, actuator) = (TimelineOwner::new(settings, clock), Actuator::new(settings, clock));
+        Self { timeline, actuator, clock_error: 0, applied: Vec::new(), missed: Vec::new() }
     }
 
     /// Delivers each replica's setpoints for `period` at `hop_count` hops after its true tick, then polls.
     fn deliver_votes(&mut self, period: Period, hop_count: i64, votes: &[(usize, &[u8; 4])]) {
         let clock = create_clock(period, hop_count);
-        let clock = Clock { now: clock.now + self.clock_error, ..clock };
+        let clock = self.timeline.convert_clock(Clock { now: clock.now + self.clock_error, ..clock });
         for &(replica, setpoints) in votes {
             let vote = OutputStatement { loop_id: 0, epoch: 1, period, early_slot: None, setpoints };
             self.actuator.store_vote(replica, &vote, clock).unwrap();
@@ -128,43 +130,24 @@ fn a_backward_step_neither_extends_a_deadline_nor_repeats_a_period() {
 }
 
 #[test]
-fn a_forward_step_is_a_miss_until_soon_after_its_correction() {
-    for step in [3 * TIMING.period_ns, 100 * TIMING.period_ns, HOUR] {
+fn a_step_of_the_actuators_clock_alone_and_its_correction_cost_no_period() {
+    for step in [TIMING.period_ns / 2, 3 * TIMING.period_ns, HOUR].into_iter().flat_map(|step| [step, -step]) {
         let mut device = Device::start_at(START, 0);
-        device.deliver_quorums(START + 1..=START + 2, 4);
-        device.clock_error = step;
-        device.deliver_quorums(START + 3..=START + 10, 4);
-        assert_eq!(device.applied, [START + 1, START + 2], "step={step}");
-        assert!((8..=16).contains(&device.missed.len()), "step={step}: {:?}", device.missed);
-
-        device.clock_error = 0;
-        device.deliver_quorums(START + 11..=START + 150, 4);
-        assert!(device.applied.is_sorted_by(|a, b| a < b) && device.applied.contains(&(START + 140)), "step={step}");
+        for (index, error) in (0..).zip([0, step, 0]) {
+            device.clock_error = error;
+            device.deliver_quorums(START + 1 + 200 * index..=START + 200 * (index + 1), 4);
+        }
+        assert_eq!((device.applied, device.missed), (Vec::from_iter(START + 1..=START + 600), vec![]), "step={step}");
     }
 }
 
-/// The actuator's clock was ahead when it started, so the backward step is the correction.
 #[test]
-fn a_backward_step_is_believed_after_128_misses() {
+fn every_elapsed_period_is_signalled_once_across_a_jump_of_the_timeline() {
     let mut device = Device::start_at(START, 0);
-    let clock = create_clock(START, 0);
-    device.actuator = Actuator::new(&create_settings(), Clock { now: clock.now + HOUR, ..clock });
-    device.deliver_quorums(START + 1..=START + 140, 4);
-    assert!(
-        device.applied.contains(&(START + 140)) && !device.applied.contains(&(START + 128)),
-        "{:?}",
-        device.applied
-    );
-}
-
-/// The old clock leaves the first 2 hops of each period, in which only every other quorum arrives.
-#[test]
-fn a_backward_step_is_believed_after_128_misses_that_are_not_consecutive() {
-    let mut device = Device::start_at(START, 0);
-    let (clock, error) = (create_clock(START, 0), TIMING.period_ns - 2 * TIMING.delay_bound_ns);
-    device.actuator = Actuator::new(&create_settings(), Clock { now: clock.now + error, ..clock });
-    for period in START + 1..=START + 400 {
-        device.deliver_quorums(period..=period, 1 + 3 * (period % 2));
-    }
-    assert_eq!((device.missed.len(), device.applied.len()), (128, 400 - 128));
+    (START + 1..=START + 3).for_each(|period| device.deliver_votes(period, 4, &[]));
+    let (clock, jump) = (create_clock(START + 3, 5), 1000);
+    let request = ClockMessage { time: clock.now + TIMING.get_tick(jump), token: 1, ..ClockMessage::default() };
+    (0..2).for_each(|replica| device.timeline.store_report(replica, &request, clock));
+    (START + 4..=START + 5).for_each(|period| device.deliver_votes(period, 4, &[]));
+    assert_eq!(device.missed, [1, 2, jump + 3, jump + 4].map(|index| START + index));
 }

@@ -13,3 +13,4 @@ mod rejoin;
 mod short_votes;
 mod state_transfer;
 mod suspicion;
+mod timeline;

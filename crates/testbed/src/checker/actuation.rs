@@ -7,40 +7,24 @@ use quorumloop_controller::HeldSetpoints;
 use quorumloop_engine::Cluster;
 use quorumloop_wire::{Period, ReplicaSet, Time, decode_floats};
 
-/// Misses after which an actuator may follow a backward step of its clock.
-const DISTRUST_PERIODS: i64 = 128;
-
 pub struct Actuation {
     pub votes: VoteStore<()>,
     applied_period: Period,
     held: HeldSetpoints,
-    miss_count: i64,
-    /// The lowest and the highest offset from true time that the actuator may use for its periods.
-    offsets: (Time, Time),
 }
 
 impl Actuation {
     pub fn new(cluster: &Cluster) -> Self {
         let held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
-        Self { votes: VoteStore::default(), applied_period: 0, held, miss_count: 0, offsets: (0, 0) }
+        Self { votes: VoteStore::default(), applied_period: 0, held }
     }
 
-    /// A new process knows no other clock than its own.
-    pub fn note_new_process(&mut self, cluster: &Cluster, clock_offset: Time) {
-        (self.held, self.miss_count) = (HeldSetpoints::new(&cluster.program, cluster.ride_through), 0);
-        self.offsets = (clock_offset.min(0), clock_offset.max(0));
+    pub fn note_new_process(&mut self, cluster: &Cluster) {
+        self.held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
     }
 
     pub fn is_latched(&self) -> bool {
         self.held.is_latched()
-    }
-
-    #[inline]
-    fn note_clock_offset(&mut self, clock_offset: Time) {
-        if self.miss_count >= DISTRUST_PERIODS {
-            self.offsets.0 = self.offsets.0.min(clock_offset);
-        }
-        self.offsets.1 = self.offsets.1.max(clock_offset);
     }
 
     /// Returns the replicas among `voters` whose valid signature on `vote` the actuator had.
@@ -60,37 +44,20 @@ impl Actuation {
         support
     }
 
-    /// `latency` is the true time from the tick of `period`.
+    /// `latency` is the time from the tick of `period`, on the actuator's timeline.
     #[inline]
-    pub fn check_application(
-        &mut self,
-        period: Period,
-        setpoints: &[u8],
-        latency: Time,
-        clock_offset: Time,
-        context: &mut Context,
-    ) {
+    pub fn check_application(&mut self, period: Period, setpoints: &[u8], latency: Time, context: &mut Context) {
         if period <= self.applied_period {
             let distance = self.applied_period - period;
             let detail = format_args!("applied again or out of order, {distance} periods behind the last application");
             context.report_violation(Check::PeriodOrder, period, detail);
         }
-        self.note_clock_offset(clock_offset);
         let (period_ns, latency_us) = (context.cluster.settings.timing.period_ns, latency / 1000);
         let detail = format_args!("applied {latency_us} us from the tick, expected 0 to {} us", period_ns / 1000);
-        if latency.saturating_add(self.offsets.1) < 0 || latency.saturating_add(self.offsets.0) >= period_ns {
-            if self.offsets.0 == 0 && clock_offset < 0 {
-                // Lost blocks may hold the misses after which the actuator followed its clock.
-                context.report_absence(Check::Deadline, period, detail);
-            } else {
-                context.report_violation(Check::Deadline, period, detail);
-            }
+        if !(0..period_ns).contains(&latency) {
+            context.report_violation(Check::Deadline, period, detail);
         }
         self.applied_period = self.applied_period.max(period);
-        // While the clock is below an earlier offset, the misses need not be consecutive.
-        if clock_offset >= self.offsets.1 {
-            self.miss_count = 0;
-        }
         if !self.held.apply_setpoints(decode_floats(setpoints)) {
             // The record of the miss that came with the reset may be lost.
             context.report_absence(Check::SafeDefault, period, format_args!("applied while the actuator was latched"));
@@ -99,16 +66,7 @@ impl Actuation {
         }
     }
 
-    pub fn check_miss(
-        &mut self,
-        first_period: Period,
-        period_count: i64,
-        setpoints: &[u8],
-        clock_offset: Time,
-        context: &mut Context,
-    ) {
-        self.miss_count = self.miss_count.saturating_add(period_count);
-        self.note_clock_offset(clock_offset);
+    pub fn check_miss(&mut self, first_period: Period, period_count: i64, setpoints: &[u8], context: &mut Context) {
         self.held.note_misses(period_count);
         if self.held.is_latched()
             && context.scenario.is_latch_reset(first_period + period_count - 1 - context.periods.start)

@@ -1,5 +1,6 @@
 //! What the scenario's faults mean for one shard and one loop.
 
+use super::clocks::ClockAgreement;
 use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, SENSOR_ROLE};
 use crate::scenario::{Fault, FaultKind, Link, SENSOR_NODE, Scenario};
 use quorumloop_engine::{LoopSet, Role, Shard};
@@ -82,15 +83,6 @@ impl FaultCursor {
     fn get_faults<'a>(&'a self, scenario: &'a Scenario) -> impl Iterator<Item = &'a Fault> + Clone {
         self.active_indexes.iter().map(|&index| &scenario.faults[index])
     }
-
-    /// True if a step, or the sum of several, puts the clock of `node` at least `bound` from true time.
-    pub fn has_clock_offset(&self, scenario: &Scenario, node: NodeId, bound: Time) -> bool {
-        let offsets = self.get_faults(scenario).filter_map(|fault| match fault.kind {
-            FaultKind::ClockOffset(offset) if fault.node == Some(node) => Some(offset),
-            _ => None,
-        });
-        offsets.clone().chain([offsets.fold(0, Time::saturating_add)]).any(|offset| offset.saturating_abs() >= bound)
-    }
 }
 
 /// The state of one loop's replicas and links, as far as the scenario and the driver determine it.
@@ -129,13 +121,14 @@ impl Condition {
         shard: &Shard,
         loop_id: LoopId,
         faults: &FaultCursor,
+        clocks: &ClockAgreement,
         is_down: [bool; ROLE_COUNT],
     ) -> Self {
         let (mut condition, bound) = (Self::HEALTHY, scenario.timing.delay_bound_ns);
         for (replica, &node) in shard.replicas.iter().enumerate() {
             let own_faults =
                 faults.get_faults(scenario).filter(|fault| fault.node == Some(node) && fault.loops.contains(loop_id));
-            let has_clock_offset = faults.has_clock_offset(scenario, node, bound);
+            let has_clock_offset = clocks.is_deviating(replica);
             if has_clock_offset || own_faults.clone().any(|fault| is_lie(&fault.kind)) {
                 condition.liars = condition.liars.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);

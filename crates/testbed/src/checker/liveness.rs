@@ -1,6 +1,7 @@
 //! Checks one shard's periods in order: counts each miss under its cause, and reports those that have none.
 
 use super::attribution::Attributor;
+use super::clocks::ClockAgreement;
 use super::faults::{Condition, FaultCursor};
 use super::findings::Context;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
@@ -12,7 +13,6 @@ use crate::report::{Check, MissCause};
 use crate::scenario::Scenario;
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
-use std::ops::Range;
 
 /// A replica that is cut off raises the stall alarm too, while its peers serve the loop. So an alarm counts for
 /// the loop only after this many consecutive misses, which is half of the periods that the alarm is about.
@@ -29,13 +29,13 @@ pub struct Liveness {
     first_period: Period,
     loops: Vec<LoopState>,
     faults: FaultCursor,
+    clocks: ClockAgreement,
     is_down: [bool; ROLE_COUNT],
     evidence: EvidenceWindow,
     /// The last periods that each of these conditions affects.
+    clock_step_until: Period,
     actuator_clock_until: Period,
     sensor_down_until: Period,
-    /// Periods that a quorum of clocks which were ahead has used up. They are never decided or applied again.
-    consumed_periods: Range<Period>,
 }
 
 /// True if a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
@@ -59,16 +59,11 @@ impl Liveness {
             faults: FaultCursor::default(),
             is_down: [false; _],
             evidence: EvidenceWindow::default(),
+            clocks: ClockAgreement::default(),
+            clock_step_until: 0,
             actuator_clock_until: 0,
             sensor_down_until: 0,
-            consumed_periods: 0..0,
         }
-    }
-
-    /// Notes that `period` was decided or applied already in `true_period`.
-    pub fn note_early_period(&mut self, true_period: Period, period: Period) {
-        let Range { start, end } = self.consumed_periods;
-        self.consumed_periods = if start < end { start } else { true_period }..end.max(period + 1);
     }
 
     /// Adds the evidence of periods before time 0. Call it before the first period is checked.
@@ -82,13 +77,19 @@ impl Liveness {
     fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, is_down: [bool; ROLE_COUNT]) {
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
-        if self.faults.advance(scenario, tick..tick + timing.period_ns).is_some() || is_down != self.is_down {
+        let interval = tick..tick + timing.period_ns;
+        if self.faults.advance(scenario, interval.clone()).is_some() || is_down != self.is_down || self.clocks.has_step
+        {
+            self.clocks.update(scenario, shard, &self.faults, interval);
             self.is_down = is_down;
             for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
-                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, is_down);
+                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, &self.clocks, is_down);
             }
         }
-        if self.faults.has_clock_offset(scenario, shard.actuator, timing.delay_bound_ns) {
+        if self.clocks.has_common_step {
+            self.clock_step_until = period + RECOVERY_PERIODS_MAX;
+        }
+        if self.clocks.is_deviating(ACTUATOR_ROLE) {
             self.actuator_clock_until = period + RECOVERY_PERIODS_MAX;
         }
         if is_down[SENSOR_ROLE] {
@@ -115,9 +116,6 @@ impl Liveness {
             let select = |sets| select_loop(sets, index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
-            if self.consumed_periods.contains(&period) && !facts.applied.contains(index) {
-                condition.suspects = ReplicaSet::EMPTY;
-            }
             let loop_period = LoopPeriod {
                 period,
                 condition,
@@ -162,8 +160,7 @@ impl Liveness {
         let cause = latch.or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
-        let is_actuator_faulty = matches!(cause, Some(MissCause::ActuatorDown | MissCause::ActuatorClock));
-        if !facts.signalled.contains(index) && !is_actuator_faulty {
+        if !facts.signalled.contains(index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
@@ -201,9 +198,9 @@ impl Liveness {
         let tolerated_count = usize::from(shard.replicas.len() == REPLICA_COUNT);
         let causes = [
             self.is_down[ACTUATOR_ROLE].then_some(MissCause::ActuatorDown),
+            (period <= self.clock_step_until).then_some(MissCause::ClockStep),
             (period <= self.actuator_clock_until).then_some(MissCause::ActuatorClock),
-            (condition.faulty.len() > tolerated_count || self.consumed_periods.contains(&period))
-                .then_some(MissCause::FaultLimit),
+            (condition.faulty.len() > tolerated_count).then_some(MissCause::FaultLimit),
             is_past_limit.then_some(MissCause::LinkFault),
             (recovery.is_recovering() && recovery.suspects.is_empty()).then_some(MissCause::Recovery),
             timing_evidence.find_cause(recovery.get_suspects(condition)),

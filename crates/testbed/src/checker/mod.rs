@@ -5,6 +5,7 @@
 
 mod actuation;
 mod attribution;
+mod clocks;
 mod coverage;
 mod digest_cache;
 mod epoch_log;

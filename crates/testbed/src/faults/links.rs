@@ -79,7 +79,13 @@ impl<'a> Route<'a> {
         caused_at: Time,
     ) -> Self {
         let node = &injector.node;
-        let header = Header { sender: node.get_id(), shard, fingerprint: node.cluster.fingerprint, caused_at };
+        let header = Header {
+            sender: node.get_id(),
+            shard,
+            fingerprint: node.cluster.fingerprint,
+            caused_at,
+            is_shifted: false,
+        };
         Self { injector, active, peer, header }
     }
 
@@ -177,6 +183,8 @@ fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> boo
         Kind::Frames | Kind::Feedback | Kind::Simulated => decode_samples(payload)
             .filter(|sample| is_selected(sample.loop_id))
             .for_each(|sample| sample.encode(&mut bytes)),
+        // It concerns the whole shard, so only a fault of all loops affects it.
+        Kind::Clock => bytes.extend_from_slice(payload),
         Kind::Outputs | Kind::EarlyOutputs | Kind::Checkpoints => {
             let mut tree = MerkleTree::default();
             let Ok(batch) = SignedBatch::parse(payload).and_then(|batch| batch.compute_root(&mut tree).map(|_| batch))

@@ -115,12 +115,12 @@ impl Transport {
         if active.0.is_empty() || kind == Kind::Feedback {
             return host.send_datagrams(shard, peer, datagrams);
         }
-        let route = Route::new(injector, active, shard, peer, header.caused_at);
+        let route = Route { injector, active, peer, header };
         let is_rewritten = active.has_kind_anywhere(|fault| match fault {
             FaultKind::DivergentSensor => kind == Kind::Frames,
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
             FaultKind::FalseOutput => kind.has_votes(),
-            FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Replay => true,
+            FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Replay => kind != Kind::Clock,
             _ => false,
         });
         if !is_rewritten {
@@ -146,7 +146,8 @@ impl Transport {
         let node = &route.injector.node;
         buffer.clear();
         let shard = &node.cluster.shards[usize::from(route.header.shard)];
-        let period = node.cluster.settings.timing.get_period(host.read_clock().now);
+        let shift = node.timelines[usize::from(shard.id)].get_shift();
+        let period = node.cluster.settings.timing.get_period(host.read_clock().now + shift);
         let outgoing =
             Outgoing { node, active: route.active, random, buffer, shard, peer: route.peer, period, scratch };
         (outgoing, Parts { block, equivocator, forger, flooder })

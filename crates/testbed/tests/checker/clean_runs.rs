@@ -37,7 +37,7 @@ fn no_fault_of_a_sensor_or_an_actuator_node_gives_a_violation() {
     for (node, kind) in ["sensors", "actuators"].into_iter().flat_map(|node| kinds.map(|kind| (node, kind))) {
         let fault = format!("at_ms = 20.3, duration_ms = 40, node = '{node}', kind = {kind}");
         let report = Trace::simulate(400, &[&fault]).expect_clean();
-        assert_eq!(report.stale_input_count > 0, node == "sensors", "{fault}\n{report}");
+        assert_eq!(report.stale_input_count > 0, node == "sensors" && !kind.contains("clock"), "{fault}\n{report}");
         assert_eq!(report.healthy_stale_input_count, 0);
     }
 }

@@ -42,14 +42,12 @@ fn a_paused_actuator_applies_none_of_the_votes_that_waited() {
 }
 
 #[test]
-fn a_step_of_the_sensors_clock_makes_inputs_stale_but_costs_no_deadline() {
+fn a_step_of_the_sensors_clock_costs_no_deadline_and_almost_no_input() {
     for offset_us in OFFSETS_US {
         let fault = format_clock_step("sensors", offset_us, "at_ms = 10.3, duration_ms = 40");
         let run = Run::simulate("duration_ms = 100", &[fault]).expect_no_miss();
         assert!(run.get_clock_offsets(SENSOR_NODE).any(|offset| offset == 1000 * offset_us));
-        // A frame that is early by less than a period waits for its tick.
-        let expected = if offset_us == 700 { 0..=0 } else { 17..=25 };
-        assert!(expected.contains(&run.report.stale_input_count), "{run}");
+        assert!(run.report.stale_input_count <= 1, "{run}");
     }
 }
 
@@ -60,12 +58,7 @@ fn a_step_of_the_actuators_clock_never_repeats_a_period_or_extends_a_deadline() 
         let run = Run::simulate("duration_ms = 200", &[fault]);
         assert!(run.get_clock_offsets(ACTUATOR_NODE).any(|offset| offset == 1000 * offset_us));
         assert!(run.report.latency_us.max < 2000);
-        match offset_us {
-            ..=700 => run.expect_no_miss(),
-            // After the correction of a step of 50 periods, the clock has to reach its highest reading again.
-            100_000 => run.expect_misses(MissCause::ActuatorClock, 5..27 + 50),
-            _ => run.expect_misses(MissCause::ActuatorClock, 5..29),
-        };
+        run.expect_no_miss();
     }
 }
 
@@ -76,8 +69,8 @@ fn an_actuator_that_starts_ahead_by_most_of_a_period_recovers_after_the_correcti
         format_clock_step("actuators", 1765, "duration_ms = 40"),
         "kind = 'restart', node = 'actuators', at_ms = 10".into(),
     ];
-    let run = Run::simulate("duration_ms = 1600", &faults).expect_misses(MissCause::ActuatorClock, 0..700);
-    assert!(run.report.consecutive_miss_max < 100 && (128..=148).contains(&run.report.missed_count), "{run}");
+    let run = Run::simulate("duration_ms = 1600", &faults).expect_misses(MissCause::ActuatorDown, 5..60);
+    assert!(run.report.missed_count <= 30, "{run}");
 }
 
 #[test]
@@ -85,7 +78,7 @@ fn all_nodes_recover_from_a_common_clock_step() {
     for offset_us in [-100_000, 100_000] {
         let format_step = |node| format_clock_step(&get_node_name(node), offset_us, "at_ms = 10, duration_ms = 600");
         let run = Run::simulate("duration_ms = 1240", &Vec::from_iter((0..6).map(format_step)));
-        let recovered_period = 305 + offset_us.max(0) / 2000 + RECOVERY_PERIODS_MAX;
+        let recovered_period = 305 + RECOVERY_PERIODS_MAX;
         let applied_periods =
             run.get_records(ACTUATOR_NODE).filter(|(_, record)| matches!(record, Record::Applied { .. }));
         assert_eq!(

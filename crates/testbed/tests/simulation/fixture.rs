@@ -107,10 +107,11 @@ impl Run {
         records.filter(|(period, _)| *period >= 0)
     }
 
-    /// The shared clock of `node` minus true time, in each of its blocks.
+    /// The wall clock of `node` minus true time, in each of its blocks.
     pub fn get_clock_offsets(&self, node: NodeId) -> impl Iterator<Item = Time> {
         let blocks = self.blocks.iter().filter(move |block| block.0 == node);
-        blocks.map(|block| Block::parse(&block.1).unwrap().clock.get_offset() - self.monotonic_offset)
+        let blocks = blocks.map(|block| Block::parse(&block.1).unwrap());
+        blocks.map(|block| block.clock.get_offset() - block.shift - self.monotonic_offset)
     }
 
     pub fn get_decisions(&self, replica: usize) -> impl Iterator<Item = (Period, Decision<'_>)> {

@@ -2,8 +2,8 @@
 
 use crate::proposal::Proposal;
 use quorumloop_wire::{
-    Body, Certificate, Checkpoint, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader, ReplicaSet, Sample,
-    Value,
+    Body, Certificate, Checkpoint, ClockMessage, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader,
+    ReplicaSet, Sample, Value,
 };
 use std::fmt;
 use std::rc::Rc;
@@ -118,6 +118,7 @@ impl fmt::Debug for Packet {
             Kind::Frames | Kind::Feedback | Kind::Simulated => return self.decode_sample().fmt(formatter),
             Kind::Checkpoints => return self.decode_checkpoint().fmt(formatter),
             Kind::Outputs | Kind::EarlyOutputs => return self.decode_vote().fmt(formatter),
+            Kind::Clock => return ClockMessage::parse(&self.bytes).fmt(formatter),
             Kind::Messages => {}
         }
         let Message { voters, epoch, slot, body, .. } = self.decode_message();

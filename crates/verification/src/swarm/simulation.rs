@@ -15,7 +15,7 @@ use crate::Violation;
 use crate::proposal::{ABSENT, get_readings};
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, Clock, RestartCause};
+use quorumloop_protocol::{Action, Actuator, Clock, RestartCause, TimelineOwner};
 use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -53,6 +53,7 @@ pub struct Simulation<'a> {
     processes: [Option<Process<'a>>; REPLICA_COUNT],
     /// The replicas that have had a reason to stop voting.
     disrupted: ReplicaSet,
+    timeline: TimelineOwner,
     actuator: Actuator,
     actuator_due_at: Time,
     sensors: Sensors<'a>,
@@ -86,6 +87,7 @@ impl<'a> Simulation<'a> {
             clock_errors: [0; _],
             processes,
             disrupted: ReplicaSet::EMPTY,
+            timeline: TimelineOwner::new(&schedule.settings, create_clock(now, schedule.clock_offsets[ACTUATOR])),
             actuator: Actuator::new(&schedule.settings, create_clock(now, schedule.clock_offsets[ACTUATOR])),
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork()),
@@ -152,7 +154,8 @@ impl<'a> Simulation<'a> {
             Event::Fault(fault) => self.inject_fault(fault),
             Event::Arrival(ACTUATOR, vote) => {
                 self.safety.record_vote(&vote);
-                _ = self.actuator.store_vote(vote.sender, &vote.decode_vote(), self.get_clock(ACTUATOR));
+                let clock = self.timeline.convert_clock(self.get_clock(ACTUATOR));
+                _ = self.actuator.store_vote(vote.sender, &vote.decode_vote(), clock);
                 self.actuator_due_at = self.now;
             }
             Event::Arrival(replica, packet) => {
@@ -210,7 +213,10 @@ impl<'a> Simulation<'a> {
                 (outbox.fails_steps, outbox.corrupts_steps) = (is_failure, !is_failure);
                 self.disrupted = self.disrupted.add_replica(replica);
             }
-            Fault::RestartActuator => self.actuator = Actuator::new(&self.schedule.settings, self.get_clock(ACTUATOR)),
+            Fault::RestartActuator => {
+                let (settings, clock) = (&self.schedule.settings, self.get_clock(ACTUATOR));
+                (self.timeline, self.actuator) = (TimelineOwner::new(settings, clock), Actuator::new(settings, clock));
+            }
             Fault::RepairByzantine => {
                 let (replica, random) = (self.schedule.roles[0], self.random.fork());
                 let process =
@@ -383,7 +389,8 @@ impl<'a> Simulation<'a> {
         if self.now < self.actuator_due_at {
             return Ok(());
         }
-        let (clock, true_time) = (self.get_clock(ACTUATOR), self.now + self.schedule.clock_offsets[ACTUATOR]);
+        let clock = self.timeline.convert_clock(self.get_clock(ACTUATOR));
+        let true_time = self.now + self.schedule.clock_offsets[ACTUATOR];
         while let Some(action) = self.actuator.poll_action(clock) {
             trace!(self, "actuator {action:?}");
             match action {

@@ -96,15 +96,21 @@ impl ReplicaShard {
         for (link_index, link) in
             lane.links.iter().enumerate().filter(|(_, link)| !matches!(link.role, Role::Replica(_)))
         {
+            let is_shifted = inbox.shifted_links >> link_index & 1 == 1;
             for datagram in get_unsigned_datagrams(inbox, link_index) {
                 let frame_count = read_payload(lane, link, datagram.payload, |reader| {
-                    let frame = Sample::decode(reader)?;
+                    let mut frame = Sample::decode(reader)?;
                     if datagram.kind != Kind::Frames || lane.shard.sources.get(frame.source) != Some(&link.peer) {
                         return Err(DropReason::Malformed);
                     }
+                    let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
+                    frame.period += shift;
                     // Most of a backlog is too old, and not worth hashing.
                     if frame.period < first_period {
                         return Err(DropReason::OutOfRange);
+                    }
+                    if shift != 0 {
+                        effects.record_shifted_frame(self.replica_index, frame);
                     }
                     frames.push(frame);
                     if frames.is_full() {
@@ -210,11 +216,11 @@ impl ReplicaShard {
     }
 }
 
-/// The [`Verifier`] has handled the link's signed datagrams.
+/// The [`Verifier`] has handled the link's signed datagrams, and the timeline its clock messages.
 fn get_unsigned_datagrams(inbox: &Inbox, link_index: usize) -> impl Iterator<Item = Datagram<'_>> {
-    inbox
-        .get_datagrams()
-        .filter(move |datagram| datagram.link_index == link_index && datagram.kind != Kind::Checkpoints)
+    inbox.get_datagrams().filter(move |datagram| {
+        datagram.link_index == link_index && !matches!(datagram.kind, Kind::Checkpoints | Kind::Clock)
+    })
 }
 
 /// Calls `read_next` until `payload` is used up or malformed, and counts the drops. Returns the number of calls.

@@ -2,6 +2,7 @@
 
 mod input;
 mod tasks;
+mod timeline;
 
 use super::admission::Admission;
 use super::backlog::Backlog;
@@ -16,7 +17,7 @@ use crate::commands::CommandOffers;
 use crate::lane::{Lane, get_datagram_rate};
 use crate::vote_verifier::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::{Host, Node, Role, Shard};
-use quorumloop_protocol::{Clock, Priority, Replica, Timing};
+use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, Priority, Replica, TimelineFollower, Timing};
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -38,8 +39,13 @@ struct Pending {
 
 pub struct ReplicaShard {
     pub replicas: Vec<Replica>,
+    replica_index: usize,
     first_loop_id: LoopId,
     timing: Timing,
+    timeline: TimelineFollower,
+    /// Of the last visit.
+    clock_offset: Time,
+    fence_guard: FenceGuard,
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_step_loops: LoopSet,
@@ -80,8 +86,12 @@ impl ReplicaShard {
         let reply_rate = get_datagram_rate(node, shard) / 3;
         Self {
             replicas,
+            replica_index: index,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
+            timeline: TimelineFollower::new(settings.timing, FollowerKind::Replica),
+            clock_offset: clock.get_offset(),
+            fence_guard: FenceGuard::new(settings, clock),
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_step_loops: LoopSet::EMPTY,
@@ -199,7 +209,7 @@ impl ReplicaShard {
     /// Tells the other workers when this lane has which work, and which of its links to read.
     pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
         let has_urgent_work = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Observed);
-        let flush_at = self.get_flush_time().min(self.get_early_flush_time());
+        let flush_at = self.get_flush_time().min(self.get_early_flush_time()).min(self.timeline.get_request_time());
         lane.wake_at.store(if has_urgent_work { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         let pending = &self.pending;

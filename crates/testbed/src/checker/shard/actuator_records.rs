@@ -42,7 +42,7 @@ impl ShardChecker {
         if self.verifier.is_queue_full() {
             self.verify_queued_votes(statistics);
         }
-        let current_period = self.timing.get_period(visit.clock.now.max(visit.time));
+        let current_period = self.timing.get_period(visit.clock.now);
         for statement in batch.get_votes() {
             let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
             let state = &mut self.loops[index];
@@ -51,7 +51,9 @@ impl ShardChecker {
                 // A correct replica can vote early for a value that is never decided.
                 continue;
             }
-            if let Some(facts) = self.timeline.find_facts(vote.period).filter(|_| vote.period >= current_period) {
+            if let Some(facts) =
+                self.timeline.find_facts(vote.period - visit.period_shift).filter(|_| vote.period >= current_period)
+            {
                 facts.votes[replica].add_member(index);
             }
             if self.nodes[replica].is_always_correct {
@@ -84,21 +86,19 @@ impl ShardChecker {
     ) -> Result<()> {
         let (index, period, vote) = (self.get_loop_index(statement.loop_id)?, statement.period, Vote::new(statement));
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
-        // Without an injected step, the reading on which the actuator acted is the more exact one.
-        let latency = (visit.clock.now - visit.clock_offset + delay).saturating_sub(self.timing.get_tick(period));
+        let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
         let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
-        state.actuation.check_application(period, statement.setpoints, latency, visit.clock_offset, context);
+        state.actuation.check_application(period, statement.setpoints, latency, context);
         if let Some(feedback) = &mut state.feedback {
             feedback.note_report(&self.feedback_layout, period, statement.setpoints, context);
         }
         let has_correct_voter = signers.is_empty() || signers.iter().any(|signer| self.nodes[signer].is_always_correct);
         state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
-        if let Some(facts) = self.timeline.find_facts(period) {
+        if let Some(facts) = self.timeline.find_facts(period - visit.period_shift) {
             facts.applied.add_member(index);
             statistics.progress.applied_count += 1;
             statistics.early_applied_count += u64::from(early_slot.is_some());
         }
-        self.note_used_period(visit, period);
         Ok(())
     }
 
@@ -113,11 +113,12 @@ impl ShardChecker {
         let (index, Range { start, end }) = (self.get_loop_index(loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
         let is_latched = self.loops[index].actuation.is_latched();
-        self.loops[index].actuation.check_miss(start, end - start, setpoints, visit.clock_offset, context);
+        self.loops[index].actuation.check_miss(start, end - start, setpoints, context);
         if let Some(feedback) = &mut self.loops[index].feedback {
             feedback.note_report(&self.feedback_layout, end - 1, setpoints, context);
         }
-        self.timeline.update_periods(start..=end - 1, |facts| {
+        let (true_start, true_end) = (start - visit.period_shift, end - visit.period_shift);
+        self.timeline.update_periods(true_start..=true_end - 1, |facts| {
             statistics.progress.missed_count +=
                 u64::from(!facts.signalled.contains(index) && !facts.applied.contains(index));
             facts.signalled.add_member(index);
@@ -128,8 +129,8 @@ impl ShardChecker {
         // The node stalled for a whole period before this visit, or within the visit until after a deadline. A latched
         // actuator signals the miss as soon as it refuses the setpoints.
         let is_stalled = end - start > 1 || (!is_latched && visit.clock.now < self.timing.get_hop_time(end, -1));
-        if is_stalled && visit.clock_offset == 0 {
-            self.mark_delay(Delay::NodeStall, [ACTUATOR_ROLE; 2], start..=end);
+        if is_stalled {
+            self.mark_delay(Delay::NodeStall, [ACTUATOR_ROLE; 2], true_start..=true_end);
         }
         Ok(())
     }

@@ -41,12 +41,12 @@ struct LoopState {
 struct Visit {
     role: RoleIndex,
     clock: Clock,
-    /// True time, its period, and the period of the node's previous block.
-    time: Time,
+    /// The period of true time, and that of the node's previous block.
     period: Period,
     previous_period: Period,
-    /// The error that the scenario has put on `clock.now`.
+    /// How far the scenario's clock steps have put `clock.now` from true time, and that in the nearest whole periods.
     clock_offset: Time,
+    period_shift: Period,
 }
 
 /// The parts of a [`ShardChecker`] from which a [`Context`] is built.
@@ -54,13 +54,16 @@ struct Reporter {
     setup: Setup,
     /// Empty until the start.
     periods: Range<Period>,
+    /// Of the actuator's last block.
+    period_shift: Period,
     findings: Findings,
 }
 
 impl Reporter {
     #[inline]
     fn open_context<'a>(&'a mut self, loop_id: LoopId, statistics: &'a mut Statistics) -> Context<'a> {
-        let (cluster, periods) = (&*self.setup.cluster, self.periods.clone());
+        let cluster = &*self.setup.cluster;
+        let periods = self.periods.start + self.period_shift..self.periods.end + self.period_shift;
         Context { cluster, scenario: &self.setup.scenario, loop_id, periods, findings: &mut self.findings, statistics }
     }
 }
@@ -101,7 +104,7 @@ impl ShardChecker {
         Ok(Self {
             shard: shard.clone(),
             timing: scenario.timing,
-            reporter: Reporter { setup: setup.clone(), periods: 0..0, findings },
+            reporter: Reporter { setup: setup.clone(), periods: 0..0, period_shift: 0, findings },
             verifier: SignatureVerifier::new(setup, shard)?,
             feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
             loops: loops.collect(),
@@ -149,7 +152,7 @@ impl ShardChecker {
         let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
-        let visit = self.start_visit(role, block.clock, time);
+        let visit = self.start_visit(role, block.clock, time, statistics);
         let mut frames = FrameBatch::new();
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.
@@ -217,7 +220,7 @@ impl ShardChecker {
             if period == self.reporter.periods.start {
                 liveness.note_earlier_evidence(std::mem::take(&mut self.earlier_evidence));
             }
-            let Reporter { setup, periods, findings } = &mut self.reporter;
+            let Reporter { setup, periods, findings, .. } = &mut self.reporter;
             let (cluster, periods) = (&*setup.cluster, periods.clone());
             let context =
                 &mut Context { cluster, scenario: &setup.scenario, loop_id: 0, periods, findings, statistics };

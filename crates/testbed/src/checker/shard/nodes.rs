@@ -6,9 +6,11 @@ use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
 use crate::manifest::Driver;
+use crate::report::Check;
 use crate::scenario::{Fault, FaultKind, Scenario};
 use quorumloop_engine::{Clock, DropReason, LoopSet, Shard};
 use quorumloop_files::entry::ProcessChange;
+use quorumloop_protocol::get_lag_tolerance;
 use quorumloop_wire::{NodeId, Period, Time};
 use std::ops::RangeInclusive;
 
@@ -23,7 +25,11 @@ pub struct NodeState {
     created_at: Option<Time>,
     /// The scenario's faults at the time of the last block.
     faults: FaultCursor,
-    has_clock_fault: bool,
+    /// The scenario steps a clock. A step of other nodes' clocks can move this node's timeline too.
+    has_clock_faults: bool,
+    /// Of the last block, and the true period in which it last changed.
+    pub clock_offset: Time,
+    stepped_period: Period,
     /// Neither the scenario nor the machine has stepped the clock.
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
@@ -45,7 +51,8 @@ impl NodeState {
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
-        Self { has_clock_fault, has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
+        let has_clock_faults = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+        Self { has_clock_faults, has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
     }
 }
 
@@ -117,18 +124,28 @@ impl ShardChecker {
     }
 
     #[inline]
-    pub(super) fn start_visit(&mut self, role: RoleIndex, clock: Clock, time: Time) -> Visit {
+    pub(super) fn start_visit(
+        &mut self,
+        role: RoleIndex,
+        clock: Clock,
+        time: Time,
+        statistics: &mut Statistics,
+    ) -> Visit {
         let state = &mut self.nodes[role];
         let previous_time = std::mem::replace(&mut state.last_block_at, time);
         let (period, previous_period) = (self.timing.get_period(time), self.timing.get_period(previous_time));
-        let clock_offset = if state.has_clock_fault { clock.now - time } else { 0 };
+        let clock_offset = if state.has_clock_faults { clock.now - time } else { 0 };
         if (clock.now - clock_offset - time).abs() > self.timing.delay_bound_ns {
             // The machine's own clock was stepped, so periods no longer match true time.
             state.has_true_clock = false;
             self.reporter.findings.note_gap();
         }
-        let visit = Visit { role, clock, time, period, previous_period, clock_offset };
+        let period_shift = if clock_offset == 0 { 0 } else { self.timing.round_to_periods(clock_offset) };
+        let visit = Visit { role, clock, period, previous_period, clock_offset, period_shift };
         let created_at = state.created_at.take_if(|created_at| *created_at <= time);
+        if clock_offset != state.clock_offset {
+            self.note_timeline_move(&visit, created_at.is_some(), statistics);
+        }
         if let Some(created_at) = created_at {
             self.start_process(&visit, self.timing.get_period(created_at));
         }
@@ -145,12 +162,31 @@ impl ShardChecker {
     }
 
     #[cold]
+    fn note_timeline_move(&mut self, visit: &Visit, is_new_process: bool, statistics: &mut Statistics) {
+        let state = &mut self.nodes[visit.role];
+        let regression = std::mem::replace(&mut state.clock_offset, visit.clock_offset) - visit.clock_offset;
+        state.stepped_period = visit.period;
+        if visit.role != ACTUATOR_ROLE {
+            return;
+        }
+        let previous_shift = std::mem::replace(&mut self.reporter.period_shift, visit.period_shift);
+        if regression > get_lag_tolerance(self.timing) && !is_new_process {
+            let detail = format_args!("the actuator extended its deadlines by {} us", regression / 1000);
+            let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
+            context.report_violation(Check::Deadline, visit.period, detail);
+        } else if visit.period_shift < previous_shift {
+            // Rounding assigns the actuator's periods to later true ones from now on, and none to one of these.
+            self.timeline.update_periods(visit.period - 1..=visit.period + 1, |facts| facts.signalled = LoopSet::ALL);
+        }
+    }
+
+    #[cold]
     fn start_process(&mut self, visit: &Visit, created_period: Period) {
         let cluster = &self.reporter.setup.cluster;
         for state in &mut self.loops {
             match visit.role {
                 SENSOR_ROLE => {}
-                ACTUATOR_ROLE => state.actuation.note_new_process(cluster, visit.clock_offset),
+                ACTUATOR_ROLE => state.actuation.note_new_process(cluster),
                 replica => {
                     state.replicas[replica].note_restart(created_period);
                     state.history.positions[replica] = Default::default();
@@ -185,9 +221,6 @@ impl ShardChecker {
                 (FaultKind::Replay | FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }, Some(peer)) => {
                     state.has_false_times[peer] = true
                 }
-                (FaultKind::ClockOffset(offset), Some(peer)) if offset.abs() >= self.timing.period_ns => {
-                    state.has_false_times[peer] = true
-                }
                 (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
                     state.has_false_times[SENSOR_ROLE] |= link.senders.contains(&shard.sources[0])
                         && link.senders.iter().all(|sender| shard.sources.contains(sender))
@@ -201,21 +234,18 @@ impl ShardChecker {
         }
     }
 
-    /// The node has signed or applied `period`. If its clock is ahead, that period is lost to the loop later.
-    #[inline]
-    pub(super) fn note_used_period(&mut self, visit: &Visit, period: Period) {
-        if let Some(liveness) = self.liveness.as_mut().filter(|_| period > visit.period + 1) {
-            liveness.note_early_period(visit.period, period);
-        }
-    }
-
     pub(super) fn note_late_hop(&mut self, visit: &Visit, peer: NodeId, caused_at: Time) {
-        let state = &mut self.nodes[visit.role];
         let Some(peer) = find_role(&self.shard, peer) else { return };
-        if state.has_false_times[peer] || state.has_false_times[visit.role] {
+        let NodeState { clock_offset: peer_offset, stepped_period: peer_stepped_period, .. } = self.nodes[peer];
+        let state = &mut self.nodes[visit.role];
+        let is_timeline_shared = (peer_offset - visit.clock_offset).abs() < self.timing.period_ns;
+        if state.has_false_times[peer] || state.has_false_times[visit.role] || !is_timeline_shared {
             return;
         }
-        let (first_period, last_period) = (self.timing.get_period(caused_at - visit.clock_offset), visit.period);
+        // A datagram from before a jump of the timeline seems late by that jump.
+        let caused_period = self.timing.get_period(caused_at - visit.clock_offset);
+        let (first_period, last_period) =
+            (caused_period.max(state.stepped_period).max(peer_stepped_period), visit.period);
         // A link that is always late repeats most of its last interval.
         let first_new_period = match state.late_periods[peer].replace(first_period..=last_period) {
             Some(covered) if covered.contains(&first_period) => covered.end() + 1,

@@ -1,10 +1,10 @@
 //! The records of a replica node.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::Statistics;
 use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
+use crate::checker::{ACTUATOR_ROLE, Statistics};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, LoopSet, Record, RestartCause};
@@ -22,7 +22,7 @@ impl ShardChecker {
             Record::Decision(ref decision) => self.check_decision(visit, decision, statistics)?,
             // A scenario lists its commands, which is better evidence than a replica's word.
             Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
-            Record::Command(sample) => {
+            Record::Command(sample) | Record::Frame { sample, .. } => {
                 self.store_frame(&sample, &Digest::compute_for_frame(sample.period, sample.source, sample.values))?
             }
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
@@ -62,18 +62,16 @@ impl ShardChecker {
             if decision.is_output {
                 let lead =
                     if context.cluster.settings.early_votes { get_early_lead(decision, visit.clock.now) } else { 0 };
-                slot.note_output(replica, visit.time - lead - self.timing.get_tick(decision.period));
+                slot.note_output(replica, visit.clock.now - lead - self.timing.get_tick(decision.period));
             }
             if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) {
                 context.statistics.recovery_ballot_count += u64::from(is_counted);
             }
         }
         state.history.match_application(decision.position, decision.period, context);
-        if is_counted && visit.clock_offset.abs() < self.timing.delay_bound_ns {
+        let actuator_offset = self.nodes[ACTUATOR_ROLE].clock_offset;
+        if is_counted && (visit.clock_offset - actuator_offset).abs() < self.timing.delay_bound_ns {
             self.measure_decision(visit, index, decision, statistics);
-        }
-        if decision.is_output {
-            self.note_used_period(visit, decision.period);
         }
         Ok(())
     }
@@ -119,11 +117,11 @@ impl ShardChecker {
         }
         let late_stage =
             get_durations().max_by_key(|&(_, duration)| duration).map(|(stage, _)| (stage, visit.role as u8));
-        if let Some(facts) = self.timeline.find_facts(period) {
+        if let Some(facts) = self.timeline.find_facts(period - visit.period_shift) {
             facts.late_stages[index] = facts.late_stages[index].into_iter().chain(late_stage).min();
         }
         if is_slow_step(self.timing, decision, executed_at) {
-            self.mark_delay(Delay::SlowStep, [visit.role; 2], period..=visit.period);
+            self.mark_delay(Delay::SlowStep, [visit.role; 2], period - visit.period_shift..=visit.period);
         }
     }
 

@@ -1,0 +1,63 @@
+//! Keeps the loops of a shard on its timeline, and from voting before a new process knows that timeline.
+
+use super::ReplicaShard;
+use crate::Role;
+use crate::lane::Lane;
+use crate::link::Inbox;
+use crate::replica::effects::VisitEffects;
+use crate::timeline::follow_timeline;
+use quorumloop_protocol::{Clock, Replica};
+use quorumloop_wire::{ClockMessage, Period};
+
+impl ReplicaShard {
+    /// Returns the shard's clock for the reading `wall`.
+    #[inline]
+    pub fn update_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, wall: Clock) -> Clock {
+        let clock = follow_timeline(&mut self.timeline, lane, inbox, wall);
+        // Every timer is a time on the shard's clock.
+        if std::mem::replace(&mut self.clock_offset, clock.get_offset()) != clock.get_offset() {
+            self.wake_times.fill(clock.monotonic);
+            self.wake_at = clock.monotonic;
+        }
+        clock
+    }
+
+    /// Call before a visit stores its input.
+    #[inline]
+    pub fn guard_fences(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
+        if self.fence_guard.is_active() {
+            self.update_fence_guard(lane, inbox, clock, effects);
+        }
+    }
+
+    #[cold]
+    fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
+        for (index, link) in lane.links.iter().enumerate() {
+            if let (Role::Replica(peer), 1) = (link.role, inbox.unshifted_links >> index & 1) {
+                self.fence_guard.note_unshifted_peer(peer);
+            }
+        }
+        if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replicas) {
+            for replica in &mut self.replicas {
+                replica.set_clock(clock, effects);
+                replica.renew_fence();
+            }
+        }
+    }
+
+    #[inline]
+    pub fn take_clock_request(&mut self, clock: Clock) -> Option<ClockMessage> {
+        self.timeline.take_request(clock, || self.replicas.iter().map(Replica::get_log_period).max().unwrap_or(0))
+    }
+
+    /// Returns the periods to add to a frame of `period` from a sensor node that has not shifted its own, because it
+    /// does not follow the timeline. If the frame is ahead of the wall clock, the shift is only this node's error.
+    #[inline]
+    pub(super) fn get_frame_shift(&self, period: Period, clock: Clock) -> Period {
+        let (timing, shift) = (self.timing, self.timeline.get_shift());
+        if shift == 0 || period > timing.get_period(clock.now - shift + timing.period_ns / 2) {
+            return 0;
+        }
+        shift / timing.period_ns
+    }
+}
