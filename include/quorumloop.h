@@ -83,8 +83,8 @@ typedef struct {
     uint32_t abi_version; /* QUORUMLOOP_ABI_VERSION */
     uint32_t version;
     const char *name;
-    /* Replicas refuse each other if this differs. With 0, a hash of the library file is used instead; set it only if
-     * replicas run different builds of the same controller. */
+    /* Replicas refuse each other if this or a trial run differs. With 0, a hash of the library file is used
+     * instead; set it only if replicas run different builds of the same controller. */
     uint64_t parameter_hash;
 
     const quorumloop_channel *channels;
@@ -125,6 +125,25 @@ __attribute__((visibility("default"))) bool quorumloop_is_channel_used(uint32_t 
 
 /* Returns true for command values, such as a trip, that never expire: only a later command ends them. */
 __attribute__((visibility("default"))) bool quorumloop_is_latching_command(const float *values);
+
+#define QUORUMLOOP_VERSION_UNKNOWN UINT32_MAX
+
+/* A loop's state as another build or version of the controller stored it, or as it was stored under another period. */
+typedef struct {
+    uint32_t loop_id;
+    /* QUORUMLOOP_VERSION_UNKNOWN in files of quorumloop 0.1.0. */
+    uint32_t version;
+    int64_t stored_period_ns;
+    int64_t period_ns;
+    /* Of any alignment. */
+    const void *bytes;
+    size_t size;
+} quorumloop_stored_state;
+
+/* Converts `stored` into `state`, which starts as the initial state, and returns true. Otherwise a replica that has
+ * such a state refuses to start until the operator has decided what to keep. */
+__attribute__((visibility("default"))) bool quorumloop_convert_state(void *state,
+                                                                     const quorumloop_stored_state *stored);
 
 #ifdef __cplusplus
 }

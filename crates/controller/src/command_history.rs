@@ -135,13 +135,11 @@ pub(crate) fn find_values_in_force(state: &[u8], fields: &[CommandField], period
 }
 
 /// Copies the command part of a version 1 state, which is one record, into the zeroed `state`.
-#[allow(dead_code)]
 pub(crate) fn import_version_1_state(stored: &[u8], state: &mut [u8]) {
     state[..stored.len()].copy_from_slice(stored);
 }
 
 /// Replaces every period number in `state`.
-#[allow(dead_code)]
 pub(crate) fn convert_periods(state: &mut [u8], convert: impl Fn(i64) -> i64) {
     let records = state.chunks_mut((state.len() / COMMAND_HISTORY_LENGTH).max(1));
     let headers = records.filter_map(|record| RecordHeader::mut_from_prefix(record).ok());
@@ -153,7 +151,6 @@ pub(crate) fn convert_periods(state: &mut [u8], convert: impl Fn(i64) -> i64) {
 }
 
 /// Checks every command in `state` against the declared `fields`.
-#[allow(dead_code)]
 pub(crate) fn validate_state(state: &[u8], fields: &[CommandField]) -> Result<(), CommandError> {
     CommandHistory::decode(state, fields).0.iter().try_for_each(|accepted| accepted.command.validate(fields))
 }

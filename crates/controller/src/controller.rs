@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::trial::DEFAULT_TRIAL_STEP_COUNT;
 use crate::{Description, Input, StoredState, UNLIMITED_RANGE};
 
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
@@ -15,6 +16,10 @@ pub trait Controller: Send + Sync + 'static {
     /// Everything that one loop carries from step to step. Replicas compare it byte by byte, so it must not hold NaN,
     /// whose bits differ between processors.
     type State: FromBytes + IntoBytes + Immutable + Copy;
+
+    /// The length of the trial run, whose digest is part of the fingerprint. Every process that uses the controller
+    /// executes it once, so reduce it if a step takes over 50 us.
+    const TRIAL_STEP_COUNT: u32 = DEFAULT_TRIAL_STEP_COUNT;
 
     /// Declares the channels, sources, setpoints and command fields.
     fn get_description(&self) -> Description;

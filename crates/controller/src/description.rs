@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The most sources that one loop can have.
@@ -23,7 +24,7 @@ pub const STATE_SIZE_MAX: usize = 16384 + 512;
 pub const UNLIMITED_RANGE: RangeInclusive<f32> = f32::MIN..=f32::MAX;
 
 /// The inputs and outputs of a controller.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Description {
     /// The name by which a scenario or a configuration selects the controller.
     pub name: String,
@@ -37,7 +38,7 @@ pub struct Description {
 }
 
 /// One measured quantity.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Channel {
     pub name: String,
     pub unit: String,
@@ -47,7 +48,7 @@ pub struct Channel {
 
 /// A device that sends one frame per period. A channel that several sources supply gets the median of their valid
 /// readings.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
     pub name: String,
     /// The channel of each reading, in frame order.
@@ -55,7 +56,7 @@ pub struct Source {
 }
 
 /// One output.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setpoint {
     pub name: String,
     pub unit: String,
@@ -64,7 +65,7 @@ pub struct Setpoint {
 }
 
 /// One field of an operator command.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandField {
     pub name: String,
     pub range: RangeInclusive<f32>,

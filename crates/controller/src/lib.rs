@@ -21,6 +21,7 @@ mod program;
 mod registry;
 mod ride_through;
 mod trace;
+mod trial;
 
 pub use c_library::LibraryError;
 pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
@@ -28,14 +29,14 @@ pub use closed_loop::ClosedLoop;
 pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandOrder, CommandValues};
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory};
 pub use controller::Controller;
-pub use conversion::StoredState;
+pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
 pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, UNLIMITED_RANGE,
 };
 pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};
-pub use program::{Program, StepContext, StepError};
+pub use program::{BINDING_SIZE, Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
 pub use trace::{GapPolicy, MissingValue, TRACE_EVENT_KIND, TimeUnit, Trace, TraceError, TraceOptions};

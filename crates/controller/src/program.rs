@@ -1,10 +1,12 @@
 //! A controller with its type erased, as the engine executes it.
 
+mod conversion;
+
 use std::any::Any;
 use std::fmt;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -12,10 +14,14 @@ use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_ze
 use crate::command::{self, validate_values};
 use crate::command_history::{self, accept_command, find_values_in_force};
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
+use crate::trial::{TrialSettings, compute_trial_digest};
 use crate::{
-    AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Controller, Description, DescriptionError, Input,
-    math,
+    AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Controller, ControllerRevision, Description,
+    DescriptionError, Input, StoredState, math,
 };
+
+/// The bytes at the end of a state that no step touches. A cluster stores the loop's binding there.
+pub const BINDING_SIZE: usize = size_of::<u64>();
 
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +69,9 @@ pub(crate) trait ErasedController: Send + Sync {
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
+    fn get_trial_settings(&self) -> TrialSettings;
+    /// Leaves `state` unchanged unless it returns true.
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
 }
 
 struct NativeController<C>(C);
@@ -107,13 +116,21 @@ impl<C: Controller> ErasedController for NativeController<C> {
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         self.0.write_safe_setpoints(declared, held);
     }
+
+    fn get_trial_settings(&self) -> TrialSettings {
+        TrialSettings { step_count: C::TRIAL_STEP_COUNT, typical_readings: self.0.get_typical_readings() }
+    }
+
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        self.0.convert_state(stored).map(|converted| state.copy_from_slice(converted.as_bytes())).is_some()
+    }
 }
 
 /// A validated controller with run-time sizes. Clones share one controller.
 ///
 /// A loop's state is [`get_state_size`](Self::get_state_size) bytes of any alignment: the held value and age of each
-/// channel, the controller's own state, 4 bytes about failed steps, then the recent operator commands. Methods panic if
-/// a state or setpoint slice has the wrong length.
+/// channel, the controller's own state, 4 bytes about failed steps, the recent operator commands, then the binding.
+/// Methods panic if a state or setpoint slice has the wrong length.
 #[derive(Clone)]
 pub struct Program(Arc<Parts>, InitialState);
 
@@ -133,7 +150,26 @@ struct Parts {
     /// Where the command's part of the state starts.
     command_offset: usize,
     state_size: usize,
-    fingerprint: u64,
+    /// Computed on first use, because it takes a trial run.
+    revision: OnceLock<ControllerRevision>,
+}
+
+impl Parts {
+    #[inline]
+    fn get_command_range(&self) -> Range<usize> {
+        self.command_offset..self.state_size - BINDING_SIZE
+    }
+
+    fn compute_fingerprint(&self) -> u64 {
+        let Self { controller, description, plausible_ranges, safe_values, .. } = self;
+        let identity = [
+            description.compute_hash(plausible_ranges),
+            controller.get_state_size() as u64,
+            controller.get_parameter_hash(),
+            compute_trial_digest(&**controller, description, safe_values),
+        ];
+        math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened())
+    }
 }
 
 impl Program {
@@ -148,17 +184,15 @@ impl Program {
     ) -> Result<Self, DescriptionError> {
         let command_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
-        let state_size =
-            command_offset.saturating_add(command_history::get_state_size(description.command_fields.len()));
+        let state_size = command_offset
+            .saturating_add(command_history::get_state_size(description.command_fields.len()) + BINDING_SIZE);
         let plausible_ranges: Vec<_> =
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.validate(state_size, &plausible_ranges)?;
-        let identity =
-            [description.compute_hash(&plausible_ranges), state_size as u64, controller.get_parameter_hash()];
         let parts = Parts {
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
-            fingerprint: math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()),
+            revision: OnceLock::new(),
             controller,
             description,
             plausible_ranges,
@@ -213,14 +247,16 @@ impl Program {
 
     /// Returns the operator commands that `state` holds.
     pub fn get_command_history(&self, state: &[u8]) -> CommandHistory {
-        let fields = &self.0.description.command_fields;
-        let commands = &state[self.0.command_offset..][..command_history::get_state_size(fields.len())];
-        CommandHistory::decode(commands, fields)
+        CommandHistory::decode(&state[self.0.get_command_range()], &self.0.description.command_fields)
     }
 
-    /// Returns a hash of the description, the state size and the controller's parameters.
+    /// Returns a hash of the description, the state size, the controller's parameters and the results of a trial run.
     pub fn get_fingerprint(&self) -> u64 {
-        self.0.fingerprint
+        self.get_revision().fingerprint
+    }
+
+    pub fn get_revision(&self) -> &ControllerRevision {
+        self.0.revision.get_or_init(|| conversion::describe_revision(&self.0.description, self.0.compute_fingerprint()))
     }
 
     /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.
@@ -252,7 +288,7 @@ impl Program {
         state: &mut [u8],
         setpoints: &mut [f32],
     ) -> Result<(), StepError> {
-        let command_state = &mut state[self.0.command_offset..];
+        let command_state = &mut state[self.0.get_command_range()];
         if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| !frame.is_empty()) {
             accept_command(frame, context.period, self, command_state);
         }
@@ -312,8 +348,7 @@ impl Program {
 
 impl fmt::Debug for Program {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Parts { description, fingerprint, .. } = &*self.0;
-        write!(formatter, "Program({} version {}, {fingerprint:016x})", description.name, description.version)
+        write!(formatter, "Program({} version {})", self.0.description.name, self.0.description.version)
     }
 }
 

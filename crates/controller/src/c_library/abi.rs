@@ -76,6 +76,17 @@ pub struct OptionalFunctions {
     pub get_plausible_range: Option<unsafe extern "C" fn(u32, *mut f32, *mut f32)>,
     pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
+    pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
+}
+
+#[repr(C)]
+pub struct RawStoredState {
+    pub loop_id: u32,
+    pub version: u32,
+    pub stored_period_ns: i64,
+    pub period_ns: i64,
+    pub bytes: *const c_void,
+    pub size: usize,
 }
 
 impl OptionalFunctions {
@@ -86,6 +97,7 @@ impl OptionalFunctions {
                 get_plausible_range: library.get(b"quorumloop_get_plausible_range").ok().map(|symbol| *symbol),
                 is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
+                convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
         }
     }

@@ -6,15 +6,20 @@ use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 
-use super::abi::{InitializeState, OptionalFunctions, RawController, RawInput, Step, WriteSafeSetpoints};
+use super::abi::{
+    InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
+};
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
-use crate::{Input, STATE_SIZE_MAX, UNLIMITED_RANGE};
+use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
+use crate::{Input, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
     state_size: usize,
     parameter_hash: u64,
+    /// 0 if the hash of the file already shows every change.
+    trial_step_count: u32,
     initialize_state: Option<InitializeState>,
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
@@ -26,6 +31,7 @@ impl LibraryController {
         Ok(Self {
             state_size: raw.state_size,
             parameter_hash: if raw.parameter_hash == 0 { file_hash } else { raw.parameter_hash },
+            trial_step_count: if raw.parameter_hash == 0 { 0 } else { DEFAULT_TRIAL_STEP_COUNT },
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
@@ -53,6 +59,24 @@ impl ErasedController for LibraryController {
 
     fn get_parameter_hash(&self) -> u64 {
         self.parameter_hash
+    }
+
+    fn get_trial_settings(&self) -> TrialSettings {
+        TrialSettings { step_count: self.trial_step_count, typical_readings: Vec::new() }
+    }
+
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        let Some(convert_state) = self.optional.convert_state else { return false };
+        let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;
+        let (version, size, bytes) = (version.unwrap_or(u32::MAX), bytes.len(), bytes.as_ptr().cast());
+        let stored = RawStoredState { loop_id, version, stored_period_ns, period_ns, bytes, size };
+        let mut is_converted = false;
+        call_with_aligned_state(state, |state| {
+            // SAFETY: the state is aligned and of the declared size, and the stored bytes outlive the call.
+            is_converted = unsafe { convert_state(state, &stored) };
+            is_converted
+        });
+        is_converted
     }
 
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {

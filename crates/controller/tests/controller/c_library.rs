@@ -109,16 +109,36 @@ fn a_global_variable_and_a_clock_read_fail_the_check() {
 }
 
 #[test]
-fn a_changed_constant_changes_the_fingerprint_unless_the_library_declares_a_hash() {
+fn a_changed_constant_changes_the_fingerprint_even_if_the_library_declares_a_hash() {
     let compute_fingerprints = |source: &str| {
         [source, &source.replace("= 0.2f;", "= 0.3f;")]
             .map(|source| load_source(source).unwrap().program.get_fingerprint())
     };
     let [original, changed] = compute_fingerprints(EXAMPLE);
     assert_ne!(original, changed);
-    let [original, changed] =
-        compute_fingerprints(&EXAMPLE.replace(".version = 1,", ".version = 1, .parameter_hash = 9,"));
-    assert_eq!(original, changed);
+    let source = EXAMPLE.replace(".version = 1,", ".version = 1, .parameter_hash = 9,");
+    let [original, changed] = compute_fingerprints(&source);
+    assert_ne!(original, changed);
+    let other_build = load_source(&format!("{source} int unused_variable = 1;")).unwrap();
+    assert_eq!(other_build.program.get_fingerprint(), original);
+}
+
+#[test]
+fn a_library_converts_the_state_of_its_previous_version() {
+    let function = "bool quorumloop_convert_state(void *state, const quorumloop_stored_state *stored) {
+        *(float *)state = stored->loop_id + stored->size + stored->period_ns / stored->stored_period_ns;
+        return stored->version == 1;
+    }";
+    let stored_program = load_source(EXAMPLE).unwrap().program;
+    let program = load_source(&(EXAMPLE.replace(".version = 1,", ".version = 2,") + function)).unwrap().program;
+    let (stored, mut state) = (vec![0; program.get_state_size()], vec![0; program.get_state_size()]);
+    let mut convert_from = |stored_controller: &ControllerIdentity| {
+        let conversion =
+            Conversion { loop_id: 100, stored_controller, stored_period_ns: 1, period_ns: 20, retention: None };
+        program.convert_state(&conversion, &stored, &mut state).map(|()| state[12..16].to_vec())
+    };
+    assert_eq!(convert_from(&stored_program.get_identity()), Ok(124_f32.to_le_bytes().to_vec()));
+    assert_eq!(convert_from(&program.get_identity()), Err(ConversionError::NotConverted));
 }
 
 #[test]

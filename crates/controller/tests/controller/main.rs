@@ -3,6 +3,7 @@
 mod c_library;
 mod check;
 mod command;
+mod conversion;
 mod program;
 mod ride_through;
 mod trace;

@@ -1,0 +1,114 @@
+//! Converts a loop's state that was stored under another controller, period or state format.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use super::{BINDING_SIZE, Program};
+use crate::channel_merge::CHANNEL_STATE_SIZE;
+use crate::command_history::{self, convert_periods, import_version_1_state, validate_state};
+use crate::failed_steps::FAILED_STEPS_SIZE;
+use crate::{
+    COMMAND_HISTORY_LENGTH, ControllerIdentity, ControllerRevision, Conversion, ConversionError, Description,
+    Retention, StoredState, math,
+};
+
+/// The parts of a stored state that are carried over.
+struct StoredParts<'a> {
+    channels: &'a [u8],
+    controller: &'a [u8],
+    commands: &'a [u8],
+}
+
+/// A version 1 state is the channels, the controller's state and one command.
+fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_version_1: bool) -> Option<StoredParts<'a>> {
+    let history_size = command_history::get_state_size(shape.command_field_count.into());
+    let (failed_steps_size, command_size, binding_size) = match is_version_1 {
+        true => (0, history_size / COMMAND_HISTORY_LENGTH, 0),
+        false => (FAILED_STEPS_SIZE, history_size, BINDING_SIZE),
+    };
+    let (channels, rest) = stored.split_at_checked(usize::from(shape.channel_count) * CHANNEL_STATE_SIZE)?;
+    let (controller, rest) = rest.split_at(rest.len().checked_sub(failed_steps_size + command_size + binding_size)?);
+    Some(StoredParts { channels, controller, commands: &rest[failed_steps_size..][..command_size] })
+}
+
+pub(super) fn describe_revision(description: &Description, fingerprint: u64) -> ControllerRevision {
+    let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
+    let Description { version, channels, command_fields, .. } = description;
+    ControllerRevision {
+        version: *version,
+        fingerprint,
+        channel_count: channels.len() as u16,
+        channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
+        command_field_count: command_fields.len() as u8,
+        command_field_hash: hash_texts(command_fields.iter().map(|field| &*field.name).collect()),
+    }
+}
+
+impl Program {
+    pub fn get_identity(&self) -> ControllerIdentity {
+        ControllerIdentity { name: self.0.description.name.clone(), revision: Some(*self.get_revision()) }
+    }
+
+    /// Overwrites `state` with what `stored` means to this program, and leaves its binding zero.
+    pub fn convert_state(
+        &self,
+        conversion: &Conversion,
+        stored: &[u8],
+        state: &mut [u8],
+    ) -> Result<(), ConversionError> {
+        let (revision, stored_revision) = (self.get_revision(), conversion.stored_controller.revision.as_ref());
+        let shape = stored_revision.unwrap_or(revision);
+        let parts = split_stored_state(stored, shape, stored_revision.is_none()).ok_or(ConversionError::Truncated)?;
+        self.write_initial_state(conversion.loop_id, state);
+        if conversion.retention == Some(Retention::Nothing) {
+            return Ok(());
+        }
+        if conversion.retention != Some(Retention::Commands) {
+            self.convert_controller_state(conversion, parts.controller, self.split_state(state).1)?;
+            if shape.channel_hash == revision.channel_hash {
+                state[..parts.channels.len()].copy_from_slice(parts.channels);
+            }
+        }
+        if parts.commands.iter().all(|&byte| byte == 0) {
+            return Ok(());
+        }
+        if shape.command_field_hash != revision.command_field_hash {
+            return Err(ConversionError::CommandFields);
+        }
+        let commands = &mut state[self.0.get_command_range()];
+        match stored_revision {
+            Some(_) => commands.copy_from_slice(parts.commands),
+            None => import_version_1_state(parts.commands, commands),
+        }
+        convert_periods(commands, |period| conversion.convert_period(period));
+        Ok(validate_state(commands, &self.0.description.command_fields)?)
+    }
+
+    fn convert_controller_state(
+        &self,
+        conversion: &Conversion,
+        bytes: &[u8],
+        state: &mut [u8],
+    ) -> Result<(), ConversionError> {
+        let Conversion { loop_id, stored_controller, stored_period_ns, period_ns, retention } = *conversion;
+        let has_same_name = stored_controller.name == self.0.description.name;
+        let is_unchanged =
+            |revision| has_same_name && stored_period_ns == period_ns && revision == *self.get_revision();
+        if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
+            let version = stored_controller.revision.map(|revision| revision.version);
+            let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
+            if catch_unwind(AssertUnwindSafe(|| self.0.controller.convert_state(stored, state))).unwrap_or(false) {
+                return Ok(());
+            }
+        }
+        if bytes.len() != state.len() {
+            return Err(ConversionError::StateSize { stored_size: bytes.len(), size: state.len() });
+        }
+        // Version 1 names no revision, so only the size could show that the controller has changed.
+        let revision = stored_controller.revision.unwrap_or(*self.get_revision());
+        if !is_unchanged(revision) && retention != Some(Retention::Everything) {
+            return Err(ConversionError::NotConverted);
+        }
+        state.copy_from_slice(bytes);
+        Ok(())
+    }
+}

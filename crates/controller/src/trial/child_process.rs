@@ -1,0 +1,76 @@
+//! Runs code that may crash or never return in a copy of this process.
+
+#![expect(unsafe_code, reason = "this is a system-call boundary")]
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+/// Per item, in seconds: the longest period, in processor time, and a limit for code that blocks. Neither depends on
+/// the machine's load in practice.
+const TIMEOUTS_S: [(libc::c_int, libc::time_t); 2] = [(libc::ITIMER_PROF, 1), (libc::ITIMER_REAL, 20)];
+
+/// Returns the last item that `items` yields before it ends, crashes or exceeds a timeout; 0 if there is none.
+/// If no process can be created, it runs in this one.
+pub fn compute_last_item(items: impl Iterator<Item = u64>) -> u64 {
+    let (size, protection) = (size_of::<AtomicU64>(), libc::PROT_READ | libc::PROT_WRITE);
+    // SAFETY: a new anonymous mapping overlaps nothing.
+    let address = unsafe { libc::mmap(null_mut(), size, protection, libc::MAP_SHARED | libc::MAP_ANONYMOUS, -1, 0) };
+    if address == libc::MAP_FAILED {
+        return items.last().unwrap_or(0);
+    }
+    // SAFETY: the mapping is aligned, zeroed and alive until `munmap` below.
+    let last_item = unsafe { AtomicU64::from_ptr(address.cast()) };
+    // SAFETY: the child never returns to the caller. The C library keeps its allocator usable there, and a lock that
+    // another thread held can only block the child until its timeout.
+    let result = match unsafe { libc::fork() } {
+        0 => run_child(items, last_item),
+        -1 => items.last().unwrap_or(0),
+        child => {
+            // SAFETY: the status pointer may be null.
+            while unsafe { libc::waitpid(child, null_mut(), 0) } == -1
+                && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+            {}
+            last_item.load(SeqCst)
+        }
+    };
+    // SAFETY: `last_item` is not used again.
+    unsafe { libc::munmap(address, size) };
+    result
+}
+
+fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
+    // SAFETY: these calls change only the child, which uses none of the inherited descriptors and handlers.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigprocmask(libc::SIG_SETMASK, &signals, null_mut());
+        for signal in
+            [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT, libc::SIGPROF, libc::SIGALRM]
+        {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        // No core dump, no panic message, and no lock or socket that outlives its owner.
+        libc::prctl(libc::PR_SET_DUMPABLE, 0);
+        libc::syscall(libc::SYS_close_range, 0, libc::c_uint::MAX, 0);
+        libc::close(libc::STDERR_FILENO);
+    }
+    restart_timeouts();
+    _ = catch_unwind(AssertUnwindSafe(|| {
+        for item in items {
+            last_item.store(item, SeqCst);
+            restart_timeouts();
+        }
+    }));
+    // SAFETY: `_exit` runs no destructor and flushes no buffer of the parent's.
+    unsafe { libc::_exit(0) }
+}
+
+fn restart_timeouts() {
+    for (timer, tv_sec) in TIMEOUTS_S {
+        let it_value = libc::timeval { tv_sec, tv_usec: 0 };
+        // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
+        unsafe { libc::setitimer(timer, &libc::itimerval { it_interval: it_value, it_value }, null_mut()) };
+    }
+}

@@ -1,0 +1,185 @@
+//! A fixed trial run, whose digest tells control laws apart that declare the same version and parameters.
+//!
+//! Stored checkpoints are bound to this digest. A change of the inputs below makes every one of them foreign.
+
+mod child_process;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
+use zerocopy::little_endian::{F32, U16};
+
+use crate::program::ErasedController;
+use crate::{CommandField, Description, Input};
+
+pub(crate) const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
+/// Steps with one kind of input.
+const EPISODE_LENGTH: u32 = 16;
+const PERIOD_NS: i64 = 2_000_000;
+const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
+/// The bits that are set in a quiet `f32` NaN, and in the upper half of a quiet `f64` NaN.
+const NAN_BITS: u32 = 0x7fc0_0000;
+
+/// What a controller contributes to its trial run.
+pub(crate) struct TrialSettings {
+    pub step_count: u32,
+    /// By channel, or empty.
+    pub typical_readings: Vec<f32>,
+}
+
+/// A generator whose sequence depends on no library's version.
+struct Random(u64);
+
+impl Random {
+    fn draw_below(&mut self, limit: usize) -> usize {
+        self.0 += 1;
+        (xxh3_64_with_seed(&[], self.0) % limit as u64) as usize
+    }
+
+    /// From 0 to 1.
+    fn draw_fraction(&mut self) -> f32 {
+        self.draw_below(1 << 20) as f32 / (1 << 20) as f32
+    }
+
+    /// Of either sign, and of a magnitude whose logarithm is about uniform from 2^-11 to 2.
+    fn draw_deviation(&mut self) -> f32 {
+        (1.0 + self.draw_fraction()) / (1 << self.draw_below(12)) as f32 * [1.0, -1.0][self.draw_below(2)]
+    }
+
+    /// Whole numbers and the limits of the range often select a mode.
+    fn draw_command_value(&mut self, field: &CommandField) -> f32 {
+        let (minimum, maximum, fraction) = (*field.range.start(), *field.range.end(), self.draw_fraction());
+        let value = minimum * (1.0 - fraction) + maximum * fraction;
+        [value, value.round(), value.round(), minimum, maximum][self.draw_below(5)].clamp(minimum, maximum)
+    }
+}
+
+struct Trial<'a> {
+    controller: &'a dyn ErasedController,
+    description: &'a Description,
+    typical_readings: &'a [f32],
+    random: Random,
+    state: Vec<u8>,
+    safe_values: &'a [f32],
+    setpoints: Vec<f32>,
+    values: Vec<F32>,
+    ages: Vec<U16>,
+    command: Option<Vec<f32>>,
+    period: i64,
+    digest: u64,
+}
+
+impl Trial<'_> {
+    fn hash_bytes(&mut self, bytes: &[u8]) {
+        self.digest = xxh3_64_with_seed(bytes, self.digest);
+    }
+
+    /// The sign of a NaN differs between processors, so it is left out.
+    fn hash_words(&mut self, bytes: &[u8]) {
+        let mut bytes = bytes.to_vec();
+        for word in bytes.as_chunks_mut::<4>().0 {
+            word[3] &= if u32::from_le_bytes(*word) & NAN_BITS == NAN_BITS { 0x7f } else { 0xff };
+        }
+        self.hash_bytes(&bytes);
+    }
+
+    /// Every second episode starts from the initial state, so that a latched fault hides little.
+    fn start_episode(&mut self, episode: u32, loop_id: u32) {
+        if episode.is_multiple_of(2) {
+            self.state.fill(0);
+            self.controller.write_initial_state(loop_id, &mut self.state);
+            self.setpoints.copy_from_slice(self.safe_values);
+        }
+        let fields = &self.description.command_fields;
+        let command = fields.iter().map(|field| self.random.draw_command_value(field)).collect();
+        self.command = (!fields.is_empty() && !episode.is_multiple_of(5)).then_some(command);
+    }
+
+    fn draw_readings(&mut self, episode: u32, step: u32) {
+        let is_typical = self.typical_readings.len() == self.values.len() && episode % 8 != 7;
+        // Channels of one episode in 3 have different scales.
+        let scale_count = if episode % 3 == 2 { READING_SCALES.len() } else { 1 };
+        let disturbance_interval = self.values.len().div_ceil(2);
+        for (index, channel) in self.description.channels.iter().enumerate() {
+            let scale_index = episode as usize / 2 + self.random.draw_below(scale_count);
+            let value = match channel.feedback_setpoint {
+                Some(setpoint) if episode % 4 != 3 => self.setpoints[setpoint],
+                _ if is_typical => {
+                    let typical = self.typical_readings[index];
+                    let is_disturbed = self.random.draw_below(disturbance_interval) == 0;
+                    typical + if is_disturbed { self.random.draw_deviation() * (1.0 + typical.abs()) } else { 0.0 }
+                }
+                _ => {
+                    let offset = if episode % 7 == 6 { 0.5 } else { 0.0 };
+                    (self.random.draw_fraction() - offset) * READING_SCALES[scale_index % READING_SCALES.len()]
+                }
+            };
+            // Adding zero clears the sign of -0.0.
+            self.values[index].set(if value.is_finite() { value + 0.0 } else { 0.0 });
+            // The ages 1 to 16, and then their multiples.
+            let age = if episode % 6 == 5 { (step + 1) * (1 + episode / 12 * (episode / 12)) } else { 0 };
+            self.ages[index].set(age.try_into().unwrap_or(u16::MAX));
+        }
+    }
+
+    fn execute_step(&mut self, episode: u32, step: u32, loop_id: u32) {
+        // Long gaps let timers expire.
+        let gap_max = if episode % 4 == 1 { 1 << self.random.draw_below(17) } else { 1 };
+        let is_state_lost = step == 0 && episode % 4 != 1;
+        let elapsed_periods = if is_state_lost { 1 } else { 1 + self.random.draw_below(gap_max) as u32 };
+        self.period += i64::from(elapsed_periods);
+        let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
+        let input =
+            Input { loop_id, period, elapsed_periods, period_ns: PERIOD_NS, is_state_lost, command, values, ages };
+        self.setpoints.copy_from_slice(self.safe_values);
+        let mut held = Vec::new();
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            self.controller.step(&mut self.state, &input, &mut self.setpoints);
+            held.clone_from(&self.setpoints);
+            self.controller.write_safe_setpoints(self.safe_values, &mut held);
+        }));
+        self.hash_bytes(&[result.is_ok().into()]);
+        self.hash_words(&[self.setpoints.as_bytes(), held.as_bytes(), &self.state].concat());
+    }
+}
+
+/// Returns a digest of the setpoints and the states of a fixed sequence of steps.
+///
+/// The readings need not be ones that the controller's author has foreseen, so the steps run in a child process. If one
+/// crashes or does not return, the digest covers those before it.
+pub(crate) fn compute_trial_digest(
+    controller: &dyn ErasedController,
+    description: &Description,
+    safe_values: &[f32],
+) -> u64 {
+    let TrialSettings { step_count, typical_readings } = &controller.get_trial_settings();
+    if *step_count == 0 {
+        return 0;
+    }
+    let mut trial = Trial {
+        controller,
+        description,
+        typical_readings,
+        random: Random(0),
+        state: vec![0; controller.get_state_size()],
+        safe_values,
+        setpoints: safe_values.to_vec(),
+        values: vec![F32::ZERO; description.channels.len()],
+        ages: vec![U16::ZERO; description.channels.len()],
+        command: None,
+        period: 900_000_000_000,
+        digest: 0,
+    };
+    child_process::compute_last_item((0..*step_count).map(|index| {
+        let (episode, step) = (index / EPISODE_LENGTH, index % EPISODE_LENGTH);
+        // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
+        let loop_id = (episode / 2).saturating_sub(27);
+        if step == 0 {
+            trial.start_episode(episode, loop_id);
+        }
+        trial.draw_readings(episode, step);
+        trial.execute_step(episode, step, loop_id);
+        trial.digest
+    }))
+}

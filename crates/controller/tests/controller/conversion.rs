@@ -1,0 +1,179 @@
+//! The fingerprint's trial run, and the conversion of stored states.
+
+use quorumloop_controller::{
+    COMMAND_SOURCE, Channel, Command, CommandField, Controller, ControllerIdentity, Conversion, ConversionError,
+    Description, Input, Program, Retention, Setpoint, Source, StepContext, StoredState,
+};
+use zerocopy::FromBytes;
+
+const PERIOD_NS: i64 = 2_000_000;
+
+/// A PI controller whose constants are in no parameter hash. Its state is the integral and the step count.
+#[derive(Clone, Copy)]
+struct Regulator {
+    version: u32,
+    gain: f32,
+    output_max: f32,
+    age_max: u16,
+    alarm_delay_s: f32,
+    is_reordered: bool,
+    converts_version_1: bool,
+    target_max: f32,
+    /// Called for a reading above 500.
+    fail: fn(),
+}
+
+const REGULATOR: Regulator = Regulator {
+    version: 1,
+    gain: 0.5,
+    output_max: 100.0,
+    age_max: 10,
+    alarm_delay_s: 30.0,
+    is_reordered: false,
+    converts_version_1: false,
+    target_max: 10.0,
+    fail: || {},
+};
+const REORDERED: Regulator = Regulator { version: 2, is_reordered: true, ..REGULATOR };
+
+impl Controller for Regulator {
+    type State = [f32; 2];
+
+    fn get_description(&self) -> Description {
+        Description {
+            name: "regulator".into(),
+            version: self.version,
+            channels: vec![Channel::new("level", "m")],
+            sources: vec![Source::new("gauge", [0])],
+            setpoints: vec![Setpoint::new("valve", "%", 0.0)],
+            command_fields: vec![CommandField::new("target", 0.0..=self.target_max)],
+        }
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) -> [f32; 2] {
+        [0.0; 2]
+    }
+
+    fn step(&self, state: &mut [f32; 2], input: &Input, setpoints: &mut [f32]) {
+        let Some(level) = input.get_recent_value(0, self.age_max) else { return };
+        if level > 500.0 {
+            (self.fail)();
+        }
+        let (error, index) = (input.command.map_or(5.0, |values| values[0]) - level, usize::from(self.is_reordered));
+        state[index] += error;
+        state[1 - index] += input.get_elapsed_s() as f32;
+        if state[1 - index] < self.alarm_delay_s {
+            setpoints[0] = (self.gain * error + state[index]).clamp(0.0, self.output_max);
+        }
+    }
+
+    fn convert_state(&self, stored: &StoredState) -> Option<[f32; 2]> {
+        let [integral, time_s] = <[f32; 2]>::read_from_bytes(stored.bytes).ok()?;
+        (self.converts_version_1 && stored.version == Some(1)).then_some([time_s, integral])
+    }
+}
+
+fn compute_fingerprint(regulator: Regulator) -> u64 {
+    Program::new(regulator).unwrap().get_fingerprint()
+}
+
+fn execute_step(program: &Program, period: i64, command: &[u8], state: &mut [u8]) -> f32 {
+    let (level, mut frames, mut setpoints) = (3_f32.to_le_bytes(), [&[][..]; COMMAND_SOURCE + 1], [0.0]);
+    (frames[0], frames[COMMAND_SOURCE]) = (&level, command);
+    let context = StepContext { period, previous_period: period - 1, period_ns: PERIOD_NS, ..StepContext::default() };
+    program.execute_step(&context, &frames, state, &mut setpoints).unwrap();
+    setpoints[0]
+}
+
+/// Converts the state after one step of [`REGULATOR`] with the target 9, which is in force in periods 1000 to 3999.
+fn convert_state(
+    regulator: Regulator,
+    period_ns: i64,
+    retention: Option<Retention>,
+) -> Result<(Program, Vec<u8>), ConversionError> {
+    let (stored_program, program) = (Program::new(REGULATOR).unwrap(), Program::new(regulator).unwrap());
+    let (mut stored, mut state) = (vec![0; stored_program.get_state_size()], vec![0xaa; program.get_state_size()]);
+    let values = [9.0].into_iter().collect();
+    let command = Command { sequence: 1, activation_period: 1000, expiry_period: 4000, values, fallback: None };
+    stored_program.write_initial_state(0, &mut stored);
+    assert_eq!(execute_step(&stored_program, 1000, &command.encode(), &mut stored), 9.0);
+    let stored_controller = &stored_program.get_identity();
+    let conversion = Conversion { loop_id: 0, stored_controller, stored_period_ns: PERIOD_NS, period_ns, retention };
+    program.convert_state(&conversion, &stored, &mut state).map(|()| (program, state))
+}
+
+fn compute_next_setpoint(regulator: Regulator, retention: Option<Retention>) -> Result<f32, ConversionError> {
+    convert_state(regulator, PERIOD_NS, retention)
+        .map(|(program, mut state)| execute_step(&program, 1001, &[], &mut state))
+}
+
+#[test]
+fn a_changed_constant_or_state_order_changes_the_fingerprint() {
+    let regulators = [
+        REGULATOR,
+        Regulator { gain: 0.500_1, ..REGULATOR },
+        Regulator { output_max: 99.9, ..REGULATOR },
+        Regulator { age_max: 11, ..REGULATOR },
+        Regulator { alarm_delay_s: 60.0, ..REGULATOR },
+        Regulator { is_reordered: true, ..REGULATOR },
+    ];
+    let fingerprints = regulators.map(compute_fingerprint);
+    assert_eq!(std::collections::BTreeSet::from(fingerprints).len(), regulators.len(), "{fingerprints:x?}");
+    // Stored checkpoints are bound to this value, so no version of quorumloop may change it.
+    assert_eq!(fingerprints[0], 0xefdf_bc30_7961_4ec3);
+}
+
+#[test]
+fn a_step_that_fails_in_the_trial_run_gives_a_repeatable_fingerprint() {
+    let hang: fn() = || loop {
+        std::hint::spin_loop();
+    };
+    let abort: fn() = || std::process::abort();
+    let [hung, aborted] = [hang, abort].map(|fail| compute_fingerprint(Regulator { fail, ..REGULATOR }));
+    assert_eq!(hung, aborted);
+    assert_ne!(aborted, compute_fingerprint(Regulator { fail: abort, gain: 0.6, ..REGULATOR }));
+}
+
+#[test]
+fn state_is_kept_only_if_the_controller_or_the_operator_vouches_for_it() {
+    // The error is 6 under the command and 2 without it, and the stored integral is 6.
+    assert_eq!(compute_next_setpoint(REGULATOR, None), Ok(15.0));
+    assert_eq!(compute_next_setpoint(REORDERED, None), Err(ConversionError::NotConverted));
+    assert_eq!(compute_next_setpoint(Regulator { converts_version_1: true, ..REORDERED }, None), Ok(15.0));
+    assert_eq!(compute_next_setpoint(REORDERED, Some(Retention::Commands)), Ok(9.0));
+    assert_eq!(compute_next_setpoint(REORDERED, Some(Retention::Nothing)), Ok(3.0));
+
+    let retuned = Regulator { gain: 1.0, ..REGULATOR };
+    assert_eq!(compute_next_setpoint(retuned, None), Err(ConversionError::NotConverted));
+    assert_eq!(compute_next_setpoint(retuned, Some(Retention::Everything)), Ok(18.0));
+    let result = compute_next_setpoint(Regulator { target_max: 8.0, ..REGULATOR }, Some(Retention::Commands));
+    assert!(matches!(result, Err(ConversionError::Command(_))), "{result:?}");
+}
+
+#[test]
+fn a_command_keeps_its_times_under_another_period() {
+    for (period_ns, expected) in [(PERIOD_NS * 4, (250, 1000)), (PERIOD_NS / 2, (2000, 8000))] {
+        assert_eq!(convert_state(REGULATOR, period_ns, None).err(), Some(ConversionError::NotConverted));
+        let (program, state) = convert_state(REGULATOR, period_ns, Some(Retention::Commands)).unwrap();
+        let command = program.find_accepted_command(&state).unwrap().command;
+        assert_eq!((command.activation_period, command.expiry_period), expected);
+    }
+}
+
+#[test]
+fn a_version_1_state_of_another_size_is_refused() {
+    let (program, stored_controller) =
+        (Program::new(REGULATOR).unwrap(), &ControllerIdentity { name: "regulator".into(), revision: None });
+    let conversion = Conversion {
+        loop_id: 0,
+        stored_controller,
+        stored_period_ns: PERIOD_NS,
+        period_ns: PERIOD_NS,
+        retention: None,
+    };
+    let convert_zeros =
+        |size| program.convert_state(&conversion, &vec![0; size], &mut vec![0; program.get_state_size()]);
+    assert_eq!(convert_zeros(6 + 8 + 41), Ok(()));
+    assert_eq!(convert_zeros(6 + 12 + 41), Err(ConversionError::StateSize { stored_size: 12, size: 8 }));
+    assert_eq!(convert_zeros(46), Err(ConversionError::Truncated));
+}
