@@ -230,7 +230,8 @@ fn each_mistake_at_start_up_gets_one_line() {
         ("status --config missing.toml", "cannot read missing.toml"),
         ("merge keys --output-directory merged", "holds no data directory with a recording"),
     ] {
-        let message = site.run_command(arguments, 2);
+        // A supervisor restarts a node only after 75.
+        let message = site.run_command(arguments, if expected.ends_with("in use") { 75 } else { 2 });
         assert!(message.contains(expected) && message.lines().count() == 1, "{arguments}: {message}");
     }
 }

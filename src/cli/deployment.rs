@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::init::{self, DeploymentParameters};
-use quorumloop_operations::{Daemon, DaemonOptions, NodeKind};
+use quorumloop_operations::{Daemon, DaemonOptions, NodeKind, StartCancelled, TransientError};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
@@ -96,26 +96,33 @@ pub fn start_logging() {
 }
 
 impl NodeArguments {
-    fn open_daemon(self, kind: NodeKind, registry: &Registry) -> Result<Daemon> {
+    /// A failure of `run`, such as a device that does not answer, counts as transient.
+    fn run_daemon(
+        self,
+        kind: NodeKind,
+        registry: &Registry,
+        run: impl FnOnce(Daemon) -> Result<()>,
+    ) -> Result<ExitCode> {
         start_logging();
         let Self { name, configuration, key_file, data_directory } = self;
         let options =
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
-        Daemon::open(&options, kind, registry)
+        match Daemon::open(&options, kind, registry) {
+            Err(error) if error.is::<StartCancelled>() => tracing::info!("{error}"),
+            result => run(result?).map_err(TransientError)?,
+        }
+        Ok(ExitCode::SUCCESS)
     }
 }
 
 pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<ExitCode> {
-    arguments.open_daemon(NodeKind::Replica, registry)?.run_replica()?;
-    Ok(ExitCode::SUCCESS)
+    arguments.run_daemon(NodeKind::Replica, registry, Daemon::run_replica)
 }
 
 pub fn run_sensor(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
-    devices.run_sensor(arguments.open_daemon(NodeKind::Sensor, registry)?)?;
-    Ok(ExitCode::SUCCESS)
+    arguments.run_daemon(NodeKind::Sensor, registry, |daemon| devices.run_sensor(daemon))
 }
 
 pub fn run_actuator(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
-    devices.run_actuator(arguments.open_daemon(NodeKind::Actuator, registry)?)?;
-    Ok(ExitCode::SUCCESS)
+    arguments.run_daemon(NodeKind::Actuator, registry, |daemon| devices.run_actuator(daemon))
 }

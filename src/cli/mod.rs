@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod check_controller;
+mod clock;
 mod deployment;
 mod dispatch;
 mod operations;
@@ -13,13 +14,18 @@ use crate::devices::{Devices, SimulatedDevices};
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
+use quorumloop_operations::TransientError;
 use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
 use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
 use std::process::ExitCode;
 
+/// `EX_TEMPFAIL`. The systemd units restart a node after it, but not after 2.
+const TRANSIENT_FAILURE_STATUS: u8 = 75;
+
 /// Byzantine state machine replication for hard real-time control.
 ///
-/// Exit status: 0 if every promise was kept, 1 if one was violated, 2 for bad usage or input.
+/// Exit status: 0 if every promise was kept, 1 if one was violated, 2 for bad usage or input, and 75 if a
+/// node failed for a reason that a restart may end.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
@@ -57,6 +63,8 @@ enum Command {
     Dispatch(dispatch::DispatchArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
+    /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
+    WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
     Status(operations::StatusArguments),
     /// Give a replica a new key and address in the configuration, to replace its host
@@ -95,6 +103,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
+        Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),
@@ -102,6 +111,6 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::from(2)
+        ExitCode::from(if error.is::<TransientError>() { TRANSIENT_FAILURE_STATUS } else { 2 })
     })
 }

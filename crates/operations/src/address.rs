@@ -42,17 +42,26 @@ impl TryFrom<String> for Address {
 impl Address {
     /// Compares without resolving names. All loopback addresses belong to one host.
     pub fn is_same_host(&self, other: &Self) -> bool {
-        let is_loopback = |address: &Self| address.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_loopback = |address: &Self| address.parse_ip().is_some_and(|ip| ip.is_loopback());
         self.host == other.host || is_loopback(self) && is_loopback(other)
     }
 
-    /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
-    pub fn resolve_host(&self) -> Result<SocketAddr> {
-        let addresses = (&*self.host, self.port).to_socket_addrs().with_context(|| format!("cannot resolve {self}"))?;
-        addresses
-            .min_by_key(|address| (address.ip().is_loopback(), address.ip()))
-            .with_context(|| format!("{self} has no IP address"))
+    /// Returns `None` if the host is a name.
+    pub fn parse_ip(&self) -> Option<IpAddr> {
+        self.host.parse().ok()
     }
+
+    /// Blocks for as long as the system's resolver does.
+    pub fn resolve_host(&self) -> Result<SocketAddr> {
+        Ok(SocketAddr::new(resolve_name(&self.host)?, self.port))
+    }
+}
+
+/// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
+pub(crate) fn resolve_name(name: &str) -> Result<IpAddr> {
+    let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
+    let ip = addresses.map(|address| address.ip()).min_by_key(|&ip| (ip.is_loopback(), ip));
+    ip.with_context(|| format!("{name} has no IP address"))
 }
 
 impl fmt::Display for Address {

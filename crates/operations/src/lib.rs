@@ -22,5 +22,5 @@ pub mod status;
 
 pub use address::Address;
 pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
-pub use daemon::{Daemon, DaemonOptions};
+pub use daemon::{Daemon, DaemonOptions, StartCancelled, TransientError};
 pub use replacement::replace_replica;

@@ -3,12 +3,15 @@
 mod actuator_devices;
 mod alarms;
 mod clock_monitor;
+mod failure;
 mod peers;
 mod reload;
+mod resolver;
 mod scheduling;
 mod supervisor;
 mod telemetry;
 
+pub use failure::{StartCancelled, TransientError};
 pub(crate) use scheduling::plan_workers;
 
 use crate::alarm::AlarmKind;
@@ -16,13 +19,14 @@ use crate::configuration::settings::SettingsFile;
 use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
-use crate::preflight::probe::{resolve_probe_address, start_responder};
+use crate::preflight::probe::{get_probe_address, start_responder};
 use crate::report::ReportRequest;
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, ensure};
 use clock_monitor::ClockMonitor;
+use failure::{classify_startup_error, classify_system_error};
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
@@ -30,8 +34,8 @@ use quorumloop_engine::{
     create_sensor_workers,
 };
 use quorumloop_node::{
-    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, count_cores,
-    read_system_clock,
+    NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores, count_cores,
+    lock_memory, read_system_clock,
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
@@ -71,6 +75,7 @@ pub struct Daemon {
 }
 
 impl Daemon {
+    /// An error is a [`TransientError`] if another attempt can succeed without an operator.
     pub fn open(options: &DaemonOptions, kind: NodeKind, registry: &Registry) -> Result<Self> {
         let (signals, created_at) = (Signals::catch_signals()?, read_system_clock().now);
         let configuration = Arc::new(Configuration::read_file(&options.configuration_path, registry)?);
@@ -78,20 +83,34 @@ impl Daemon {
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key)?;
-        let peers = Peers::resolve_addresses(&configuration, &node)?;
-        let address = peers.get_address(node.id);
-        let management_listener = bind_listener(address, "management")?;
-        let metrics_listener = bind_listener(resolve_metrics_address(&node, address)?, "metrics")?;
-        start_responder(resolve_probe_address(&configuration, &node)?, peers.create_host_filter())?;
+        let memory_lock = lock_memory();
+        check_cores(&node.cores).with_context(|| format!("cores of {}", node.name))?;
         let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
+        let peers = Peers::resolve_addresses(&configuration, &node, data_directory, || signals.is_stopping())?;
+        let address = peers.get_address(node.id);
+        let metrics_address = match &node.metrics_address {
+            Some(configured) => peers.resolve_own_address(configured, || signals.is_stopping())?,
+            // A central server can reach the node's own address.
+            None => SocketAddr::new(address.ip(), address.port() + 1),
+        };
+        let management_listener = bind_listener(address, "management").map_err(classify_system_error)?;
+        let metrics_listener = bind_listener(metrics_address, "metrics").map_err(classify_system_error)?;
+        start_responder(get_probe_address(&configuration, &node, address.ip()), peers.create_host_filter())
+            .map_err(classify_system_error)?;
         std::fs::create_dir_all(data_directory)
-            .with_context(|| format!("cannot create {}", data_directory.display()))?;
+            .with_context(|| format!("cannot create {}", data_directory.display()))
+            .map_err(classify_system_error)?;
 
         let core_count = count_cores();
         let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
         let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &peers.get_addresses());
         let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
-        let open_node = OpenNode::open(settings, RecordRings::create(cluster, node_id)?)?;
+        let rings = RecordRings::create(cluster, node_id).map_err(classify_system_error)?;
+        let open_node = OpenNode::open(settings, rings).map_err(classify_startup_error)?;
+        match memory_lock {
+            Ok(()) => tracing::info!("memory is locked"),
+            Err(error) => tracing::info!("memory is not locked: {error}"),
+        }
         Ok(Self {
             reloader: Reloader::new(&configuration, &node, secret_key),
             configuration,
@@ -226,11 +245,4 @@ impl Daemon {
         tracing::info!("{name} has stopped");
         Ok(())
     }
-}
-
-/// By default, the node's own address at the next port, which a central server can reach.
-fn resolve_metrics_address(node: &NodeConfiguration, address: SocketAddr) -> Result<SocketAddr> {
-    node.metrics_address
-        .as_ref()
-        .map_or(Ok(SocketAddr::new(address.ip(), address.port() + 1)), |configured| configured.resolve_host())
 }

@@ -1,22 +1,41 @@
-//! Keeps the addresses of a running node's peers current.
+//! Keeps the addresses of a running node's peers current. A peer without an address or a route never stops the node.
 
-use crate::{Configuration, NodeConfiguration};
-use anyhow::{Result, bail};
+use super::failure::{StartCancelled, TransientError, classify_system_error};
+use super::resolver::{Lookup, Resolver};
+use crate::{Address, Configuration, NodeConfiguration};
+use anyhow::{Result, anyhow, bail};
 use quorumloop_node::SystemHost;
 use quorumloop_wire::NodeId;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 const UNRESOLVED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 1);
+/// How long a start waits for DNS before it uses the cached addresses. It counts towards the time to rejoin.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// What a node last did about one address.
+#[derive(Default)]
+struct LinkState {
+    /// The address that all of the peer's sockets are connected to.
+    connected: Option<SocketAddr>,
+    /// The last problem that was logged.
+    problem: Option<String>,
+}
 
 pub struct Peers {
     pub configuration: Arc<Configuration>,
     node_id: NodeId,
     /// By node id.
     addresses: Arc<Mutex<Vec<SocketAddr>>>,
+    resolver: Resolver,
+    /// The peers, and the node itself.
+    links: BTreeMap<NodeId, LinkState>,
 }
 
-fn check_route(
+fn check_compatibility(
     node: &NodeConfiguration,
     local: SocketAddr,
     peer: &NodeConfiguration,
@@ -39,21 +58,64 @@ fn check_route(
 }
 
 impl Peers {
-    /// A peer whose name does not resolve is only a warning: a failed host must not keep the others from starting.
-    pub fn resolve_addresses(configuration: &Arc<Configuration>, node: &NodeConfiguration) -> Result<Self> {
-        let local = node.address.resolve_host()?;
+    /// Waits only for the node's own address; see [`Self::resolve_own_address`].
+    pub fn resolve_addresses(
+        configuration: &Arc<Configuration>,
+        node: &NodeConfiguration,
+        data_directory: &Path,
+        is_stopping: impl Fn() -> bool,
+    ) -> Result<Self> {
         let mut addresses = vec![UNRESOLVED_ADDRESS; configuration.nodes.len()];
+        let node_ids = configuration.get_peers(node.id).map(|peer| peer.id).chain([node.id]);
+        let mut peers = Self {
+            configuration: configuration.clone(),
+            node_id: node.id,
+            addresses: Arc::default(),
+            resolver: Resolver::new(data_directory),
+            links: node_ids.map(|node_id| (node_id, LinkState::default())).collect(),
+        };
+        peers.replace_configuration(configuration.clone()).map_err(classify_system_error)?;
+        peers.resolver.wait_for_lookups(LOOKUP_TIMEOUT);
+        let local = peers.resolve_own_address(&node.address, is_stopping)?;
         addresses[usize::from(node.id)] = local;
         for peer in configuration.get_peers(node.id) {
-            match peer.address.resolve_host() {
-                Ok(remote) => {
-                    check_route(node, local, peer, remote)?;
-                    addresses[usize::from(peer.id)] = remote;
-                }
-                Err(error) => tracing::warn!("{} is unreachable until its name resolves: {error:#}", peer.name),
+            let Some(ip) = peers.resolver.get_lookup(&peer.address).ip else { continue };
+            let remote = SocketAddr::new(ip, peer.address.port);
+            match check_compatibility(node, local, peer, remote) {
+                Ok(()) => addresses[usize::from(peer.id)] = remote,
+                // Otherwise the mistake may be in the peer's DNS record, and the first refresh logs it.
+                Err(error) if peer.address.parse_ip().is_some() || local.ip().is_loopback() => return Err(error),
+                Err(_) => {}
             }
         }
-        Ok(Self { configuration: configuration.clone(), node_id: node.id, addresses: Arc::new(addresses.into()) })
+        peers.addresses = Arc::new(addresses.into());
+        Ok(peers)
+    }
+
+    /// Resolves the node's `address` or `metrics_address`. If DNS has not answered yet, the cached address is used,
+    /// provided that this host still has it. Without one there is nothing to bind, so this waits for the lookup.
+    pub fn resolve_own_address(&self, address: &Address, is_stopping: impl Fn() -> bool) -> Result<SocketAddr> {
+        while !is_stopping() {
+            match self.resolver.get_lookup(address) {
+                Lookup { ip: Some(ip), result } if result == Some(Ok(())) || UdpSocket::bind((ip, 0)).is_ok() => {
+                    return Ok(SocketAddr::new(ip, address.port));
+                }
+                Lookup { result: Some(Err(reason)), .. } => bail!(TransientError(anyhow!(reason))),
+                _ => self.resolver.wait_for_lookups(LOOKUP_TIMEOUT),
+            }
+        }
+        bail!(StartCancelled)
+    }
+
+    /// Takes the peers' addresses from `configuration`, which must have the same nodes and shards, and looks their names
+    /// up again.
+    pub fn replace_configuration(&mut self, configuration: Arc<Configuration>) -> std::io::Result<()> {
+        let node = configuration.get_node(self.node_id);
+        let peer_addresses = configuration.get_peers(self.node_id).map(|peer| &peer.address);
+        self.resolver
+            .watch_addresses([&node.address].into_iter().chain(&node.metrics_address).chain(peer_addresses))?;
+        self.configuration = configuration;
+        Ok(())
     }
 
     pub fn get_addresses(&self) -> Vec<SocketAddr> {
@@ -70,21 +132,43 @@ impl Peers {
         move |ip| addresses.lock().expect("no holder panics").iter().any(|address| address.ip() == ip)
     }
 
-    /// Resolves the peers' names again. A peer keeps its address while its name does not resolve.
-    pub fn refresh_addresses(&self, host: &SystemHost) {
-        let (node, local) = (self.configuration.get_node(self.node_id), self.get_address(self.node_id));
-        for peer in self.configuration.get_peers(self.node_id) {
-            let current = self.get_address(peer.id);
-            let Some(remote) = peer.address.resolve_host().ok().filter(|&remote| remote != current) else { continue };
-            match check_route(node, local, peer, remote)
-                .and_then(|()| Ok(host.get_network().move_peer(peer.id, remote)?))
-            {
-                Ok(()) => {
-                    tracing::info!("{} is now at {remote}", peer.name);
-                    self.addresses.lock().expect("no holder panics")[usize::from(peer.id)] = remote;
-                }
-                Err(error) => tracing::error!("cannot reach {}: {error:#}", peer.name),
+    /// Connects each peer that has a new address, or that had no route. It does not block.
+    pub fn refresh_addresses(&mut self, host: &SystemHost) {
+        let mut links = std::mem::take(&mut self.links);
+        for (&node_id, link) in &mut links {
+            let peer = self.configuration.get_node(node_id);
+            let problem = self.connect_peer(peer, link, host).err().map(|error| format!("{error:#}"));
+            if let Some(problem) = problem.as_ref().filter(|_| problem != link.problem) {
+                tracing::warn!("{} is unreachable: {problem}", peer.name);
             }
+            link.problem = problem;
         }
+        self.links = links;
+        self.resolver.save_addresses();
+    }
+
+    /// A peer keeps its address while its name does not resolve.
+    fn connect_peer(&self, peer: &NodeConfiguration, link: &mut LinkState, host: &SystemHost) -> Result<()> {
+        let (node, local) = (self.configuration.get_node(self.node_id), self.get_address(self.node_id));
+        let remote = match self.resolver.get_lookup(&peer.address) {
+            Lookup { ip: Some(ip), .. } => SocketAddr::new(ip, peer.address.port),
+            Lookup { result: Some(Err(reason)), .. } => bail!(reason),
+            Lookup { .. } => return Ok(()),
+        };
+        if peer.id == self.node_id && remote != local {
+            bail!("it runs at {local}, but {} is now {remote}; restart it", peer.address);
+        }
+        if peer.id == self.node_id || link.connected == Some(remote) {
+            return Ok(());
+        }
+        check_compatibility(node, local, peer, remote)?;
+        link.connected = None;
+        host.get_network().move_peer(peer.id, remote)?;
+        link.connected = Some(remote);
+        if self.get_address(peer.id) != remote || link.problem.is_some() {
+            tracing::info!("{} is now at {remote}", peer.name);
+        }
+        self.addresses.lock().expect("no holder panics")[usize::from(peer.id)] = remote;
+        Ok(())
     }
 }

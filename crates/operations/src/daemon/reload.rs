@@ -89,9 +89,9 @@ impl Reloader {
             result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
             tracing::info!("{} has a new key", peer.name);
         }
-        telemetry.note_configuration(&new, running);
-        peers.configuration = new;
+        peers.replace_configuration(new.clone()).context("cannot look up the peers' names")?;
         peers.refresh_addresses(host);
+        telemetry.note_configuration(&new, running);
         Ok(unapplied)
     }
 }

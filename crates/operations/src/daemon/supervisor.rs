@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Signals {
@@ -33,6 +32,10 @@ impl Signals {
         }
         Ok(signals)
     }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
 }
 
 /// Returns on SIGTERM or SIGINT.
@@ -45,9 +48,9 @@ pub fn supervise_node(
     actuator_devices: Option<&ActuatorDevices>,
     signals: &Signals,
 ) {
-    let (mut alarm_log, mut logged_at, mut resolved_at) = (AlarmLog::default(), Instant::now(), Instant::now());
+    let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
     let mut probed_at = Instant::now();
-    while !signals.is_stopping.load(Relaxed) {
+    while !signals.is_stopping() {
         if signals.needs_reload.swap(false, Relaxed) {
             reloader.reload_configuration(host, &mut peers, telemetry);
         }
@@ -62,10 +65,7 @@ pub fn supervise_node(
             alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
             logged_at = Instant::now();
         }
-        if resolved_at.elapsed() >= RESOLVE_INTERVAL {
-            peers.refresh_addresses(host);
-            resolved_at = Instant::now();
-        }
+        peers.refresh_addresses(host);
         std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -62,7 +62,7 @@ fn round_up_us(time: Time) -> u64 {
     time_us.next_multiple_of(10_u64.pow(time_us.ilog10().saturating_sub(1)))
 }
 
-fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, String)>) -> Finding {
+pub(super) fn create_finding(subject: &str, measurement: String, problem: Option<(Outcome, String)>) -> Finding {
     let (outcome, advice) = problem.unwrap_or((Outcome::Pass, String::new()));
     Finding { outcome, subject: subject.into(), measurement, advice }
 }
@@ -79,6 +79,9 @@ pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
             Outcome::Fail,
             format!("add cores or hosts, or set period_us to at least {}", round_up_us(hop_time + work_time)),
         )
+    });
+    let oversubscription = (polling == Polling::Busy && worker_count > core_count).then(|| {
+        (Outcome::Fail, format!("each polling worker needs a core: set worker_count to at most {core_count}"))
     });
     let single_worker =
         (worker_count < 2).then(|| (Outcome::Warn, "with 4 cores a second worker can hide stalls".into()));
@@ -101,7 +104,7 @@ pub fn evaluate_host(timing: Timing, host: HostMeasurements) -> Vec<Finding> {
         )
     });
     vec![
-        create_finding("cores", cores, overload.or(single_worker)),
+        create_finding("cores", cores, overload.or(oversubscription).or(single_worker)),
         create_finding("scheduler stalls", stalls, stall_problem),
         create_finding("socket buffers", buffers, buffer_problem),
     ]

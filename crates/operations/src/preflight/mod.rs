@@ -2,17 +2,21 @@
 
 mod findings;
 pub(crate) mod probe;
+mod setup;
 
 pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcome, evaluate_host, evaluate_link};
 pub use probe::ProbeSample;
 
 use crate::daemon::plan_workers;
 use crate::{Configuration, NodeConfiguration, NodeKind};
-use anyhow::Result;
-use probe::{Prober, resolve_probe_address, start_responder};
+use anyhow::{Context, Result};
+use findings::create_finding;
+use probe::{Prober, get_probe_address, start_responder};
 use quorumloop_controller::{ClosedLoop, PlantSettings};
-use quorumloop_node::{Polling, count_cores, read_system_clock};
+use quorumloop_engine::Timing;
+use quorumloop_node::{Polling, Scheduling, count_cores, pin_thread, read_system_clock};
 use quorumloop_wire::Time;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -46,6 +50,28 @@ fn measure_stalls(polling: Polling, duration: Duration) -> Vec<Time> {
     stalls
 }
 
+/// Calls `function` for all `items` at once, each on a thread of its own.
+fn map_in_parallel<Item: Sync, Output: Send>(items: &[Item], function: impl Fn(&Item) -> Output + Sync) -> Vec<Output> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| function(item))).collect();
+        let results = threads.into_iter().map(|thread| thread.join());
+        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    })
+}
+
+/// Measures on the cores that the workers are pinned to, if there are any.
+fn measure_worker_stalls(scheduling: &Scheduling, duration: Duration) -> Vec<Time> {
+    if scheduling.cores.is_empty() {
+        return measure_stalls(scheduling.polling, duration);
+    }
+    let measure_core = |&core: &usize| {
+        // The check of the pinned cores reports a failure.
+        _ = pin_thread(core);
+        measure_stalls(scheduling.polling, duration)
+    };
+    map_in_parallel(&scheduling.cores, measure_core).concat()
+}
+
 /// Returns the mean time of a control step on the simulated plant.
 fn measure_step(configuration: &Configuration) -> Result<Time> {
     let plant = configuration.registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });
@@ -63,17 +89,18 @@ fn read_socket_limit(name: &str) -> Option<usize> {
 fn measure_host(
     configuration: &Configuration,
     node: &NodeConfiguration,
+    worker_count: usize,
+    scheduling: &Scheduling,
     duration: Duration,
 ) -> Result<HostMeasurements> {
-    let core_count = count_cores();
-    let (worker_count, scheduling) = plan_workers(configuration, node, core_count);
     Ok(HostMeasurements {
-        core_count,
+        // Pinned cores may be isolated, and so outside the affinity of this process.
+        core_count: count_cores().max(node.cores.len()),
         worker_count,
         polling: scheduling.polling,
         loop_count: configuration.cluster.count_loops_of(node.id),
         step_time: if node.kind == NodeKind::Replica { measure_step(configuration)? } else { 0 },
-        stalls: measure_stalls(scheduling.polling, duration),
+        stalls: measure_worker_stalls(scheduling, duration),
         socket_buffer_size: read_socket_limit("rmem_max").min(read_socket_limit("wmem_max")),
     })
 }
@@ -81,7 +108,7 @@ fn measure_host(
 fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration) -> LinkMeasurements {
     let (mut link, started_at) = (LinkMeasurements::default(), Instant::now());
     while prober.send_probe().is_none() {
-        if started_at.elapsed() >= options.peer_timeout {
+        if started_at.elapsed() >= options.peer_timeout || prober.find_insufficient_mtu().is_some() {
             return link;
         }
         std::thread::sleep(RETRY_INTERVAL);
@@ -95,17 +122,47 @@ fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration)
     link
 }
 
+fn connect_prober(local: IpAddr, remote: SocketAddr) -> Result<Prober> {
+    let prober = Prober::connect(local, remote).with_context(|| format!("cannot reach {remote} from {local}"))?;
+    prober.forbid_fragmentation()?;
+    Ok(prober)
+}
+
+fn check_link(
+    timing: Timing,
+    peer_name: &str,
+    prober: &Result<Prober>,
+    measure_link: impl Fn(&Prober) -> LinkMeasurements,
+) -> Finding {
+    let create_failure = |measurement, advice: &str| {
+        create_finding(&format!("link to {peer_name}"), measurement, Some((Outcome::Fail, advice.into())))
+    };
+    let prober = match prober {
+        Ok(prober) => prober,
+        Err(error) => {
+            return create_failure(format!("{error:#}"), "correct its address, its DNS record or the route to it");
+        }
+    };
+    let link = measure_link(prober);
+    match prober.find_insufficient_mtu() {
+        Some(mtu) => create_failure(format!("the path MTU is {mtu}"), "raise the MTU to 1500 on every hop"),
+        None => evaluate_link(timing, peer_name, &link),
+    }
+}
+
 /// Every peer must run its node or `preflight` meanwhile.
 pub fn run_preflight(
     configuration: &Configuration,
     node: &NodeConfiguration,
     options: &PreflightOptions,
 ) -> Result<Findings> {
-    let (local, peers) =
-        (resolve_probe_address(configuration, node)?, Vec::from_iter(configuration.get_peers(node.id)));
-    let remotes = peers.iter().map(|peer| resolve_probe_address(configuration, peer)).collect::<Result<Vec<_>>>()?;
-    let probers = remotes.iter().map(|&remote| Prober::connect(local.ip(), remote)).collect::<Result<Vec<_>, _>>()?;
-    let answered_at = match start_responder(local, move |ip| remotes.iter().any(|remote| remote.ip() == ip)) {
+    let resolve_probe_address = |node: &NodeConfiguration| {
+        node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
+    };
+    let (local, peers) = (resolve_probe_address(node)?, Vec::from_iter(configuration.get_peers(node.id)));
+    let remotes = map_in_parallel(&peers, |peer| resolve_probe_address(peer));
+    let peer_ips: Vec<_> = remotes.iter().flatten().map(SocketAddr::ip).collect();
+    let answered_at = match start_responder(local, move |ip| peer_ips.contains(&ip)) {
         // The node is running, and answers the probes itself.
         Err(error)
             if error
@@ -117,16 +174,15 @@ pub fn run_preflight(
         result => Some(result?),
     };
     let (timing, interval) = (configuration.cluster.settings.timing, PROBE_INTERVAL * peers.len().div_ceil(8) as u32);
-    let links: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            probers.iter().map(|prober| scope.spawn(move || measure_link(prober, options, interval))).collect();
-        threads
-            .into_iter()
-            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
+    let probers = remotes.into_iter().map(|remote| connect_prober(local.ip(), remote?));
+    let links = map_in_parallel(&Vec::from_iter(peers.iter().zip(probers)), |(peer, prober)| {
+        check_link(timing, &peer.name, prober, |prober| measure_link(prober, options, interval))
     });
-    let mut findings = evaluate_host(timing, measure_host(configuration, node, options.duration)?);
-    findings.extend(peers.iter().zip(links).map(|(peer, link)| evaluate_link(timing, &peer.name, &link)));
+    let (worker_count, scheduling) = plan_workers(configuration, node, count_cores());
+    let mut findings = setup::check_setup(configuration, node, &scheduling);
+    findings
+        .extend(evaluate_host(timing, measure_host(configuration, node, worker_count, &scheduling, options.duration)?));
+    findings.extend(links);
     while answered_at
         .as_ref()
         .is_some_and(|time| read_system_clock().monotonic - time.load(Relaxed) < PEER_IDLE_TIMEOUT)

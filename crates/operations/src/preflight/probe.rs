@@ -1,12 +1,13 @@
 //! Measures round trips and clock offsets with UDP probes, which a running node and `preflight` both answer.
 //!
-//! A probe has the size of the largest datagram, so it also tests the MTU. An answer is no larger than its request, and
+//! A probe has the size of the largest datagram, so that it can test the MTU. An answer is no larger than its request, and
 //! goes only to the configured hosts. Probes are not authenticated: they inform a person, and no node acts on them.
 
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, Time};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -43,9 +44,8 @@ fn receive_probe(socket: &UdpSocket) -> io::Result<(Option<Words>, SocketAddr)> 
 }
 
 /// The UDP port after those of the node's shards.
-pub fn resolve_probe_address(configuration: &Configuration, node: &NodeConfiguration) -> Result<SocketAddr> {
-    let address = node.address.resolve_host()?;
-    Ok(SocketAddr::new(address.ip(), address.port() + configuration.cluster.get_shards_of(node.id).count() as u16))
+pub fn get_probe_address(configuration: &Configuration, node: &NodeConfiguration, ip: IpAddr) -> SocketAddr {
+    SocketAddr::new(ip, node.address.port + configuration.cluster.get_shards_of(node.id).count() as u16)
 }
 
 /// Answers the probes of the hosts that `is_allowed` until the process exits. Returns the monotonic time of the last.
@@ -81,6 +81,23 @@ impl Prober {
         socket.connect(remote)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
         Ok(Self(socket))
+    }
+
+    /// Otherwise a probe crosses a link with a small MTU in fragments.
+    pub fn forbid_fragmentation(&self) -> io::Result<()> {
+        Ok(match self.0.peer_addr()? {
+            SocketAddr::V4(_) => sockopt::set_ip_mtu_discover(&self.0, Ipv4PathMtuDiscovery::DO),
+            SocketAddr::V6(_) => sockopt::set_ipv6_mtu_discover(&self.0, Ipv6PathMtuDiscovery::DO),
+        }?)
+    }
+
+    /// Returns the MTU of the route, or the smaller one that a router has reported, if the largest datagram exceeds it.
+    pub fn find_insufficient_mtu(&self) -> Option<u32> {
+        let (mtu, header_size) = match self.0.peer_addr().ok()? {
+            SocketAddr::V4(_) => (sockopt::ip_mtu(&self.0), 28),
+            SocketAddr::V6(_) => (sockopt::ipv6_mtu(&self.0), 48),
+        };
+        mtu.ok().filter(|&mtu| (mtu as usize) < DATAGRAM_SIZE_MAX + header_size)
     }
 
     /// Returns `None` if the probe or its answer is lost.

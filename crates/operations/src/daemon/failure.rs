@@ -1,0 +1,55 @@
+//! Tells a supervisor whether starting a node again can help.
+
+use quorumloop_node::{NetworkError, StartupError, StorageError};
+use std::fmt;
+use std::io::{self, ErrorKind};
+
+/// A failure that can end without an operator, such as a port in use or a name that does not resolve. Any other error of
+/// [`Daemon::open`](super::Daemon::open) repeats until the node's files or arguments are corrected.
+#[derive(Debug)]
+pub struct TransientError(pub anyhow::Error);
+
+/// SIGTERM or SIGINT arrived while the node was starting.
+#[derive(Debug)]
+pub struct StartCancelled;
+
+impl fmt::Display for TransientError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:#}", self.0)
+    }
+}
+
+impl fmt::Display for StartCancelled {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("the node was stopped before it had started")
+    }
+}
+
+impl std::error::Error for TransientError {}
+
+impl std::error::Error for StartCancelled {}
+
+/// Marks the error of a system call as transient, unless it is about a permission or a wrong path.
+pub fn classify_system_error(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let error = error.into();
+    let is_permanent = error.chain().filter_map(|cause| cause.downcast_ref()).any(is_permanent);
+    if is_permanent { error } else { TransientError(error).into() }
+}
+
+pub fn classify_startup_error(error: StartupError) -> anyhow::Error {
+    match &error {
+        StartupError::Network(NetworkError::Socket { cause, .. })
+        | StartupError::Storage { cause: StorageError::Read(cause), .. }
+        | StartupError::System(cause)
+            if !is_permanent(cause) =>
+        {
+            TransientError(error.into()).into()
+        }
+        _ => error.into(),
+    }
+}
+
+fn is_permanent(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, IsADirectory, NotADirectory, PermissionDenied};
+    matches!(error.kind(), PermissionDenied | NotADirectory | IsADirectory | AlreadyExists)
+}

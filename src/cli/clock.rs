@@ -1,0 +1,57 @@
+//! The command `wait-for-clock`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use quorumloop_node::read_clock_error_bound;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct WaitForClockArguments {
+    /// How long to wait
+    #[arg(long, default_value_t = 60)]
+    wait_s: u32,
+}
+
+pub fn wait_for_clock(arguments: WaitForClockArguments) -> Result<ExitCode> {
+    let timeout = Duration::from_secs(arguments.wait_s.into());
+    match wait_for_error_bound(timeout, read_clock_error_bound).context("cannot read the state of the clock")? {
+        Some(error_bound) => {
+            println!("The clock is synchronized, with an error of at most {error_bound:?}.");
+            Ok(ExitCode::SUCCESS)
+        }
+        None => {
+            println!("No time service has synchronized the clock after {timeout:?}. Check chrony or PTP.");
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}
+
+fn wait_for_error_bound(
+    timeout: Duration,
+    mut read_error_bound: impl FnMut() -> std::io::Result<Option<Duration>>,
+) -> std::io::Result<Option<Duration>> {
+    let started_at = Instant::now();
+    loop {
+        let error_bound = read_error_bound()?;
+        if error_bound.is_some() || started_at.elapsed() >= timeout {
+            return Ok(error_bound);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_ends_at_synchronization_or_at_the_timeout() {
+        let (error_bound, timeout) = (Duration::from_micros(50), Duration::from_secs(60));
+        let mut readings = [None, None, Some(error_bound)].into_iter();
+        assert_eq!(wait_for_error_bound(timeout, || Ok(readings.next().unwrap())).unwrap(), Some(error_bound));
+        assert_eq!(wait_for_error_bound(POLL_INTERVAL, || Ok(None)).unwrap(), None);
+    }
+}
