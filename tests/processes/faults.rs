@@ -1,57 +1,116 @@
-//! Every kind of fault, injected into real processes.
+//! Every kind of fault, injected into real processes. The period is long enough for a busy machine with 2 cores, so
+//! these tests require every deadline that the promises do.
 
-use crate::fixture::Workspace;
+use crate::fixture::{Outcome, Workspace};
+use std::ops::Range;
 
+const PERIOD_MS: i64 = 50;
+const REJOIN_PERIODS_MAX: i64 = 50;
+const LOOP_COUNT: u64 = 16;
+/// Periods after an outage of the network or of a device node, in which a loop may still miss.
+const RESUMPTION_MS: i64 = 4 * PERIOD_MS;
+
+fn create_workspace(duration_ms: u32, faults: &[&str], other_keys: &str) -> Workspace {
+    let keys = format!(
+        "loop_count = {LOOP_COUNT}\nperiod_us = {PERIOD_MS}000\ndelay_bound_us = 5000\nworker_count = 1\n\
+         polling = 'sleep'\n{other_keys}"
+    );
+    Workspace::with_keys(&keys, duration_ms, faults)
+}
+
+fn run_faults(duration_ms: u32, faults: &[&str]) -> Outcome {
+    create_workspace(duration_ms, faults, "").run_scenario()
+}
+
+impl Outcome {
+    /// Requires that every loop applied setpoints in every period that does not overlap `outages_ms`, and that
+    /// each of `replicas` decides in the last 10 periods.
+    #[track_caller]
+    fn expect_continuous_service(&self, outages_ms: &[Range<i64>], replicas: Range<u64>) {
+        let (report, period_count) = (&self.report, self.get_count("/period_count") as i64);
+        let is_excused = |period: i64| {
+            outages_ms.iter().any(|outage| outage.start < (period + 1) * PERIOD_MS && period * PERIOD_MS < outage.end)
+        };
+        let missed_periods = report["missed_periods"].as_array().unwrap().iter();
+        let missed_periods = missed_periods.map(|missed| missed["period"].as_i64().unwrap());
+        let unexpected: Vec<_> = missed_periods.filter(|&period| !is_excused(period)).collect();
+        assert!(unexpected.is_empty(), "missed the periods {unexpected:?}: {report:#}");
+        assert!(!(period_count - 10..period_count).any(is_excused), "the run must go on after its last outage");
+        let served_count = (0..period_count).filter(|&period| !is_excused(period)).count() as u64;
+        assert!(self.get_count("/applied_count") >= served_count * LOOP_COUNT, "{report:#}");
+        assert_eq!(self.get_count("/unverified_count"), 0, "{report:#}");
+        self.expect_service_after((period_count - 10) * PERIOD_MS, replicas);
+    }
+
+    /// Requires that `replica` rejoined within 50 periods of `return_ms`, and that no other rejoin took longer.
+    #[track_caller]
+    fn expect_rejoin(&self, replica: u64, return_ms: i64) {
+        let (times_ms, limit_ms) = (self.get_times_ms("rejoined", Some(replica)), REJOIN_PERIODS_MAX * PERIOD_MS);
+        let is_in_time = |time_ms: &i64| (return_ms..return_ms + limit_ms).contains(time_ms);
+        assert!(times_ms.iter().any(is_in_time), "replica {replica} rejoined at {times_ms:?} ms: {:#}", self.report);
+        let rejoin_periods_max = self.get_count("/rejoin_periods_max") as i64;
+        assert!((1..=REJOIN_PERIODS_MAX).contains(&rejoin_periods_max), "{:#}", self.report);
+    }
+}
+
+/// The runs mostly sleep, so they share the time.
 #[test]
-fn a_liar_with_divergent_sources_causes_no_violation() {
-    let kinds = ["equivocate", "false_output", "false_checkpoint", "replay", "delay_votes"];
+fn one_faulty_replica_costs_no_deadline_and_rejoins_within_50_periods() {
+    std::thread::scope(|scope| {
+        scope.spawn(check_liar_with_divergent_sources);
+        scope.spawn(check_restart_from_each_disk_state);
+        scope.spawn(check_pause_partition_and_clock_step);
+        scope.spawn(check_corrupt_state_failed_steps_and_failing_disks);
+    });
+}
+
+fn check_liar_with_divergent_sources() {
+    let kinds = ["equivocate", "false_output", "false_checkpoint", "future_checkpoint", "replay", "delay_votes"];
     let lies = kinds.map(|kind| format!("kind = '{kind}', node = 'replica3', duration_ms = 1500"));
     let others = [
         "kind = 'withhold', node = 'replica3', loops = [0], duration_ms = 1500",
         "kind = 'flood', node = 'replica3', rate_per_s = 5000, duration_ms = 1500",
+        "kind = 'vote_flood', node = 'replica3', rate_per_s = 2000, duration_ms = 1500",
         "kind = 'divergent_sensor', loops = [1], duration_ms = 1500",
     ];
     let faults: Vec<_> = lies.iter().map(String::as_str).chain(others).collect();
-    let outcome = Workspace::new(2500, &faults).run_scenario();
+    let outcome = run_faults(3000, &faults);
     for count in ["/dropped/unauthenticated", "/dropped/out_of_range", "/recovery_ballot_count", "/stale_input_count"] {
         assert!(outcome.get_count(count) > 0, "{count}: {:#}", outcome.report);
     }
-    outcome.expect_service_after(1500, 0..4);
+    outcome.expect_continuous_service(&[], 0..4);
 }
 
-#[test]
-fn a_replica_rejoins_from_each_state_of_its_disk() {
+fn check_restart_from_each_disk_state() {
     let faults = [
         "kind = 'restart', node = 'replica0', disk = 'intact', at_ms = 300",
         "kind = 'restart', node = 'replica1', disk = 'old', at_ms = 1300",
         "kind = 'restart', node = 'replica2', disk = 'empty', at_ms = 2300",
         "kind = 'restart', node = 'replica3', disk = 'corrupt', at_ms = 3300",
     ];
-    let outcome = Workspace::new(5000, &faults).run_scenario();
-    for (replica, restart_ms) in (0..4).zip([300, 1300, 2300, 3300]) {
-        assert!(outcome.get_times_ms("rejoined", Some(replica)).iter().any(|&time_ms| time_ms >= restart_ms));
-    }
-    outcome.expect_service_after(3300, 0..4);
+    let outcome = run_faults(5000, &faults);
+    (0..4).zip([300, 1300, 2300, 3300]).for_each(|(replica, restart_ms)| outcome.expect_rejoin(replica, restart_ms));
+    outcome.expect_continuous_service(&[], 0..4);
 }
 
-#[test]
-fn a_replica_catches_up_after_a_pause_a_partition_and_a_clock_step() {
+fn check_pause_partition_and_clock_step() {
     let faults = [
-        "kind = 'pause', node = 'replica0', duration_ms = 800",
-        "kind = 'partition', sides = [['replica1'], ['replica0', 'replica2', 'replica3']], at_ms = 1500, duration_ms = 800",
-        "kind = 'clock_offset', node = 'replica2', offset_us = 3600e6, at_ms = 3000, duration_ms = 800",
+        // After over 32 periods a node discards its backlog.
+        "kind = 'pause', node = 'replica0', duration_ms = 1900",
+        "kind = 'partition', sides = [['replica1'], ['replica0', 'replica2', 'replica3']], at_ms = 2600, duration_ms = 800",
+        "kind = 'clock_offset', node = 'replica2', offset_us = 3600e6, at_ms = 4100, duration_ms = 500",
     ];
-    let outcome = Workspace::new(5000, &faults).run_scenario();
-    for (replica, absence_ms) in [(0, 500..790), (1, 2000..2290)] {
+    let outcome = run_faults(5800, &faults);
+    for (replica, absence_ms) in [(0, 500..1890), (1, 3100..3390)] {
         assert!(!outcome.get_times_ms("decision", Some(replica)).iter().any(|time_ms| absence_ms.contains(time_ms)));
     }
     assert!(outcome.get_count("/dropped/backlog") > 0, "{:#}", outcome.report);
-    assert!(outcome.get_times_ms("rejoined", Some(2)).iter().any(|&time_ms| time_ms >= 3800));
-    outcome.expect_service_after(3800, 0..4);
+    outcome.expect_rejoin(0, 1900);
+    outcome.expect_rejoin(2, 4600);
+    outcome.expect_continuous_service(&[], 0..4);
 }
 
-#[test]
-fn corrupt_state_and_failed_steps_are_repaired_and_failing_disks_raise_alarms() {
+fn check_corrupt_state_failed_steps_and_failing_disks() {
     let faults = [
         "kind = 'corrupt_state', node = 'replica0', loops = [1], interval_periods = 20, duration_ms = 1500",
         "kind = 'panic_step', node = 'replica1', loops = [0], duration_ms = 500",
@@ -59,23 +118,25 @@ fn corrupt_state_and_failed_steps_are_repaired_and_failing_disks_raise_alarms() 
         // This write never ends during the run.
         "kind = 'slow_disk', node = 'replica3', delay_us = 60e6",
     ];
-    let outcome = Workspace::new(3500, &faults).run_scenario();
-    assert!(outcome.get_count("/self_repair_count") >= 2 && !outcome.get_times_ms("rejoined", Some(0)).is_empty());
+    let outcome = run_faults(3500, &faults);
+    assert!(outcome.get_count("/self_repair_count") >= 2, "{:#}", outcome.report);
     let alarms = outcome.report["alarms"]["disk"].as_array().unwrap();
     assert!(alarms.contains(&"replica2".into()) && alarms.contains(&"replica3".into()), "{alarms:?}");
-    outcome.expect_service_after(1500, 0..4);
+    outcome.expect_rejoin(0, 0);
+    outcome.expect_continuous_service(&[], 0..4);
 }
 
 #[test]
 fn the_loops_resume_from_their_disks_after_all_replicas_are_killed() {
     let faults =
         [0, 1, 2, 3].map(|index| format!("kind = 'crash', node = 'replica{index}', at_ms = 2000, duration_ms = 200"));
-    let outcome = Workspace::new(5500, &faults.each_ref().map(String::as_str)).run_scenario();
-    assert!(outcome.get_count("/miss_causes/fault_limit") > 0 && outcome.get_count("/epoch_change_count") >= 2);
+    let outcome = run_faults(8000, &faults.each_ref().map(String::as_str));
+    assert!(outcome.get_count("/miss_causes/fault_limit") > 0);
+    assert!(outcome.get_count("/epoch_change_count") >= LOOP_COUNT, "{:#}", outcome.report);
     // The state is newer than that of time 0.
-    assert!(outcome.get_count("/discontinuities/0/lost_periods") < 200, "{:#}", outcome.report);
+    assert!(outcome.get_count("/discontinuities/0/lost_periods") < 2000 / PERIOD_MS as u64, "{:#}", outcome.report);
     assert!(outcome.get_times_ms("missed", None).len() > 20);
-    outcome.expect_service_after(2500, 0..4);
+    outcome.expect_continuous_service(std::slice::from_ref(&(2000..2200 + 100 * PERIOD_MS)), 0..4);
 }
 
 #[test]
@@ -84,23 +145,22 @@ fn sensor_and_actuator_nodes_restart_while_a_replica_is_down() {
         "kind = 'crash', node = 'replica3'",
         "kind = 'crash', node = 'sensors', at_ms = 300, duration_ms = 500",
         "kind = 'crash', node = 'actuators', at_ms = 1200, duration_ms = 300",
-        "kind = 'link', loss = 0.05, jitter_us = 500, duplicate = 0.2, at_ms = 1500, duration_ms = 500",
+        "kind = 'link', loss = 0.05, jitter_us = 2500, duplicate = 0.2, at_ms = 2000, duration_ms = 500",
     ];
-    let outcome = Workspace::new(3000, &faults).run_scenario();
+    let outcome = run_faults(3500, &faults);
     assert!(outcome.get_count("/stale_input_count") > 0 && outcome.get_count("/miss_causes/actuator_down") > 0);
     assert!(outcome.get_times_ms("decision", Some(3)).iter().all(|&time_ms| time_ms < 1000));
-    outcome.expect_service_after(2000, 0..3);
+    // An actuator node skips the period in which it starts.
+    outcome.expect_continuous_service(&[1150..1500 + RESUMPTION_MS, 2000..2500 + RESUMPTION_MS], 0..3);
 }
 
 #[test]
 fn the_loops_signal_misses_under_an_overload_and_recover_after_it() {
-    let workspace = Workspace::new(3000, &[]);
-    // A replica's worker needs 16 ms for the steps of a 10 ms period.
-    let scenario = std::fs::read_to_string(workspace.get_path().join("scenario.toml")).unwrap();
-    workspace.write_file("scenario.toml", scenario + "[[load]]\nat_ms = 500\nduration_ms = 500\nextra_step_us = 8000");
+    // A replica's worker needs 80 ms for the steps of a 50 ms period.
+    let workspace = create_workspace(3500, &[], "load = [{ at_ms = 500, duration_ms = 500, extra_step_us = 5000 }]");
     let outcome = workspace.run_scenario();
-    assert!(outcome.get_count("/timed_load/missed_count") >= 25, "{:#}", outcome.report);
-    outcome.expect_service_after(1500, 0..4);
+    assert!(outcome.get_count("/timed_load/missed_count") >= 10 * LOOP_COUNT / 4, "{:#}", outcome.report);
+    outcome.expect_continuous_service(std::slice::from_ref(&(500..1000 + 24 * PERIOD_MS)), 0..4);
     let memory = std::fs::read_to_string(workspace.get_path().join("output/memory.csv")).unwrap();
     assert!(memory.starts_with("time_s,sensors_mib,actuators_mib,replica0_mib") && memory.lines().count() > 2);
 }

@@ -24,10 +24,14 @@ pub fn expect_status(output: Output, expected: i32) -> String {
 impl Workspace {
     /// Writes `scenario.toml`. Each of `faults` is the content of an inline table.
     pub fn new(duration_ms: u32, faults: &[&str]) -> Self {
+        Self::with_keys(LIGHT_LOAD, duration_ms, faults)
+    }
+
+    /// `keys` are the scenario's other top-level keys, one per line.
+    pub fn with_keys(keys: &str, duration_ms: u32, faults: &[&str]) -> Self {
         let workspace = Self(tempfile::tempdir().unwrap());
         let faults: String = faults.iter().map(|fault| format!("  {{ {fault} }},\n")).collect();
-        workspace
-            .write_file("scenario.toml", format!("{LIGHT_LOAD}\nduration_ms = {duration_ms}\nfault = [\n{faults}]\n"));
+        workspace.write_file("scenario.toml", format!("{keys}\nduration_ms = {duration_ms}\nfault = [\n{faults}]\n"));
         workspace
     }
 

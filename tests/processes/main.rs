@@ -1,5 +1,5 @@
-//! `run` and its companion commands, through the binary and on real processes. The machine may be overloaded, so these
-//! tests assert safety and recovery, and no deadline.
+//! `run` and its companion commands, through the binary and on real processes. The machine may be overloaded, so only
+//! the tests of faults, whose period is 50 ms, assert deadlines.
 
 mod benchmark;
 mod commands;
