@@ -14,6 +14,7 @@ mod controller;
 mod conversion;
 mod description;
 mod failed_steps;
+mod guard;
 mod input;
 pub mod math;
 mod plant;
@@ -34,6 +35,7 @@ pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, UNLIMITED_RANGE,
 };
+pub use guard::with_step_timeout;
 pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};
 pub use program::{BINDING_SIZE, Program, StepContext, StepError};

@@ -2,10 +2,8 @@
 
 mod conversion;
 
-use std::any::Any;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use zerocopy::{FromBytes, IntoBytes};
@@ -14,6 +12,7 @@ use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_ze
 use crate::command::{self, validate_values};
 use crate::command_history::{self, accept_command, find_values_in_force};
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
+use crate::guard::{call_guarded, install_handlers};
 use crate::trial::{TrialSettings, compute_trial_digest};
 use crate::{
     AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Controller, ControllerRevision, Description,
@@ -69,6 +68,10 @@ pub(crate) trait ErasedController: Send + Sync {
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
     fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
+    /// `None` unless the controller is a library of its own.
+    fn hash_global_variables(&self) -> Option<u64> {
+        None
+    }
     fn get_trial_settings(&self) -> TrialSettings;
     /// Leaves `state` unchanged unless it returns true.
     fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
@@ -182,6 +185,7 @@ impl Program {
         description: Description,
         controller: Box<dyn ErasedController>,
     ) -> Result<Self, DescriptionError> {
+        install_handlers();
         let command_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
         let state_size = command_offset
@@ -220,6 +224,10 @@ impl Program {
     /// See [`Controller::is_latching_command`]. It is false unless `values` has one value per declared field.
     pub fn is_latching_command(&self, values: &[f32]) -> bool {
         values.len() == self.0.description.command_fields.len() && self.0.controller.is_latching_command(values)
+    }
+
+    pub(crate) fn hash_global_variables(&self) -> Option<u64> {
+        self.0.controller.hash_global_variables()
     }
 
     pub fn get_description(&self) -> &Description {
@@ -280,7 +288,8 @@ impl Program {
     /// `frames[i]` holds the readings of source `i` as little-endian `f32`; a frame that is missing, empty or of the
     /// wrong length is absent. `frames[COMMAND_SOURCE]` may hold a new [`Command`](crate::Command), which `state` then
     /// keeps. After an error, `setpoints` must be discarded. `state` then has the new readings and the new command, but
-    /// the controller's own part is unchanged, and its next step sees this period as a skipped one.
+    /// the controller's own part is unchanged, and its next step sees this period as a skipped one. After a
+    /// crash or a [timeout](crate::with_step_timeout), `state` must be discarded too.
     pub fn execute_step(
         &self,
         context: &StepContext,
@@ -318,18 +327,17 @@ impl Program {
         let StepInterval { elapsed_periods, is_state_lost } = interval;
         let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
         setpoints.copy_from_slice(&self.0.safe_values);
-        let result = catch_unwind(AssertUnwindSafe(|| self.0.controller.step(controller_state, &input, setpoints)))
-            .map_err(|payload| StepError::Panic { message: get_panic_message(&*payload) })
+        let result = call_guarded(&mut || self.0.controller.step(controller_state, &input, setpoints))
             .and_then(|()| canonicalize_setpoints(setpoints));
         *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
         result
     }
 
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller
-    /// panics or gives a non-finite value, they are the declared safe values.
+    /// fails or gives a non-finite value, they are the declared safe values.
     pub fn write_safe_setpoints(&self, held: &mut [f32]) {
         let declared = &self.0.safe_values;
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.0.controller.write_safe_setpoints(declared, held)));
+        let outcome = call_guarded(&mut || self.0.controller.write_safe_setpoints(declared, held));
         if outcome.is_err() || canonicalize_setpoints(held).is_err() {
             held.copy_from_slice(declared);
         }
@@ -366,9 +374,4 @@ fn canonicalize_setpoints(setpoints: &mut [f32]) -> Result<(), StepError> {
         *value = clear_zero_sign(*value);
     }
     Ok(())
-}
-
-fn get_panic_message(payload: &(dyn Any + Send)) -> String {
-    let literal = payload.downcast_ref::<&str>().copied();
-    literal.or(payload.downcast_ref::<String>().map(String::as_str)).unwrap_or("no message").to_owned()
 }

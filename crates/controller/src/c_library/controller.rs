@@ -2,7 +2,7 @@
 
 use std::ffi::c_void;
 use std::mem::MaybeUninit;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use arrayvec::ArrayVec;
 
@@ -12,7 +12,7 @@ use super::abi::{
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
 use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
-use crate::{Input, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE};
+use crate::{Input, SETPOINT_COUNT_MAX, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -24,6 +24,8 @@ pub struct LibraryController {
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
     optional: OptionalFunctions,
+    /// The addresses of the library's writable sections.
+    pub global_variables: Vec<Range<usize>>,
 }
 
 impl LibraryController {
@@ -36,6 +38,7 @@ impl LibraryController {
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
             optional,
+            global_variables: Vec::new(),
         })
     }
 }
@@ -127,11 +130,24 @@ impl ErasedController for LibraryController {
             ages: ages.as_ptr(),
             command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
         };
+        // An overrun of this copy stays on the guarded stack.
+        let mut buffer = [0.0; SETPOINT_COUNT_MAX];
+        buffer[..setpoints.len()].copy_from_slice(setpoints);
         call_with_aligned_state(state, |state| {
             // SAFETY: every array is aligned, has the declared length and outlives the call.
-            unsafe { (self.step)(state, &raw_input, setpoints.as_mut_ptr()) };
+            unsafe { (self.step)(state, &raw_input, buffer.as_mut_ptr()) };
+            setpoints.copy_from_slice(&buffer[..setpoints.len()]);
             are_finite(setpoints)
         });
+    }
+
+    fn hash_global_variables(&self) -> Option<u64> {
+        let hash_section = |addresses: &Range<usize>| {
+            let start = std::ptr::with_exposed_provenance(addresses.start);
+            // SAFETY: the library is never unloaded, and the check runs none of its code during this call.
+            math::hash_bytes(unsafe { std::slice::from_raw_parts(start, addresses.len()) })
+        };
+        Some(self.global_variables.iter().map(hash_section).fold(0, u64::wrapping_add))
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {

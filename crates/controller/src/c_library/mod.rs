@@ -1,13 +1,16 @@
 //! Loads a controller from a shared library that implements `include/quorumloop.h`.
 //!
 //! The library runs in the replica's process, so it is trusted like the replica's own code. It is never unloaded, which
-//! keeps its function pointers valid.
+//! keeps its function pointers valid. The file is read once, and what runs is a sealed copy of the bytes that were hashed.
 
 #![expect(unsafe_code, reason = "this is the C boundary")]
 
 mod abi;
 mod controller;
+mod elf;
+mod pinned_math;
 mod plant;
+mod sealed_file;
 
 use std::hint::black_box;
 use std::path::{Path, PathBuf};
@@ -19,6 +22,8 @@ use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use plant::{LibraryPlant, PlantModel};
 
 use crate::{NoisePlant, Program, Registration, math};
+
+const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
 
 /// A shared library that cannot be used as a controller.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,16 +42,20 @@ impl Registration {
 }
 
 fn load_registration(path: &Path) -> Result<Registration, String> {
-    // An absolute path keeps the dynamic loader from searching its own directories for the name.
-    let path = path.canonicalize().map_err(|error| error.to_string())?;
-    let file_hash = math::hash_bytes(&std::fs::read(&path).map_err(|error| error.to_string())?);
-    let (raw, optional_functions) = open_library(&path)?;
+    let mut image = std::fs::read(path).map_err(|error| error.to_string())?;
+    let file_hash = math::hash_bytes(&image);
+    elf::bind_imports(&mut image)?;
+    let sealed_path =
+        sealed_file::create_sealed_file(&image).map_err(|error| format!("cannot copy it to memory: {error}"))?;
+    let (raw, optional_functions, entry_address) = open_library(&sealed_path)?;
     if black_box(f32::MIN_POSITIVE) / black_box(2.0) == 0.0 {
         return Err(
             "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
         );
     }
-    let controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
+    let mut controller = Box::new(LibraryController::new(raw, optional_functions, file_hash)?);
+    controller.global_variables =
+        elf::find_global_variables(&image, entry_address).ok_or("its ELF sections are invalid")?;
     let program = Program::from_erased(raw.read_description()?, controller).map_err(|error| error.to_string())?;
     let Some(raw_plant) = raw.plant else {
         return Ok(Registration::new(program, NoisePlant::new, Vec::new()));
@@ -56,15 +65,15 @@ fn load_registration(path: &Path) -> Result<Registration, String> {
     Ok(Registration::new(program, move |settings| LibraryPlant::new(model.clone(), settings), event_kinds))
 }
 
-fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions), String> {
+/// Also returns the address of the function [`ENTRY_NAME`].
+fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions, usize), String> {
     // SAFETY: the user named this library as the controller, and so vouches for its initialisers. RTLD_NOW reports a
     // missing symbol here instead of in a control step.
     let library = unsafe { Library::open(Some(path), RTLD_NOW | RTLD_LOCAL) }.map_err(|error| error.to_string())?;
     let library = Box::leak(Box::new(library));
     // SAFETY: the header declares this signature.
-    let get_controller =
-        unsafe { library.get::<unsafe extern "C" fn() -> *const RawController>(b"quorumloop_get_controller") }
-            .map_err(|_| "it does not export the function quorumloop_get_controller")?;
+    let get_controller = unsafe { library.get::<unsafe extern "C" fn() -> *const RawController>(ENTRY_NAME) }
+        .map_err(|_| "it does not export the function quorumloop_get_controller")?;
     // SAFETY: the function has no precondition.
     let raw = unsafe { get_controller() };
     if raw.is_null() {
@@ -76,5 +85,5 @@ fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunction
         return Err(format!("abi_version is {abi_version}, expected {ABI_VERSION}"));
     }
     // SAFETY: the structure has this version's layout, and the header requires it to stay valid and unchanged.
-    Ok((unsafe { &*raw }, OptionalFunctions::find_in_library(library)))
+    Ok((unsafe { &*raw }, OptionalFunctions::find_in_library(library), *get_controller as usize))
 }

@@ -10,13 +10,17 @@ use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use recording::{RecordedStep, StepOutput, record_steps};
+use recording::{RecordedStep, Recording, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, Trial};
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::{Program, Registration, StepError};
+use crate::{Program, Registration, StepError, with_step_timeout};
 
 const TIMING_PASS_COUNT: usize = 5;
+/// Added to the budget, it gives the time after which a step counts as one that never returns.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
+/// The steps after which a library's global variables are compared. They can be megabytes.
+const VARIABLE_COMPARISON_COUNT: usize = 500;
 
 #[derive(Clone, Debug)]
 pub struct CheckSettings {
@@ -43,12 +47,22 @@ impl Default for CheckSettings {
     }
 }
 
-/// Reports nondeterminism, hidden global state, failed steps, and the step time against its budget.
+/// Reports nondeterminism, hidden global state, failed steps, setpoints that never changed, and the step time against
+/// its budget.
 pub fn check_controller(registration: &Registration, settings: &CheckSettings) -> CheckReport {
-    let steps = record_steps(registration, settings);
+    with_step_timeout(settings.step_budget + TIMEOUT_MARGIN, || run_trials(registration, settings))
+}
+
+fn run_trials(registration: &Registration, settings: &CheckSettings) -> CheckReport {
+    let Recording { mut steps, have_setpoints_changed } = record_steps(registration, settings);
+    let failure = find_step_failure(&steps);
+    let constant_setpoints = (failure.is_none() && !have_setpoints_changed).then_some(Finding::ConstantSetpoints);
+    steps.retain(|step| !matches!(step.outcome, Err(StepError::Timeout)));
     let replay = Replay { program: &registration.program, steps: &steps };
     let mut findings: Vec<_> = [
-        replay.find_step_failure(),
+        failure,
+        constant_setpoints,
+        replay.compare_global_variables(),
         replay.compare_initial_states(),
         replay.compare_repetitions(),
         replay.compare_after_candidates(settings.seed),
@@ -75,17 +89,28 @@ pub fn check_controller(registration: &Registration, settings: &CheckSettings) -
     }
 }
 
+fn find_step_failure(steps: &[RecordedStep]) -> Option<Finding> {
+    steps.iter().find_map(|RecordedStep { input, outcome }| {
+        let error = outcome.as_ref().err()?.clone();
+        Some(Finding::StepFailure { loop_id: input.context.loop_id, period: input.context.period, error })
+    })
+}
+
 struct Replay<'a> {
     program: &'a Program,
     steps: &'a [RecordedStep],
 }
 
 impl Replay<'_> {
-    fn find_step_failure(&self) -> Option<Finding> {
-        self.steps.iter().find_map(|RecordedStep { input, outcome }| {
-            let error = outcome.as_ref().err()?.clone();
-            Some(Finding::StepFailure { loop_id: input.context.loop_id, period: input.context.period, error })
-        })
+    /// Finds global state even where it has not changed a result. The plant, which may have some, does not run here.
+    fn compare_global_variables(&self) -> Option<Finding> {
+        let expected = self.program.hash_global_variables()?;
+        let mut groups = self.steps.chunks(self.steps.len().div_ceil(VARIABLE_COMPARISON_COUNT).max(1));
+        let changes_variables = |steps: &[RecordedStep]| {
+            steps.iter().for_each(|step| _ = step.input.execute(self.program));
+            self.program.hash_global_variables() != Some(expected)
+        };
+        groups.any(changes_variables).then_some(Finding::GlobalVariableWritten)
     }
 
     fn compare_initial_states(&self) -> Option<Finding> {
@@ -130,7 +155,9 @@ impl Replay<'_> {
             let spawn_thread = |thread_index| {
                 scope.spawn(move || {
                     barrier.wait();
-                    self.compare_in_random_order(Trial::Threads, settings.seed ^ thread_index as u64)
+                    with_step_timeout(settings.step_budget + TIMEOUT_MARGIN, || {
+                        self.compare_in_random_order(Trial::Threads, settings.seed ^ thread_index as u64)
+                    })
                 })
             };
             let threads: Vec<_> = (0..settings.thread_count).map(spawn_thread).collect();

@@ -3,9 +3,10 @@
 use fastrand::Rng;
 
 use super::CheckSettings;
-use crate::{ClosedLoop, PlantSettings, Program, Registration, StepContext, StepError};
+use crate::{ClosedLoop, PlantSettings, Program, Registration, StepContext, StepError, math};
 
-pub const LOOP_COUNT: u32 = 4;
+const LOOP_COUNT: u32 = 4;
+const SEARCH_LOOP_COUNT: u32 = 4;
 /// Readings that real sensors produce and that control laws tend to mishandle.
 const SPECIAL_READINGS: [f32; 5] = [f32::NAN, f32::INFINITY, 0.0, -0.0, f32::from_bits(1)];
 
@@ -49,23 +50,41 @@ impl StepInput {
     }
 }
 
-/// Runs loop 0 undisturbed, loop 1 with events and commands, and the others also with bad readings, skipped periods
-/// and lost state. A loop's recording ends at its first failed step.
-pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Vec<RecordedStep> {
+pub struct Recording {
+    pub steps: Vec<RecordedStep>,
+    /// In a loop without input faults. A change to the safe values on an invalid reading says little about the law.
+    pub have_setpoints_changed: bool,
+}
+
+/// Runs loop 0 undisturbed, loop 1 with events and commands, and loops 2 and 3 also with bad readings, skipped periods
+/// and lost state. While no setpoint has changed, further loops get readings of all magnitudes instead of the plant's.
+/// A loop's recording ends at its first failed step.
+pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Recording {
     let mut generator = Rng::with_seed(settings.seed);
-    let mut steps = Vec::new();
-    for loop_id in 0..LOOP_COUNT {
+    let (mut steps, mut have_setpoints_changed) = (Vec::<RecordedStep>::new(), false);
+    for loop_id in 0..LOOP_COUNT + SEARCH_LOOP_COUNT {
+        let (has_input_faults, is_search) = ((2..LOOP_COUNT).contains(&loop_id), loop_id >= LOOP_COUNT);
+        if is_search && (have_setpoints_changed || steps.iter().any(|step| step.outcome.is_err())) {
+            break;
+        }
         let plant = registration.create_plant(&PlantSettings { loop_id, seed: settings.seed, noise_scale: 1.0 });
         let mut closed_loop = ClosedLoop::new(registration.program.clone(), plant, loop_id, settings.period_ns);
-        for _ in 0..settings.period_count {
+        for period in 0..settings.period_count {
             if loop_id >= 1 && generator.u32(..100) == 0 {
                 change_conditions(&mut closed_loop, &registration.event_kinds, &mut generator);
             }
-            closed_loop.sample_plant();
-            if loop_id >= 2 {
+            if is_search {
+                vary_readings(&mut closed_loop.readings, &mut generator);
+            } else {
+                closed_loop.sample_plant();
+            }
+            if has_input_faults {
                 inject_input_fault(&mut closed_loop, &mut generator);
             }
+            let previous_setpoints = closed_loop.applied.clone();
             let step = record_step(&mut closed_loop);
+            // The first steps may only initialize the state.
+            have_setpoints_changed |= !has_input_faults && period >= 2 && closed_loop.applied != previous_setpoints;
             let has_failed = step.outcome.is_err();
             steps.push(step);
             if has_failed {
@@ -73,7 +92,17 @@ pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Ve
             }
         }
     }
-    steps
+    Recording { steps, have_setpoints_changed }
+}
+
+/// Holds each reading for about 10 periods, at a magnitude from 0.01 to 100,000 that is mostly positive.
+fn vary_readings(readings: &mut [f32], generator: &mut Rng) {
+    for reading in readings {
+        if *reading == 0.0 || generator.u32(..10) == 0 {
+            let sign = if generator.u32(..5) == 0 { -1.0 } else { 1.0 };
+            *reading = sign * math::pow(10.0, 7.0 * generator.f64() - 2.0) as f32;
+        }
+    }
 }
 
 fn change_conditions(closed_loop: &mut ClosedLoop, event_kinds: &[String], generator: &mut Rng) {

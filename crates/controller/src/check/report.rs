@@ -32,12 +32,16 @@ pub enum Finding {
         period: i64,
         difference: String,
     },
-    /// A step panicked or gave a non-finite setpoint.
+    /// A step panicked, crashed, did not return or gave a non-finite setpoint.
     StepFailure {
         loop_id: u32,
         period: i64,
         error: StepError,
     },
+    /// A step of a C library changed the library's writable memory.
+    GlobalVariableWritten,
+    /// No valid reading or command changed a setpoint, so equal results show nothing.
+    ConstantSetpoints,
     OverBudget {
         step_time: Duration,
         budget: Duration,
@@ -75,9 +79,20 @@ impl fmt::Display for Finding {
                 write!(formatter, "{}: loop {loop_id}, period {period}: {difference}", trial.get_diagnosis())
             }
             Self::StepFailure { loop_id, period, error } => {
-                let kind = if matches!(error, StepError::Panic { .. }) { "failed step" } else { "non-finite output" };
+                let kind = if matches!(error, StepError::NonFiniteSetpoint { .. }) {
+                    "non-finite output"
+                } else {
+                    "failed step"
+                };
                 write!(formatter, "{kind}: loop {loop_id}, period {period}: {error}")
             }
+            Self::GlobalVariableWritten => formatter.write_str(
+                "a step writes a global or static variable, which all loops and threads share; move it into the state",
+            ),
+            Self::ConstantSetpoints => formatter.write_str(
+                "the setpoints never changed, so the check has not reached the control law; supply a plant with \
+                 realistic readings, or increase --period-count",
+            ),
             Self::OverBudget { step_time, budget } => {
                 write!(formatter, "the slowest step takes {step_time:.1?}, above the budget of {budget:?}")
             }

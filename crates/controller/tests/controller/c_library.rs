@@ -1,19 +1,22 @@
 //! Compiles the C example, and edited copies of it, with `cc`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use quorumloop_controller::*;
 
 use crate::check::{create_short_settings, get_failed_trials};
 
-const EXAMPLE: &str = include_str!("../../../../examples/c/pressure.c");
-const STEP_START: &str = "controller_state *state = state_bytes;";
+pub const EXAMPLE: &str = include_str!("../../../../examples/c/pressure.c");
+pub const STEP_START: &str = "controller_state *state = state_bytes;";
 
-fn load_source(source: &str) -> Result<Registration, LibraryError> {
+pub fn load_source(source: &str) -> Result<Registration, LibraryError> {
     let directory = tempfile::tempdir().unwrap();
-    let (source_path, library_path) =
-        (directory.path().join("controller.c"), directory.path().join("libcontroller.so"));
+    Registration::load_library(&compile_source(source, directory.path(), &[]))
+}
+
+pub fn compile_source(source: &str, directory: &Path, link_arguments: &[&str]) -> PathBuf {
+    let (source_path, library_path) = (directory.join("controller.c"), directory.join("libcontroller.so"));
     std::fs::write(&source_path, source).unwrap();
     let status = Command::new("cc")
         .args(["-std=c11", "-O2", "-ffp-contract=off", "-shared", "-fPIC", "-Wall", "-Wextra", "-pedantic", "-I"])
@@ -21,10 +24,11 @@ fn load_source(source: &str) -> Result<Registration, LibraryError> {
         .arg(if source == EXAMPLE { "-Werror" } else { "-w" })
         .arg("-o")
         .arg(&library_path)
+        .args(link_arguments)
         .status()
         .expect("these tests need a C compiler named cc");
     assert!(status.success());
-    Registration::load_library(&library_path)
+    library_path
 }
 
 fn load_edited_example(original: &str, replacement: &str) -> Result<Registration, LibraryError> {
@@ -32,7 +36,7 @@ fn load_edited_example(original: &str, replacement: &str) -> Result<Registration
     load_source(&format!("#include <time.h>\n{}", EXAMPLE.replace(original, replacement)))
 }
 
-fn create_loop(registration: &Registration) -> ClosedLoop {
+pub fn create_loop(registration: &Registration) -> ClosedLoop {
     let plant = registration.create_plant(&PlantSettings { loop_id: 3, seed: 1, noise_scale: 1.0 });
     ClosedLoop::new(registration.program.clone(), plant, 3, 2_000_000)
 }
@@ -106,6 +110,15 @@ fn a_global_variable_and_a_clock_read_fail_the_check() {
         let report = check_controller(&load_edited_example(STEP_START, replacement).unwrap(), &create_short_settings());
         assert!(get_failed_trials(&report).contains(&expected_trial), "{report}");
     }
+}
+
+#[test]
+fn global_state_fails_the_check_without_a_plant_and_without_an_effect_on_the_setpoints() {
+    let replacement = "static volatile float filtered_hz; filtered_hz += 0.1f * (input->values[0] - filtered_hz);
+        if (filtered_hz < 1e9f) return; controller_state *state = state_bytes;";
+    let registration = load_source(&EXAMPLE.replace(STEP_START, replacement).replace(".plant = &PLANT,", "")).unwrap();
+    let findings = check_controller(&registration, &create_short_settings()).findings;
+    assert_eq!(findings, [Finding::ConstantSetpoints, Finding::GlobalVariableWritten]);
 }
 
 #[test]

@@ -30,9 +30,40 @@ pub fn get_failed_trials(report: &CheckReport) -> Vec<Trial> {
 
 #[test]
 fn a_pure_controller_passes() {
-    let report =
-        check_step(|state, input, _| *state ^= u64::from(input.get_value(0).to_bits()), &create_short_settings());
+    let step = |state: &mut u64, input: &Input, setpoints: &mut [f32]| {
+        *state ^= u64::from(input.get_value(0).to_bits());
+        setpoints[0] = *state as f32;
+    };
+    let report = check_step(step, &create_short_settings());
     assert_eq!((report.findings, report.step_count), (vec![], 800));
+}
+
+#[test]
+fn setpoints_that_change_only_on_invalid_readings_do_not_pass() {
+    let step = |_: &mut u64, input: &Input, setpoints: &mut [f32]| setpoints[0] = input.get_age(0).into();
+    assert_eq!(check_step(step, &create_short_settings()).findings, [Finding::ConstantSetpoints]);
+}
+
+#[test]
+fn readings_beyond_those_of_the_plant_are_tried_until_a_setpoint_changes() {
+    static INTEGRAL: AtomicU32 = AtomicU32::new(0);
+    let step = |_: &mut u64, input: &Input, setpoints: &mut [f32]| {
+        if input.get_value(0) > 200.0 {
+            setpoints[0] = INTEGRAL.fetch_add(1, Ordering::Relaxed) as f32;
+        }
+    };
+    assert!(get_failed_trials(&check_step(step, &create_short_settings())).contains(&Trial::Repetition));
+}
+
+#[test]
+fn a_step_that_never_returns_fails() {
+    let step = |_: &mut u64, input: &Input, _: &mut [f32]| {
+        while (input.loop_id, std::hint::black_box(input.period)) == (1, 17) {}
+    };
+    let settings =
+        CheckSettings { step_budget: Duration::from_millis(50), period_count: 18, ..create_short_settings() };
+    let expected = Finding::StepFailure { loop_id: 1, period: 17, error: StepError::Timeout };
+    assert_eq!(check_step(step, &settings).findings, [expected]);
 }
 
 #[test]
@@ -76,7 +107,8 @@ fn a_division_by_an_absent_reading_fails() {
 
 #[test]
 fn one_slow_step_exceeds_the_budget() {
-    let step = |_: &mut u64, input: &Input, _: &mut [f32]| {
+    let step = |_: &mut u64, input: &Input, setpoints: &mut [f32]| {
+        setpoints[0] = input.get_value(0);
         if (input.loop_id, input.period) == (0, 17) {
             std::thread::sleep(Duration::from_millis(2));
         }

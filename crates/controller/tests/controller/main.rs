@@ -1,9 +1,11 @@
 //! Tests of the controller interfaces through the crate's public API.
 
 mod c_library;
+mod c_linking;
 mod check;
 mod command;
 mod conversion;
+mod guard;
 mod program;
 mod ride_through;
 mod trace;

@@ -1,0 +1,78 @@
+//! A loaded C library is independent of its file, of the processor model and of other libraries.
+
+use quorumloop_controller::*;
+
+use crate::c_library::{EXAMPLE, STEP_START, compile_source, create_loop, load_source};
+
+fn create_source(declarations: &str, statements: &str) -> String {
+    format!("#include <math.h>\n{declarations}\n{}", EXAMPLE.replace(STEP_START, &format!("{statements} {STEP_START}")))
+}
+
+#[test]
+fn overwriting_or_truncating_the_file_does_not_change_a_loaded_library() {
+    let [directory, other_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = compile_source(&create_source("", "setpoints[0] = 0.25f; return;"), directory.path(), &[]);
+    let other_path = compile_source(&create_source("", "setpoints[0] = 0.75f; return;"), other_directory.path(), &[]);
+    let mut closed_loop = create_loop(&Registration::load_library(&path).unwrap());
+    std::fs::write(&path, []).unwrap();
+    assert_eq!(closed_loop.execute_step(), Ok(vec![0.25]));
+    std::fs::write(&path, std::fs::read(other_path).unwrap()).unwrap();
+    assert_eq!(closed_loop.execute_step(), Ok(vec![0.25]));
+    assert_eq!(create_loop(&Registration::load_library(&path).unwrap()).execute_step(), Ok(vec![0.75]));
+}
+
+/// The state holds the results as doubles, because rounding to a setpoint would hide a difference in the last bit.
+#[test]
+fn math_functions_give_the_pinned_results_in_steps_and_initializers() {
+    let declarations = "static double TABLE[2000]; static volatile double scale = 0.37;
+        static double (*volatile power)(double, double) = pow;
+        __attribute__((constructor)) static void fill(void) { for (int i = 0; i < 2000; i++) TABLE[i] = exp(i * scale / 9); }";
+    let statements = "double x = input->period * scale, *results = state_bytes;
+        results[0] = sin(x); results[1] = cos(x); results[2] = TABLE[input->period]; results[3] = power(x, 1.3);
+        results[4] = expf(x / 50); results[5] = floor(sqrt(x)); return;";
+    let source = create_source(declarations, statements).replace("sizeof(controller_state)", "48");
+    for link_arguments in [&[][..], &["-lm", "-D_GNU_SOURCE", "-fno-plt", "-s"]] {
+        let directory = tempfile::tempdir().unwrap();
+        let registration =
+            Registration::load_library(&compile_source(&source, directory.path(), link_arguments)).unwrap();
+        let mut closed_loop = create_loop(&registration);
+        for period in 0..2000 {
+            closed_loop.run_period().unwrap();
+            let x = f64::from(period) * 0.37;
+            let float_result = libm::expf((x / 50.0) as f32).into();
+            let expected =
+                [math::sin(x), math::cos(x), math::exp(x / 9.0), math::pow(x, 1.3), float_result, x.sqrt().floor()];
+            let expected = expected.map(f64::to_ne_bytes);
+            assert!(closed_loop.state.windows(48).any(|bytes| bytes == expected.as_flattened()), "period={period}");
+        }
+    }
+}
+
+#[test]
+fn a_library_keeps_its_own_math_function() {
+    let declarations = "__attribute__((noipa)) double sin(double x) { return 0.5; }";
+    let registration = load_source(&create_source(declarations, "setpoints[0] = sin(input->values[0]); return;"));
+    assert_eq!(create_loop(&registration.unwrap()).execute_step(), Ok(vec![0.5]));
+}
+
+#[test]
+fn code_that_can_differ_between_hosts_is_refused() {
+    let dispatch = "static float get_one(void) { return 1; } static void *select_code(void) { return get_one; }
+        static float get_gain(void) __attribute__((ifunc(\"select_code\")));";
+    for (declarations, statements, link_arguments, expected) in [
+        ("", "setpoints[0] = sinl(input->values[0]);", &[][..], "it calls sinl"),
+        (
+            "double __exp_finite(double);",
+            "setpoints[0] = __exp_finite(input->values[0]);",
+            &[],
+            "it calls __exp_finite",
+        ),
+        (dispatch, "setpoints[0] = get_gain();", &[], "selects code by processor model"),
+        ("", "", &["-Wl,--no-as-needed", "-lresolv"], "it depends on libresolv"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = compile_source(&create_source(declarations, statements), directory.path(), link_arguments);
+        let error = Registration::load_library(&path).unwrap_err();
+        assert!(error.reason.contains(expected), "{error}");
+    }
+}
