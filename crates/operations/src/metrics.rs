@@ -56,6 +56,8 @@ impl Exposition<'_> {
             self.add_value("simulated", "1 if the node runs the simulated plant.", u8::from(report.is_simulated));
         }
         self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
+        let shifts = report.shards.iter().map(|(id, shard)| (format!(",shard=\"{id}\""), shard.shift_ns as f64 / 1e9));
+        self.add_family("timeline_shift_seconds", "The time that defines the periods minus the wall clock.", shifts);
         let alarms = [("checkpoints", AlarmKind::CheckpointsUnsaved), ("recording", AlarmKind::RecordingFailed)];
         let alarms = alarms.map(|(data, kind)| (format!(",data=\"{data}\""), u8::from(report.has_alarm(kind))));
         self.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);

@@ -56,6 +56,8 @@ pub struct SharedSettings {
 #[serde(default)]
 pub struct ShardReport {
     pub links: BTreeMap<NodeId, LinkReport>,
+    /// The time that defines the shard's periods, minus this node's wall clock.
+    pub shift_ns: Time,
     /// The loops for which this actuator node has recently applied setpoints.
     pub controlled_loop_count: usize,
     /// The loops for which this replica process has recently signed setpoints.

@@ -31,6 +31,9 @@ struct LinkState {
 
 struct ShardState {
     shard: Shard,
+    /// The shard's time minus the monotonic clock and minus the wall clock, in the last block.
+    clock_offset: Time,
+    shift: Time,
     links: BTreeMap<NodeId, LinkState>,
     /// Empty unless the node is the actuator.
     loops: Vec<LoopVotes>,
@@ -56,6 +59,8 @@ impl Observer {
     pub fn new(node: &Node) -> Self {
         let create_state = |shard: &Shard| ShardState {
             shard: shard.clone(),
+            clock_offset: 0,
+            shift: 0,
             links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
             loops: vec![LoopVotes::default(); if shard.actuator == node.get_id() { shard.loops.len() } else { 0 }],
             signed_periods: vec![0; shard.loops.len()],
@@ -74,7 +79,8 @@ impl Observer {
 
     pub fn observe_block(&mut self, shard: ShardId, bytes: &[u8]) -> Result<(), DecodeError> {
         let block = Block::parse(bytes)?;
-        let clock = block.clock;
+        let (clock, state) = (block.clock, self.shards.get_mut(&shard).expect("a node records only its own shards"));
+        (state.clock_offset, state.shift) = (clock.get_offset(), block.shift);
         for record in block {
             self.observe_record(shard, clock, record?);
         }
@@ -127,13 +133,15 @@ impl Observer {
     pub fn create_report(&self, clock: Clock) -> NodeReport {
         let timing = self.node.cluster.settings.timing;
         let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
-        let is_within = |period: Period, timeout: Time| (clock.now - timing.get_tick(period)).abs() <= timeout;
         let report_link = |link: &LinkState| {
             let is_heard = link.heard_at.is_some_and(|time| clock.monotonic - time <= timeout);
             let refusal = link.refusal.filter(|(_, time)| !is_heard && clock.monotonic - time <= timeout);
             LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal) }
         };
         let report_shard = |state: &ShardState| {
+            let now = clock.monotonic + state.clock_offset;
+            let is_within =
+                |period: Period, timeout: Time| period != 0 && (now - timing.get_tick(period)).abs() <= timeout;
             let count_loops =
                 |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|votes| predicate(votes)).count();
             let count_votes = |replica: usize| VoteCounts {
@@ -143,6 +151,7 @@ impl Observer {
                 }),
             };
             ShardReport {
+                shift_ns: state.shift,
                 links: state.links.iter().map(|(&peer, link)| (peer, report_link(link))).collect(),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),

@@ -62,6 +62,8 @@ pub struct SiteStatus {
     pub missed_count: Option<u64>,
     pub recent_missed_count: Option<u64>,
     pub recent_margin_us: Option<i64>,
+    /// The time that defines the site's periods minus its actuator's wall clock; of several shards, the largest.
+    pub timeline_shift_s: Option<f64>,
     /// Each is reported by a device node or by 2 replicas.
     pub alarms: Vec<Alarm>,
 }
@@ -226,6 +228,9 @@ impl SiteStatus {
             missed_count: deadlines.map(|deadlines| deadlines.missed_count),
             recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
             recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
+            timeline_shift_s: report
+                .and_then(|report| report.shards.values().map(|shard| shard.shift_ns).max())
+                .map(|shift_ns| shift_ns as f64 / 1e9),
             alarms: alarms.list_site_alarms(site),
         }
     }

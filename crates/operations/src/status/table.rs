@@ -110,6 +110,7 @@ mod tests {
             missed_count: Some(70),
             recent_missed_count,
             recent_margin_us: None,
+            timeline_shift_s: None,
             alarms: Vec::new(),
         };
         let sites = recent_missed_counts.iter().map(create_site).collect();

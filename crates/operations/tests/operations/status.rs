@@ -38,7 +38,8 @@ fn simulate_fleet(faults: &str) -> Fleet {
     let observe_entry = |entry: &Entry| {
         if let Entry::Block { node, shard, bytes } = *entry {
             observers[usize::from(node)].observe_block(shard, bytes).unwrap();
-            clock = Block::parse(bytes).unwrap().clock;
+            let block = Block::parse(bytes).unwrap();
+            clock = Clock { now: block.clock.now - block.shift, ..block.clock };
         }
     };
     assert_eq!(simulator.run_and_check(None, observe_entry).unwrap().violation_count, 0);
@@ -165,4 +166,16 @@ fn the_rolling_restart_misses_no_period() {
     let report = simulator.run_and_check(None, |_| ()).unwrap();
     assert_eq!((report.loop_period_count, report.missed_count, report.violation_count), (100_000, 0, 0));
     assert!((1..=50).contains(&report.rejoin_periods_max));
+}
+
+#[test]
+fn a_fleet_is_healthy_after_a_leap_second_and_shows_the_shift() {
+    let nodes = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
+    let format_step =
+        |node| format!("[[fault]]\nat_ms = 100\nkind = 'clock_offset'\nnode = '{node}'\noffset_us = -1e6\n");
+    let fleet = simulate_fleet(&nodes.map(format_step).concat());
+    assert!(fleet.judge_fleet().is_healthy, "{}", fleet.judge_fleet());
+    assert_eq!(fleet.judge_fleet().sites[0].timeline_shift_s, Some(1.0));
+    let metrics = fleet.format_actuator_metrics();
+    assert!(metrics.lines().any(|line| line.starts_with("quorumloop_timeline_shift_seconds") && line.ends_with(" 1")));
 }

@@ -1,7 +1,7 @@
 //! Validates the ids and times of entries, and tracks what concerns the whole run.
 
 use crate::manifest::{Driver, Manifest, Setup};
-use crate::scenario::get_node_name;
+use crate::scenario::{FaultKind, get_node_name};
 use anyhow::{Context, Result, ensure};
 use quorumloop_engine::{Block, Clock};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
@@ -17,6 +17,26 @@ const CUT_MARGIN: Time = 50_000_000;
 /// The time of `clock` without injected steps, as far as the manifest allows.
 pub fn get_true_time(manifest: &Manifest, clock: Clock) -> Time {
     manifest.monotonic_offset.map_or(clock.now, |offset| clock.monotonic + offset)
+}
+
+/// Measures how far a scenario's clock steps have put a node's timeline from true time.
+#[derive(Clone, Copy)]
+pub struct StepMeter {
+    /// `None` if the scenario steps no clock. The manifest's offset is exact to a few microseconds only, which is
+    /// enough to move an application past its deadline.
+    monotonic_offset: Option<Time>,
+}
+
+impl StepMeter {
+    pub fn new(setup: &Setup) -> Self {
+        let has_step = setup.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+        Self { monotonic_offset: setup.manifest.monotonic_offset.filter(|_| has_step) }
+    }
+
+    #[inline]
+    pub fn measure_offset(self, clock: Clock) -> Time {
+        self.monotonic_offset.map_or(0, |offset| clock.get_offset() - offset)
+    }
 }
 
 pub struct Coverage {

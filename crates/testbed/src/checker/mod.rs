@@ -25,7 +25,7 @@ mod timeline;
 mod timing_evidence;
 mod votes;
 
-pub(crate) use coverage::{Coverage, get_true_time};
+pub(crate) use coverage::{Coverage, StepMeter, get_true_time};
 pub(crate) use epoch_log::Outcome;
 pub(crate) use probe::{Miss, Probe, Reexecution, Step};
 pub(crate) use recovery::REJOIN_PERIODS_MAX;

@@ -2,9 +2,9 @@
 
 mod line;
 
-use crate::checker::{Coverage, Vote, VoteStore, get_true_time};
+use crate::checker::{Coverage, StepMeter, Vote, VoteStore};
 use crate::manifest::{NodeKeys, Setup};
-use crate::scenario::{FaultKind, find_replica_number};
+use crate::scenario::find_replica_number;
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
 use line::{Floats, Hex, Line, SignedVote};
@@ -17,7 +17,6 @@ use quorumloop_wire::{
     SignedBatch, Time, VerifyingKey,
 };
 use serde_json::value::to_raw_value;
-use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -37,10 +36,10 @@ pub fn export_directory(
         setup.get_shard(loop_id)?;
         states[loop_id as usize] = Some(LoopState::default());
     }
-    let printer = Printer { setup: &setup, periods: 0..0, output: BufWriter::with_capacity(1 << 16, output) };
-    let clock_faults = setup.scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-    let stepped_nodes = clock_faults.filter_map(|fault| fault.node).collect();
-    match (Exporter { printer, loops: states, stepped_nodes }).export_entries(directory) {
+    let printer =
+        Printer { setup: &setup, periods: 0..0, period_shift: 0, output: BufWriter::with_capacity(1 << 16, output) };
+    let (step_meter, period_shifts) = (StepMeter::new(&setup), vec![0; setup.cluster.shards.len()]);
+    match (Exporter { printer, loops: states, step_meter, period_shifts }).export_entries(directory) {
         Err(error)
             if error.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) =>
         {
@@ -73,6 +72,8 @@ fn get_replica_number(node: NodeId) -> usize {
 struct Printer<'a, W: Write> {
     setup: &'a Setup,
     periods: Range<Period>,
+    /// How far the timeline of the current block's shard is ahead of true time.
+    period_shift: Period,
     output: BufWriter<W>,
 }
 
@@ -81,8 +82,14 @@ impl<W: Write> Printer<'_, W> {
         line.write_to(&mut self.output)
     }
 
+    /// The absolute periods that are exported.
+    fn get_periods(&self) -> Range<Period> {
+        self.periods.start + self.period_shift..self.periods.end + self.period_shift
+    }
+
     fn find_period(&self, absolute_period: Period) -> Option<Period> {
-        self.periods.contains(&absolute_period).then(|| absolute_period - self.periods.start)
+        let periods = self.get_periods();
+        periods.contains(&absolute_period).then(|| absolute_period - periods.start)
     }
 
     fn convert_time(&self, time: Time) -> i64 {
@@ -161,8 +168,9 @@ struct Exporter<'a, W: Write> {
     printer: Printer<'a, W>,
     /// `None` for a loop that is not selected.
     loops: Vec<Option<LoopState>>,
-    /// The nodes whose clock the scenario steps.
-    stepped_nodes: BTreeSet<NodeId>,
+    step_meter: StepMeter,
+    /// By shard id, for [`Printer::period_shift`].
+    period_shifts: Vec<Period>,
 }
 
 impl<W: Write> Exporter<'_, W> {
@@ -192,11 +200,12 @@ impl<W: Write> Exporter<'_, W> {
 
     fn export_block(&mut self, shard: &Shard, node: NodeId, bytes: &[u8]) -> Result<()> {
         let block = Block::parse(bytes)?;
-        // The manifest's offset is exact to a few microseconds only, enough to move an application past its deadline.
-        let time = match self.stepped_nodes.contains(&node) {
-            true => get_true_time(&self.printer.setup.manifest, block.clock),
-            false => block.clock.now,
-        };
+        let clock_offset = self.step_meter.measure_offset(block.clock);
+        let (time, period_shift) = (block.clock.now - clock_offset, &mut self.period_shifts[usize::from(shard.id)]);
+        if node == shard.actuator {
+            *period_shift = self.printer.setup.scenario.timing.round_to_periods(clock_offset);
+        }
+        self.printer.period_shift = *period_shift;
         for record in block {
             match record.context("malformed record")? {
                 Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,
@@ -242,7 +251,7 @@ impl<W: Write> Exporter<'_, W> {
         };
         let Some(Some(state)) = self.loops.get_mut(loop_id as usize) else { return Ok(()) };
         let (printer, r#loop) = (&mut self.printer, loop_id);
-        let (setup, periods, time_us) = (printer.setup, printer.periods.clone(), printer.convert_time(time));
+        let (setup, periods, time_us) = (printer.setup, printer.get_periods(), printer.convert_time(time));
         match record {
             Record::Decision(decision) => {
                 if decision.period == state.frame_period && decision.frames != [0; _] {

@@ -114,23 +114,28 @@ impl TimeSeries {
         }
     }
 
-    /// `time` is the true time of the record's block.
+    /// `time` is that of the record's block, on a timeline that is `period_shift` periods ahead of true time.
     #[inline]
-    pub fn note_record(&mut self, node: NodeId, time: Time, record: &Record) {
+    pub fn note_record(&mut self, node: NodeId, time: Time, period_shift: Period, record: &Record) {
         let timing = self.timing;
         match *record {
-            Record::Frame { sample, .. } if sample.loop_id == self.loop_id => self.note_frame(sample),
+            Record::Frame { sample, .. } if sample.loop_id == self.loop_id => {
+                self.note_frame(Sample { period: sample.period - period_shift, ..sample })
+            }
             Record::Applied { loop_id, period, delay, setpoints, .. } => {
-                self.update_bucket(period, |bucket| {
+                let true_period = period - period_shift;
+                self.update_bucket(true_period, |bucket| {
                     bucket.latency_us.add_value((time.saturating_add(delay) - timing.get_tick(period)) as f64 / 1e3)
                 });
-                self.note_setpoints(loop_id, period..period + 1, setpoints);
+                self.note_setpoints(loop_id, true_period..true_period + 1, setpoints);
             }
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
+                let first_period = first_period - period_shift;
                 self.note_setpoints(loop_id, first_period..first_period + period_count, setpoints)
             }
-            Record::Rejoined { .. } => self
-                .update_bucket(timing.get_period(time), |bucket| *bucket.rejoin_counts.entry(node).or_default() += 1),
+            Record::Rejoined { .. } => self.update_bucket(timing.get_period(time) - period_shift, |bucket| {
+                *bucket.rejoin_counts.entry(node).or_default() += 1
+            }),
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Collects what each node recorded about one period of one loop, and the incidents around it.
 
 use super::Subject;
+use super::shifts::Shift;
 use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
 use quorumloop_engine::{Clock, Decision, Record, RestartCause, truncate_digest};
 use quorumloop_files::entry::{Entry, ProcessChange};
@@ -35,6 +36,8 @@ pub struct Evidence<'a> {
     pub period: Period,
     /// `None` until the start, and if the period is out of range.
     absolute_period: Option<Period>,
+    /// The timeline minus true time, in the requested period.
+    clock_offset: Time,
     first_period: Period,
     pub events: Vec<Event>,
     pub omitted_count: usize,
@@ -67,6 +70,7 @@ impl<'a> Evidence<'a> {
             subject,
             period,
             absolute_period,
+            clock_offset: 0,
             first_period,
             events,
             omitted_count,
@@ -76,15 +80,31 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// In true time.
     fn find_tick(&self) -> Option<Time> {
-        self.absolute_period.map(|period| self.subject.setup.scenario.timing.get_tick(period))
+        self.absolute_period.map(|period| self.subject.setup.scenario.timing.get_tick(period) - self.clock_offset)
     }
 
-    /// Takes every entry that is not a block. `periods` are the absolute ones from time 0, if that is known.
-    pub fn note_entry(&mut self, entry: Entry, periods: &Range<Period>) {
-        self.first_period = periods.start;
+    /// `shift` applies from `true_period` on. `periods` are as for [`Self::note_entry`].
+    pub fn note_shift(&mut self, true_period: Period, shift: Shift, periods: &Range<Period>) {
+        let timing = self.subject.setup.scenario.timing;
+        if self.find_tick().is_none_or(|tick| timing.round_to_periods(tick) >= true_period) {
+            self.clock_offset = shift.from_true_time;
+            self.select_period(periods);
+        }
+    }
+
+    fn select_period(&mut self, periods: &Range<Period>) {
+        let period_shift = self.subject.setup.scenario.timing.round_to_periods(self.clock_offset);
+        let periods = periods.start + period_shift..periods.end + period_shift;
         let candidates = [periods.start.saturating_add(self.period), self.period];
         self.absolute_period = candidates.into_iter().find(|period| periods.contains(period));
+    }
+
+    /// Takes every entry that is not a block. `periods` are the true ones from time 0, if that is known.
+    pub fn note_entry(&mut self, entry: Entry, periods: &Range<Period>) {
+        self.first_period = periods.start;
+        self.select_period(periods);
         let (Entry::Process { node, change, at }, Some(tick)) = (entry, self.find_tick()) else { return };
         let text = match change {
             ProcessChange::Created => "was started",

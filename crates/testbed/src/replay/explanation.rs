@@ -38,8 +38,10 @@ impl Explanation<'_> {
     fn write_verdict(&self, formatter: &mut Formatter) -> fmt::Result {
         let (timing, period) = (self.subject.setup.scenario.timing, self.row.period);
         let (time_s, deadline_us) = (timing.get_tick(period) as f64 / 1e9, timing.period_ns / 1000);
-        let time =
-            self.subject.find_utc_time(self.row.absolute_period).map_or(format!("{time_s} s"), |time| time.to_string());
+        let time = self
+            .subject
+            .find_utc_time(self.row.absolute_period, self.row.shift)
+            .map_or(format!("{time_s} s"), |time| time.to_string());
         write!(formatter, "loop {}, period {period} (at {time}): ", self.subject.loop_id)?;
         let Some(Miss { cause, stage, node }) = self.row.miss else {
             let latency_us = self.row.actuation.as_ref().and_then(|actuation| actuation.latency).unwrap_or(0) / 1000;

@@ -7,11 +7,12 @@ mod csv_file;
 mod evidence;
 mod explanation;
 mod rows;
+mod shifts;
 mod summary;
 
 pub use summary::Summary;
 
-use crate::checker::{Checker, Coverage, Probe, get_true_time};
+use crate::checker::{Checker, Coverage, Probe, StepMeter, get_true_time};
 use crate::manifest::{Driver, Setup};
 use anyhow::{Context, Result};
 use chrono::{DateTime, Utc};
@@ -22,8 +23,9 @@ use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Shard};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
-use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet};
+use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet, Time};
 use rows::{Row, RowQueue};
+use shifts::Shift;
 use std::path::Path;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,10 +65,11 @@ impl Subject<'_> {
         self.setup.get_node_name(node)
     }
 
-    /// Returns the tick of `absolute_period`, unless the time is virtual or the run never started.
-    fn find_utc_time(&self, absolute_period: Period) -> Option<DateTime<Utc>> {
+    /// Returns the tick of `absolute_period` on the actuator's wall clock, unless the time is virtual or the run never started.
+    fn find_utc_time(&self, absolute_period: Period, shift: Shift) -> Option<DateTime<Utc>> {
         let is_real = self.setup.manifest.driver == Driver::Run && absolute_period > 0;
-        is_real.then(|| DateTime::from_timestamp_nanos(self.setup.scenario.timing.get_tick(absolute_period)))
+        let tick = self.setup.scenario.timing.get_tick(absolute_period);
+        is_real.then(|| DateTime::from_timestamp_nanos(tick - shift.from_wall_clock))
     }
 
     /// Lists the names of the nodes that hold `replicas`.
@@ -79,6 +82,7 @@ impl Subject<'_> {
 struct Replayer<'a> {
     subject: Subject<'a>,
     coverage: Coverage,
+    step_meter: StepMeter,
     checker: Checker,
     evidence: Option<Evidence<'a>>,
     results: Results<'a>,
@@ -96,11 +100,11 @@ struct Results<'a> {
 impl Results<'_> {
     fn drain_probe(&mut self, probe: &mut Probe) -> Result<()> {
         probe.steps.drain(..).for_each(|step| self.rows.store_step(step));
-        for (absolute_period, miss) in probe.verdicts.drain(..) {
-            let row = self.rows.take_row(absolute_period, miss);
+        for (true_period, miss) in probe.verdicts.drain(..) {
+            let row = self.rows.take_row(true_period, miss);
             self.summary.note_row(&row);
             self.csv_file.as_mut().map_or(Ok(()), |file| file.write_row(&row))?;
-            if self.requested_period.is_some_and(|period| period == row.period || period == absolute_period) {
+            if self.requested_period.is_some_and(|period| period == row.period || period == row.absolute_period) {
                 self.requested_row = Some(row);
             }
         }
@@ -122,7 +126,14 @@ impl<'a> Replayer<'a> {
             requested_row: None,
         };
         let evidence = period.map(|period| Evidence::new(subject, period));
-        Ok(Self { subject, coverage: Coverage::new(setup)?, checker, evidence, results })
+        Ok(Self {
+            subject,
+            coverage: Coverage::new(setup)?,
+            step_meter: StepMeter::new(setup),
+            checker,
+            evidence,
+            results,
+        })
     }
 
     fn push_entry(&mut self, entry: Entry) -> Result<()> {
@@ -137,9 +148,12 @@ impl<'a> Replayer<'a> {
         if let Entry::Block { node, bytes, .. } = entry {
             let block = Block::parse(bytes)?;
             let time = get_true_time(&self.subject.setup.manifest, block.clock);
+            if node == self.subject.shard.actuator {
+                self.note_shift(&block, time);
+            }
             for record in block {
                 let record = record?;
-                self.results.rows.note_record(node, time, record);
+                self.results.rows.note_record(node, block.clock.now, record);
                 if let Some(evidence) = &mut self.evidence {
                     evidence.note_record(node, block.clock, time, record);
                 }
@@ -150,11 +164,23 @@ impl<'a> Replayer<'a> {
         self.results.drain_probe(self.checker.get_probe())
     }
 
+    /// `time` is the true time of `block`, which is from the actuator.
+    fn note_shift(&mut self, block: &Block, time: Time) {
+        let shift = Shift { from_true_time: self.step_meter.measure_offset(block.clock), from_wall_clock: block.shift };
+        let true_period = self.subject.setup.scenario.timing.get_period(time);
+        if self.results.rows.shifts.note_shift(true_period, shift)
+            && let Some(evidence) = &mut self.evidence
+        {
+            evidence.note_shift(true_period, shift, &self.coverage.scheduled_periods);
+        }
+    }
+
     fn finish(mut self) -> Result<Replay> {
         self.results.drain_probe(&mut self.checker.finish(&self.coverage).probe)?;
-        let Results { mut summary, csv_file, requested_row, .. } = self.results;
+        let Results { mut summary, csv_file, requested_row, rows, .. } = self.results;
         csv_file.map_or(Ok(()), CsvFile::finish)?;
-        summary.start_time = self.subject.find_utc_time(self.coverage.scheduled_periods.start);
+        let first_period = self.coverage.scheduled_periods.start;
+        summary.start_time = self.subject.find_utc_time(first_period, rows.shifts.get_shift(first_period));
         summary.is_complete = self.coverage.is_complete();
         let Some(evidence) = self.evidence else { return Ok(Replay { summary, explanation: None }) };
         let row = requested_row.with_context(|| {

@@ -1,5 +1,6 @@
 //! Holds a period's step and actuation until the checker's verdict on it, which is at most some thousand periods later.
 
+use super::shifts::{Shift, Shifts};
 use crate::checker::{Miss, Outcome, Reexecution, Step};
 use quorumloop_controller::{COMMAND_SOURCE, Command};
 use quorumloop_engine::{Record, Settings, Timing};
@@ -22,6 +23,7 @@ pub struct Row {
     /// From time 0.
     pub period: Period,
     pub absolute_period: Period,
+    pub shift: Shift,
     pub miss: Option<Miss>,
     /// `None` if the replicas skipped the period.
     pub step: Option<Step>,
@@ -40,8 +42,10 @@ pub struct RowQueue {
     loop_id: LoopId,
     timing: Timing,
     vote_quorum: usize,
-    /// The absolute periods that get a row. Empty until the start.
+    /// The true periods that get a row. Empty until the start.
     pub periods: Range<Period>,
+    pub shifts: Shifts,
+    /// This map and the next two are by absolute period.
     steps: BTreeMap<Period, Step>,
     /// What each replica node last recorded for a period.
     decisions: BTreeMap<Period, BTreeMap<NodeId, Outcome>>,
@@ -53,31 +57,37 @@ impl RowQueue {
     pub fn new(loop_id: LoopId, settings: &Settings) -> Self {
         let (steps, decisions, actuations) = Default::default();
         let (timing, vote_quorum) = (settings.timing, settings.get_vote_quorum());
-        Self { loop_id, timing, vote_quorum, periods: 0..0, steps, decisions, actuations }
+        Self { loop_id, timing, vote_quorum, periods: 0..0, shifts: Shifts::default(), steps, decisions, actuations }
+    }
+
+    /// The absolute periods of the rows, under the latest shift.
+    fn get_absolute_periods(&self) -> Range<Period> {
+        let period_shift = self.timing.round_to_periods(self.shifts.get_shift(Period::MAX).from_true_time);
+        self.periods.start + period_shift.min(0)..self.periods.end + period_shift.max(0)
     }
 
     pub fn store_step(&mut self, step: Step) {
-        if self.periods.contains(&step.outcome.period) {
+        if self.get_absolute_periods().contains(&step.outcome.period) {
             self.steps.insert(step.outcome.period, step);
         }
     }
 
-    /// `time` is the true time of the record's block.
+    /// `time` is that of the record's block.
     pub fn note_record(&mut self, node: NodeId, time: Time, record: Record) {
         match record {
             Record::Decision(decision)
-                if decision.loop_id == self.loop_id && self.periods.contains(&decision.period) =>
+                if decision.loop_id == self.loop_id && self.get_absolute_periods().contains(&decision.period) =>
             {
                 self.decisions.entry(decision.period).or_default().insert(node, Outcome::new(&decision));
             }
             Record::Applied { loop_id, period, voters, delay, setpoints, .. }
-                if loop_id == self.loop_id && self.periods.contains(&period) =>
+                if loop_id == self.loop_id && self.get_absolute_periods().contains(&period) =>
             {
                 let latency = Some(time.saturating_add(delay) - self.timing.get_tick(period));
                 self.actuations.insert(period, (period, Actuation { setpoints: setpoints.into(), latency, voters }));
             }
             Record::Missed { loop_id, first_period, period_count, setpoints }
-                if loop_id == self.loop_id && first_period < self.periods.end =>
+                if loop_id == self.loop_id && first_period < self.get_absolute_periods().end =>
             {
                 let actuation = Actuation { setpoints: setpoints.into(), latency: None, voters: ReplicaSet::EMPTY };
                 self.actuations.entry(first_period + period_count - 1).or_insert((first_period, actuation));
@@ -99,13 +109,16 @@ impl RowQueue {
         Some(step)
     }
 
-    /// Call once for each absolute period, in order.
-    pub fn take_row(&mut self, period: Period, miss: Option<Miss>) -> Row {
+    /// Call once for each true period, in order.
+    pub fn take_row(&mut self, true_period: Period, miss: Option<Miss>) -> Row {
+        let shift = self.shifts.get_shift(true_period);
+        let period = true_period + self.timing.round_to_periods(shift.from_true_time);
         discard_before(&mut self.actuations, period);
         let actuation = self.actuations.values().next().filter(|(first_period, _)| *first_period <= period);
         let actuation = actuation.map(|(_, actuation)| actuation.clone());
         Row {
-            period: period - self.periods.start,
+            period: true_period - self.periods.start,
+            shift,
             absolute_period: period,
             miss,
             step: self.take_step(period),

@@ -15,7 +15,7 @@ use super::replica::ReplicaState;
 use super::signatures::SignatureVerifier;
 use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
-use super::{ACTUATOR_ROLE, Coverage, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_true_time};
+use super::{ACTUATOR_ROLE, Coverage, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, StepMeter, get_true_time};
 use crate::manifest::Setup;
 use anyhow::{Context as _, Result, bail};
 use nodes::NodeState;
@@ -71,6 +71,7 @@ impl Reporter {
 pub struct ShardChecker {
     shard: Shard,
     timing: Timing,
+    step_meter: StepMeter,
     reporter: Reporter,
     verifier: SignatureVerifier,
     feedback_layout: FeedbackLayout,
@@ -104,6 +105,7 @@ impl ShardChecker {
         Ok(Self {
             shard: shard.clone(),
             timing: scenario.timing,
+            step_meter: StepMeter::new(setup),
             reporter: Reporter { setup: setup.clone(), periods: 0..0, period_shift: 0, findings },
             verifier: SignatureVerifier::new(setup, shard)?,
             feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
@@ -153,12 +155,15 @@ impl ShardChecker {
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, block.clock, time, statistics);
+        if self.reporter.setup.manifest.monotonic_offset.is_none() {
+            self.nodes[role].wall_shift = block.shift;
+        }
         let mut frames = FrameBatch::new();
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.
             let record = record.as_ref().map_err(|&error| error)?;
             if let Some(time_series) = &mut statistics.time_series {
-                time_series.note_record(node, time, record);
+                time_series.note_record(node, block.clock.now, visit.period_shift, record);
             }
             match record {
                 Record::Frame { sample, .. } if role == SENSOR_ROLE => {

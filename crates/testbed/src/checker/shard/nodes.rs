@@ -25,11 +25,11 @@ pub struct NodeState {
     created_at: Option<Time>,
     /// The scenario's faults at the time of the last block.
     faults: FaultCursor,
-    /// The scenario steps a clock. A step of other nodes' clocks can move this node's timeline too.
-    has_clock_faults: bool,
     /// Of the last block, and the true period in which it last changed.
     pub clock_offset: Time,
     stepped_period: Period,
+    /// Of the last block of a deployed node, whose process changes have times on its wall clock.
+    pub wall_shift: Time,
     /// Neither the scenario nor the machine has stepped the clock.
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
@@ -51,8 +51,7 @@ impl NodeState {
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
-        let has_clock_faults = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-        Self { has_clock_faults, has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
+        Self { has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
     }
 }
 
@@ -63,6 +62,7 @@ impl ShardChecker {
 
     pub fn note_process_change(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
         let Some(role) = find_role(&self.shard, node) else { return };
+        let at = at.saturating_add(self.nodes[role].wall_shift);
         self.advance_time(at, statistics);
         let is_simulated = self.is_simulated();
         let state = &mut self.nodes[role];
@@ -134,7 +134,7 @@ impl ShardChecker {
         let state = &mut self.nodes[role];
         let previous_time = std::mem::replace(&mut state.last_block_at, time);
         let (period, previous_period) = (self.timing.get_period(time), self.timing.get_period(previous_time));
-        let clock_offset = if state.has_clock_faults { clock.now - time } else { 0 };
+        let clock_offset = self.step_meter.measure_offset(clock);
         if (clock.now - clock_offset - time).abs() > self.timing.delay_bound_ns {
             // The machine's own clock was stepped, so periods no longer match true time.
             state.has_true_clock = false;
