@@ -39,7 +39,7 @@ fn create_deployment(directory: &Path) -> Configuration {
     let host = format!("127.{}.{middle}.{low}", 64 + high);
     run_binary(
         directory,
-        &format!("init --period-us 20000 --replicas {host},{host},{host},{host} --site {host},{host}"),
+        &format!("init --period-us 20000 --loop-count 2 --replicas {host},{host},{host},{host} --site {host},{host}"),
         0,
     );
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
@@ -77,11 +77,11 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
     assert!(dispatch(&format!("{name}={value}"), 1).contains("replica3 did not answer"));
 
     let mut processes: Vec<_> = configuration.nodes.iter().map(|node| start_node(configuration, &node.name)).collect();
-    let activation_period = read_period(configuration) + 100;
+    let activation_period = read_period(configuration, 0).unwrap() + 100;
     let valid = format!("{name}={value} --sequence 5 --activation-period {activation_period}");
     let report = dispatch(&valid, 0);
     let effect_period: i64 = report.trim_end().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap();
-    assert!((activation_period..=read_period(configuration)).contains(&effect_period), "{report}");
+    assert!((activation_period..=read_period(configuration, 0).unwrap()).contains(&effect_period), "{report}");
 
     // Every later step has one replica down.
     processes.pop();
@@ -99,19 +99,20 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
         assert!(output.contains(expected), "{options}: {output}");
     }
 
-    let activation_period = read_period(configuration) + 100;
+    let activation_period = read_period(configuration, 0).unwrap() + 100;
     let values = [value].into_iter().collect();
     let command = OperatorCommand { sequence: 6, activation_period, expiry_period: i64::MAX, values, fallback: None };
     let key =
         read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
-    let sign = |cluster_id, loop_id, key| SignedCommand::new(cluster_id, loop_id, &command, key).unwrap();
-    let (cluster_id, other_key) = (configuration.cluster.id, draw_secret_key().unwrap());
-    let signed = sign(cluster_id, 0, &key);
+    let sign = |cluster, key| SignedCommand::new(cluster, 0, &command, key).unwrap();
+    let (cluster, other_key) = (&*configuration.cluster, draw_secret_key().unwrap());
+    let (signed, mut other_cluster) = (sign(cluster, &key), cluster.clone());
+    other_cluster.id = [0; 16];
     for (invalid, expected) in [
         (SignedCommand { signature: Vec::new(), ..signed.clone() }, "unsigned"),
-        (sign(cluster_id, 0, &other_key), "does not verify"),
-        (sign([0; 16], 0, &key), "does not verify"),
-        (SignedCommand { loop_id: 0, ..sign(cluster_id, 1, &key) }, "does not verify"),
+        (sign(cluster, &other_key), "does not verify"),
+        (sign(&other_cluster, &key), "does not verify"),
+        (SignedCommand { loop_id: 0, ..SignedCommand::new(cluster, 1, &command, &key).unwrap() }, "does not verify"),
     ] {
         let outcome = dispatch_command(configuration, &invalid).unwrap();
         assert!(matches!(&outcome, Outcome::Refused { replies } if replies[0].contains(expected)), "{outcome:?}");

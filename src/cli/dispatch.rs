@@ -3,28 +3,46 @@
 use super::deployment::ConfigurationArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumloop_controller::{Command, CommandField, CommandValues, Registry};
+use quorumloop_controller::{Command, CommandField, CommandValues, Description, Registry};
+use quorumloop_engine::Timing;
 use quorumloop_operations::Configuration;
-use quorumloop_operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
+use quorumloop_operations::alarm::format_loops;
+use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, dispatch_commands};
 use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_wire::{LoopId, Period, Time};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::SystemTime;
 
-/// A replica takes up to a period to accept a command.
+/// A replica must have the command before the period of its activation starts.
 const DELAY_PERIODS_MIN: Period = 4;
+/// Above the error with which the replicas' answers give their time.
+const CLOCK_TOLERANCE: Time = 100_000_000;
 
 type Assignment = (String, f32);
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+struct Targets {
+    /// The loops to command
+    #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
+    loops: Vec<LoopId>,
+    /// Command every loop of these sites
+    #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
+    sites: Vec<String>,
+    /// Command every loop
+    #[arg(long, conflicts_with_all = ["loops", "sites"])]
+    all: bool,
+}
 
 #[derive(Args)]
 pub struct DispatchArguments {
     /// A value for each of the controller's command fields
     #[arg(value_name = "FIELD=VALUE", value_parser = parse_assignment)]
     values: Vec<Assignment>,
-    /// The loop to command
-    #[arg(long = "loop", value_name = "N")]
-    loop_id: LoopId,
+    #[command(flatten)]
+    targets: Targets,
     /// From now until the activation; at least 4 periods
     #[arg(long, default_value_t = 500, conflicts_with = "activation_period")]
     delay_ms: u32,
@@ -34,10 +52,10 @@ pub struct DispatchArguments {
     /// From the activation until the expiry [default: no expiry]
     #[arg(long)]
     duration_ms: Option<u64>,
-    /// The values after the expiry [default: no command]
+    /// The values after the expiry [default: the previous command]
     #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "duration_ms")]
     fallback: Option<Vec<Assignment>>,
-    /// Must exceed that of the loop's last command [default: the microseconds since 1970]
+    /// Must exceed that of the loop's last command [default: the activation time in microseconds]
     #[arg(long)]
     sequence: Option<u64>,
     /// The operator's secret key [default: keys/operator.key beside the configuration file]
@@ -66,44 +84,115 @@ fn order_values(assignments: &[Assignment], fields: &[CommandField]) -> Result<C
 }
 
 impl DispatchArguments {
-    fn create_command(&self, configuration: &Configuration) -> Result<Command> {
-        let (description, timing) =
-            (configuration.cluster.program.get_description(), configuration.cluster.settings.timing);
-        let fields = &description.command_fields;
-        ensure!(!fields.is_empty(), "controller {:?} declares no command fields", description.name);
-        let count_periods =
-            |time_ms: u64| time_ms.saturating_mul(1_000_000).div_ceil(timing.period_ns as u64) as Period;
-        let default_activation =
-            read_period(configuration) + count_periods(self.delay_ms.into()).max(DELAY_PERIODS_MIN);
-        let activation_period = self.activation_period.unwrap_or(default_activation);
+    /// Returns the addressed loops in ascending order.
+    fn select_loops(&self, configuration: &Configuration) -> Result<Vec<LoopId>> {
+        let Targets { loops, sites, all } = &self.targets;
+        let mut selected: BTreeSet<_> = loops.iter().copied().collect();
+        for name in sites {
+            let site = configuration.sites.iter().find(|site| site.name == *name);
+            let site = site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))?;
+            selected.extend(site.loops.clone());
+        }
+        selected.extend((0..configuration.cluster.get_loop_count()).filter(|_| *all));
+        Ok(selected.into_iter().collect())
+    }
+
+    /// Returns the command with its periods counted from the activation.
+    fn create_template(&self, configuration: &Configuration) -> Result<Command> {
+        let (program, timing) = (&configuration.cluster.program, configuration.cluster.settings.timing);
+        let Description { name, command_fields: fields, .. } = program.get_description();
+        ensure!(!fields.is_empty(), "controller {name:?} declares no command fields");
         let fallback = self.fallback.as_ref().map(|values| order_values(values, fields).context("--fallback"));
-        Ok(Command {
-            sequence: self.sequence.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64),
-            activation_period,
-            expiry_period: self
-                .duration_ms
-                .map_or(Period::MAX, |duration_ms| activation_period.saturating_add(count_periods(duration_ms))),
+        let mut command = Command {
+            sequence: 0,
+            activation_period: 0,
+            expiry_period: self.duration_ms.map_or(Period::MAX, |duration_ms| count_periods(timing, duration_ms)),
             values: order_values(&self.values, fields)?,
             fallback: fallback.transpose()?,
-        })
+        };
+        if command.remove_latch_expiry(program) {
+            eprintln!("These values are latching: they stay in force until the next command, without an expiry.");
+        }
+        Ok(command)
     }
+
+    /// Returns the command for a loop whose time is `now`.
+    fn create_command(&self, template: &Command, timing: Timing, now: Time) -> Command {
+        let delay_periods = count_periods(timing, self.delay_ms.into()).max(DELAY_PERIODS_MIN);
+        let activation_period = self.activation_period.unwrap_or(timing.get_period(now) + delay_periods);
+        // The phase within the period orders the commands of one activation by the time at which they were issued.
+        let activation_time = now.max(timing.get_tick(activation_period) + now % timing.period_ns);
+        Command {
+            sequence: self.sequence.unwrap_or(activation_time as u64 / 1000),
+            activation_period,
+            expiry_period: activation_period.saturating_add(template.expiry_period),
+            ..template.clone()
+        }
+    }
+}
+
+fn count_periods(timing: Timing, time_ms: u64) -> Period {
+    time_ms.saturating_mul(1_000_000).div_ceil(timing.period_ns as u64) as Period
+}
+
+/// Returns the time of each of `loops`. Loops whose times differ by less than [`CLOCK_TOLERANCE`] get the same one, and
+/// so the same activation.
+fn read_loop_times(clocks: &LoopClocks, loops: &[LoopId]) -> Vec<Result<Time, Vec<String>>> {
+    let mut times: Vec<_> = loops.iter().map(|&loop_id| clocks.read_time(loop_id)).collect();
+    let mut known: Vec<_> = times.iter_mut().flatten().collect();
+    known.sort_unstable_by_key(|time| Reverse(**time));
+    let mut common_time = Time::MAX;
+    for time in known {
+        common_time = if common_time - *time < CLOCK_TOLERANCE { common_time } else { *time };
+        *time = common_time;
+    }
+    times
+}
+
+/// Prints one line for the `loops` that have the same command and outcome, and the replicas' replies.
+fn print_outcome(sequence: u64, outcome: &Outcome, loops: &[LoopId]) {
+    let loops = format_loops(loops);
+    let (summary, replies) = match outcome {
+        Outcome::InEffect { period } => {
+            return println!("Command {sequence} took effect on {loops} in period {period}.");
+        }
+        Outcome::Unsaved { period, replies } => {
+            (format!("is in force since period {period}, but is not saved: a power loss can undo it"), replies)
+        }
+        Outcome::Refused { replies } => ("was refused".into(), replies),
+        Outcome::Unconfirmed { replies } => ("is not confirmed: no 2 replicas reported it in effect".into(), replies),
+    };
+    print_failure(&format!("Command {sequence} for {loops} {summary}."), replies);
+}
+
+fn print_failure(summary: &str, replies: &[String]) {
+    eprintln!("{summary}");
+    replies.iter().for_each(|reply| eprintln!("  {reply}"));
 }
 
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
     let key_path = arguments.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
     let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
-    let (command, loop_id) = (arguments.create_command(&configuration)?, arguments.loop_id);
-    let signed = SignedCommand::new(configuration.cluster.id, loop_id, &command, &key)?;
-    let (summary, replies) = match dispatch_command(&configuration, &signed)? {
-        Outcome::InEffect { period } => {
-            println!("Command {} took effect on loop {loop_id} in period {period}.", command.sequence);
-            return Ok(ExitCode::SUCCESS);
+    let (template, loops) = (arguments.create_template(&configuration)?, arguments.select_loops(&configuration)?);
+    let (clocks, cluster) = (LoopClocks::read_from_replicas(&configuration, &loops)?, &configuration.cluster);
+
+    let (mut commands, mut unreachable) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (&loop_id, time) in loops.iter().zip(read_loop_times(&clocks, &loops)) {
+        match time {
+            Ok(now) => commands.push((loop_id, arguments.create_command(&template, cluster.settings.timing, now))),
+            Err(replies) => unreachable.entry(replies).or_default().push(loop_id),
         }
-        Outcome::Refused { replies } => ("was refused", replies),
-        Outcome::Unconfirmed { replies } => ("is not confirmed: no 2 replicas reported it in effect", replies),
-    };
-    eprintln!("Command {} for loop {loop_id} {summary}.", command.sequence);
-    replies.iter().for_each(|reply| eprintln!("  {reply}"));
-    Ok(ExitCode::FAILURE)
+    }
+    for (replies, loops) in &unreachable {
+        print_failure(&format!("No command was sent for {}.", format_loops(loops)), replies);
+    }
+    let signed = SignedCommand::sign_all(cluster, commands.iter().map(|(loop_id, command)| (*loop_id, command)), &key)?;
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for ((loop_id, command), outcome) in commands.iter().zip(dispatch_commands(&clocks, signed)?) {
+        groups.entry((outcome, command.sequence)).or_default().push(*loop_id);
+    }
+    groups.iter().for_each(|((outcome, sequence), loops)| print_outcome(*sequence, outcome, loops));
+    let is_saved = unreachable.is_empty() && groups.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));
+    Ok(if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -11,6 +11,7 @@ use quorumloop_wire::{
 };
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The outputs of one shard fit in one signed batch.
@@ -215,6 +216,8 @@ pub struct Node {
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
+    /// Set it some periods before an orderly stop. The node's replicas then stop voting, and certify their last slots.
+    pub is_stopping: Arc<AtomicBool>,
     /// By shard id. Only the entries of this node's shards change.
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
     /// A deployed sensor or actuator node runs the simulated plant, so it refuses the nodes that do not.
@@ -236,7 +239,8 @@ impl Node {
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
         let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
-        Ok(Self { cluster, keyring, timelines, worker_count, nonce_seed, is_simulated: false, command_mailbox })
+        let (is_simulated, is_stopping) = (false, Arc::default());
+        Ok(Self { cluster, keyring, timelines, worker_count, nonce_seed, is_simulated, is_stopping, command_mailbox })
     }
 
     pub fn get_id(&self) -> NodeId {

@@ -82,6 +82,9 @@ pub trait Host {
     /// Queues a loop's newest certificate for the disk. Returns false to be asked again later.
     fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool;
 
+    /// The queued certificates hold a new operator command, so they must be written now.
+    fn request_save(&mut self) {}
+
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
         step.execute()
     }

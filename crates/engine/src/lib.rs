@@ -27,7 +27,7 @@ mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
-pub use commands::{CommandMailbox, CommandStatus};
+pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing, allocate_vector};
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};

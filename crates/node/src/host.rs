@@ -176,6 +176,10 @@ impl Host for SystemHost {
         self.resources.store.offer_certificate(loop_id, certificate)
     }
 
+    fn request_save(&mut self) {
+        self.resources.store.request_save();
+    }
+
     fn wake_workers(&mut self) {
         for sleeper in self.resources.sleepers.iter().filter(|sleeper| sleeper.is_sleeping.load(SeqCst)) {
             // The only failure is a counter that is already full.

@@ -1,19 +1,23 @@
 //! Drives a node's engine with threads, UDP sockets, the system clocks and a disk. It holds no protocol rule.
 
+mod disk_space;
 mod host;
 mod network;
 mod ring;
 mod runtime;
+mod saving;
 mod simulated_devices;
 mod startup;
 mod storage;
 #[allow(unsafe_code)]
 mod system;
 
+pub use disk_space::DiskSpace;
 pub use host::{SystemHost, read_system_clock};
 pub use network::{Network, NetworkError, SEGMENT_COUNT_MAX, SEGMENTATION_RETRY_SEND_COUNT, SOCKET_BUFFER_SIZE};
 pub use ring::RecordRings;
-pub use runtime::{Polling, Runtime, SAVE_DURATION_MAX, Scheduling, count_cores, draw_random_bytes};
+pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};
+pub use saving::SAVE_DURATION_MAX;
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};

@@ -1,7 +1,8 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
+use crate::saving::{DiskThread, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
-use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
+use crate::{CheckpointFile, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
 use rustix::thread::set_current_timer_slack;
@@ -12,7 +13,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
 
 /// In [`Polling::Hybrid`], how long before the tick a worker wakes.
 const WAKE_MARGIN: Time = 150_000;
@@ -20,8 +20,6 @@ const WAKE_MARGIN: Time = 150_000;
 const IDLE_PAUSE_COUNT: usize = 50;
 /// Bounds the time to notice a stop request.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
-/// A write that takes longer raises the disk alarm.
-pub const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
 const FIFO_PRIORITY: i32 = 10;
 
 /// What a worker does when it has no work. `journal/polling.md` has the measurements.
@@ -103,39 +101,21 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Passes the newest certificates to `write` at every [`SAVE_INTERVAL`], and once more on shutdown. `file` is what
-    /// the disk holds. `report` gets each change of the disk's health: the cause of the alarm, or `None` when it ends.
+    /// Passes the newest certificates to `write` periodically, after a command, and once more on shutdown. `file` is
+    /// what the disk holds. `report` gets each change of the disk's health: the cause of the alarm, or `None` at its end.
     pub fn start_saving(
         &mut self,
-        mut file: CheckpointFile,
+        file: CheckpointFile,
         mut write: impl FnMut(&[u8]) -> io::Result<()> + Send + 'static,
-        mut report: impl FnMut(Option<io::Error>) + Send + 'static,
+        report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
         let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
-        // Writes run on a thread of their own, so that one which never returns still raises the alarm.
         let ((requests, pending_requests), (result_sender, results)) = (channel::<Vec<u8>>(), channel());
         self.spawn_thread("disk".into(), move || {
             pending_requests.iter().for_each(|bytes| _ = result_sender.send(write(&bytes)))
         })?;
-        self.spawn_thread("storage".into(), move || {
-            let (mut has_alarm, mut is_last) = (false, false);
-            while !is_last {
-                std::thread::park_timeout(SAVE_INTERVAL);
-                is_last = is_stopping.load(Relaxed);
-                if host.get_store().collect_certificates(&mut file) || has_alarm {
-                    _ = requests.send(file.encode(&host.get_node().cluster.id));
-                    let result = results.recv_timeout(SAVE_DURATION_MAX);
-                    let is_overdue = result.is_err();
-                    let error = result.unwrap_or_else(|_| Err(create_write_timeout())).err();
-                    if std::mem::replace(&mut has_alarm, error.is_some()) != has_alarm {
-                        report(error);
-                    }
-                    if is_overdue {
-                        _ = results.recv();
-                    }
-                }
-            }
-        })
+        let disk = DiskThread { requests, results };
+        self.spawn_thread("storage".into(), move || save_certificates(&host, file, &disk, &is_stopping, report))
     }
 
     /// A panic outside a control step is a broken invariant. The process then aborts, so that it can be restarted.
@@ -153,10 +133,6 @@ impl Drop for Runtime {
         self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
-}
-
-fn create_write_timeout() -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {SAVE_DURATION_MAX:?}"))
 }
 
 /// Returns the name of the policy in effect.

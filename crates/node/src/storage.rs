@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::Thread;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The time between writes, and so about what a power loss on every replica rolls back.
+/// The time between writes, and so about what a power loss on every replica rolls back. A command is written at once.
 pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAGIC: &[u8; 8] = b"QLCHECKP";
 const VERSION: u32 = 1;
@@ -96,13 +98,27 @@ pub struct CheckpointStore {
     /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
     buffers: Vec<(LoopId, SpinMutex<Vec<u8>>)>,
     has_changes: AtomicBool,
+    /// The thread that collects the certificates.
+    collector: OnceLock<Thread>,
 }
 
 impl CheckpointStore {
     pub fn new(loop_ids: impl Iterator<Item = LoopId>, certificate_size_max: usize) -> Self {
         let create_buffer =
             |loop_id| (loop_id, SpinMutex::new(quorumloop_engine::allocate_vector(certificate_size_max)));
-        Self { buffers: loop_ids.map(create_buffer).collect(), has_changes: false.into() }
+        Self { buffers: loop_ids.map(create_buffer).collect(), has_changes: false.into(), collector: OnceLock::new() }
+    }
+
+    /// Ends the current or the next [`Self::wait_for_request`]. It does not block.
+    pub fn request_save(&self) {
+        self.collector.get().into_iter().for_each(Thread::unpark);
+    }
+
+    /// Only one thread may call it. The first call returns at once, since that thread may have missed a request.
+    pub(crate) fn wait_for_request(&self, timeout: Duration) {
+        if self.collector.set(std::thread::current()).is_err() {
+            std::thread::park_timeout(timeout);
+        }
     }
 
     /// Returns false if the writing thread is reading this loop's buffer.

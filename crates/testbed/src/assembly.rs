@@ -100,9 +100,8 @@ pub fn assemble_workers(
         _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
     }));
     if !scenario.commands.is_empty() {
-        let (inner, node, scenario) = (workers.remove(0), node.clone(), scenario.clone());
-        workers
-            .insert(0, Box::new(OperatorWorker { inner, node, scenario, first_period, clock_offset, next_index: 0 }));
+        let operator = OperatorWorker::new(workers.remove(0), node, scenario, first_period, clock_offset, host);
+        workers.insert(0, Box::new(operator));
     }
     workers
 }

@@ -2,7 +2,7 @@
 
 use crate::scenario::Scenario;
 use quorumloop_engine::{Host, Node, Poll, Worker};
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{Period, Time};
 use std::sync::Arc;
 
 /// A command reaches the replicas this many periods before its activation.
@@ -11,28 +11,53 @@ const LEAD_PERIOD_COUNT: Period = 2;
 /// Returns the period that starts at time 0, once that is known.
 pub type FirstPeriod = Arc<dyn Fn() -> Option<Period> + Send + Sync>;
 
-/// Posts the commands that are due, then polls one of the node's workers.
+/// Submits the commands that are due, then polls one of the node's workers.
 pub struct OperatorWorker {
-    pub inner: Box<dyn Worker>,
-    pub node: Node,
-    pub scenario: Arc<Scenario>,
-    pub first_period: FirstPeriod,
+    inner: Box<dyn Worker>,
+    node: Node,
+    scenario: Arc<Scenario>,
+    first_period: FirstPeriod,
     /// True time minus the monotonic clock.
-    pub clock_offset: Time,
-    pub next_index: usize,
+    clock_offset: Time,
+    next_index: usize,
+}
+
+impl OperatorWorker {
+    /// A restarted process does not get the commands whose activation has passed, since a deployed one refuses them.
+    pub fn new(
+        inner: Box<dyn Worker>,
+        node: &Node,
+        scenario: &Arc<Scenario>,
+        first_period: FirstPeriod,
+        clock_offset: Time,
+        host: &mut dyn Host,
+    ) -> Self {
+        let period = scenario.timing.get_period(host.read_clock().monotonic + clock_offset);
+        let next_index = first_period().map_or(0, |first_period| {
+            scenario.commands.partition_point(|scheduled| scheduled.get_start() + first_period <= period)
+        });
+        Self { inner, node: node.clone(), scenario: scenario.clone(), first_period, clock_offset, next_index }
+    }
 }
 
 impl Worker for OperatorWorker {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
+        let timing = self.scenario.timing;
         while let Some(scheduled) = self.scenario.commands.get(self.next_index)
-            && let Some(command) = (self.first_period)().map(|first_period| scheduled.create_command(first_period))
-            && self.scenario.timing.get_period(host.read_clock().monotonic + self.clock_offset)
-                >= command.activation_period - LEAD_PERIOD_COUNT
+            && let Some(first_period) = (self.first_period)()
+            && let period = timing.get_period(host.read_clock().monotonic + self.clock_offset)
+            && period >= first_period + scheduled.get_start() - LEAD_PERIOD_COUNT
         {
             self.next_index += 1;
-            if scheduled.recipients.contains(&self.node.get_id()) {
-                for loop_id in (0..self.scenario.loop_count as LoopId).filter(|&id| scheduled.loops.contains(id)) {
-                    self.node.command_mailbox.post_request(loop_id, Some(command.clone()));
+            let shards = self.node.get_shards().filter(|_| scheduled.recipients.contains(&self.node.get_id()));
+            for shard in shards {
+                // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
+                let offset = self.node.timelines[usize::from(shard.id)].get_offset();
+                let shift = if offset == 0 { 0 } else { timing.round_to_periods(offset - self.clock_offset) };
+                let command = scheduled.create_command(first_period + shift);
+                for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
+                    // A scenario may list a command in order to show that it is refused.
+                    _ = self.node.command_mailbox.submit_command(loop_id, &command, period + shift);
                 }
             }
         }

@@ -4,6 +4,7 @@ mod actuator_devices;
 mod alarms;
 mod clock_monitor;
 mod failure;
+mod orderly_stop;
 mod peers;
 mod reload;
 mod resolver;
@@ -144,9 +145,8 @@ impl Daemon {
 
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
-        let mailbox = self.get_engine_node().command_mailbox.clone();
         let operator_key = self.reloader.operator_key.clone();
-        crate::dispatch::add_handlers(&mut self.handlers, self.configuration.clone(), operator_key, mailbox);
+        crate::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
         let OpenNode { host, checkpoints, .. } = &mut self.open_node;
         let workers = create_replica_workers(host.get_node().clone(), host, |id| checkpoints.find_certificate(id));
         self.run_workers(workers)
@@ -208,7 +208,7 @@ impl Daemon {
 
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
         let Self { configuration, node, mut handlers, open_node, actuator_devices, .. } = self;
-        let host = open_node.host.clone();
+        let (host, is_replica) = (open_node.host.clone(), node.kind == NodeKind::Replica);
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         telemetry.observer.lock_observer().totals.node_settings =
@@ -240,6 +240,9 @@ impl Daemon {
             actuator_devices.as_ref(),
             &self.signals,
         );
+        if is_replica {
+            orderly_stop::stop_replicas(host.get_node());
+        }
         // The workers stop first, so that the recording has their last records. The devices do not wait for the disk.
         drop((runtime, actuator_devices, telemetry));
         tracing::info!("{name} has stopped");

@@ -1,84 +1,146 @@
-//! The operator's side of dispatch. An outcome needs matching responses from at least 2 replicas.
+//! The operator's side of dispatch: one thread per replica node submits the commands and polls their progress.
 
-use super::{LastCommandRequest, SignedCommand, read_latest_activation, read_period};
-use crate::management::send_requests;
-use crate::{Configuration, NodeConfiguration};
-use anyhow::{Context, Result};
+use super::clock::find_shard;
+use super::messages::{BATCH_SIZE_MAX, Progress, ProgressRequest, SignedCommand, SubmitRequest};
+use super::outcome::{Outcome, ReplicaView, Tracker};
+use super::{LoopClocks, REQUEST_TIMEOUT, draw_retry_interval};
+use crate::Configuration;
+use crate::management::{Request, send_request};
+use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Command;
-use quorumloop_wire::Period;
-use std::ops::Range;
-use std::time::Duration;
+use quorumloop_wire::{LoopId, NodeId};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-const QUORUM: usize = 2;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A pending command is only in memory, so it is submitted again for a replica that restarts before the activation.
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Each `replies` has one line per replica that did not accept the command.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// Two replicas report that the step of this period was the first with the command.
-    InEffect { period: Period },
-    /// At least 3 replicas refused it, and none accepted it.
-    Refused { replies: Vec<String> },
-    /// No 2 replicas reported it in effect. It may be in effect if replicas did not answer, or it was superseded.
-    Unconfirmed { replies: Vec<String> },
+/// A command's index in the session, and the index of one of its replicas.
+type Delivery = (usize, usize);
+
+struct Session {
+    configuration: Arc<Configuration>,
+    commands: Vec<SignedCommand>,
+    trackers: Mutex<Vec<Tracker>>,
+    has_news: Condvar,
 }
 
 /// Sends `signed` to the replicas of its loop, and waits for the outcome.
 pub fn dispatch_command(configuration: &Configuration, signed: &SignedCommand) -> Result<Outcome> {
-    let loop_id = signed.loop_id;
-    let shard = configuration.cluster.find_shard(loop_id).with_context(|| {
-        let loop_count = configuration.cluster.get_loop_count();
-        format!("loop {loop_id} is not in {}: expected below {loop_count}", configuration.path.display())
-    })?;
-    let command = Command::decode(&signed.frame).context("the command has no values")?;
-    let replicas: Vec<_> = shard.replicas.iter().map(|&id| configuration.get_node(id)).collect();
-
-    let responses = send_requests(configuration, &replicas, signed, REQUEST_TIMEOUT);
-    let refusal_count = responses.iter().filter(|response| matches!(response, Ok(Some(_)))).count();
-    let replies = replicas.iter().zip(&responses).filter_map(|(replica, response)| match response {
-        Ok(None) => None,
-        Ok(Some(reason)) => Some(format!("{} refused: {}", replica.name, reason.escape_debug())),
-        Err(error) => Some(format!("{} did not answer: {}", replica.name, format!("{error:#}").escape_debug())),
-    });
-    let replies: Vec<_> = replies.collect();
-    // Even one acceptance is worth waiting for, because a faulty replica can refuse a command and then offer it.
-    let is_accepted = replies.len() < replicas.len();
-    if !is_accepted && refusal_count >= replicas.len() - 1 {
-        return Ok(Outcome::Refused { replies });
-    }
-    if !is_accepted || command.activation_period > read_latest_activation(configuration) {
+    let clocks = LoopClocks::read_from_replicas(configuration, &[signed.loop_id])?;
+    if let Err(replies) = clocks.read_time(signed.loop_id) {
         return Ok(Outcome::Unconfirmed { replies });
     }
-    // A replica that timed out would delay every poll.
-    let responsive: Vec<_> =
-        replicas.iter().zip(&responses).filter(|(_, response)| response.is_ok()).map(|(&replica, _)| replica).collect();
-    let effect_period = wait_for_effect(configuration, &responsive, signed, command.get_entry_periods());
-    Ok(effect_period.map_or(Outcome::Unconfirmed { replies }, |period| Outcome::InEffect { period }))
+    Ok(dispatch_commands(&clocks, vec![signed.clone()])?.remove(0))
 }
 
-fn wait_for_effect(
-    configuration: &Configuration,
-    replicas: &[&NodeConfiguration],
-    signed: &SignedCommand,
-    entry_periods: Range<Period>,
-) -> Option<Period> {
-    let request = LastCommandRequest { loop_id: signed.loop_id };
-    loop {
-        std::thread::sleep(POLL_INTERVAL);
-        let period = read_period(configuration);
-        if period < entry_periods.start {
-            continue;
-        }
-        let responses = send_requests(configuration, replicas, &request, REQUEST_TIMEOUT);
-        let reports = responses.into_iter().flatten().flatten().filter(|last| last.frame == signed.frame);
-        let effect_period = find_agreed_period(&reports.map(|last| last.effect_period).collect::<Vec<_>>());
-        if effect_period.is_some() || period > entry_periods.end {
-            return effect_period;
+/// Sends all `commands` at once, and returns their outcomes in the same order. `clocks` must have each loop's time.
+pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> Result<Vec<Outcome>> {
+    let configuration = clocks.configuration.clone();
+    let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
+    for (index, signed) in commands.iter().enumerate() {
+        trackers.push(create_tracker(clocks, signed.loop_id, &signed.frame)?);
+        for (replica, &node_id) in find_shard(&configuration, signed.loop_id)?.replicas.iter().enumerate() {
+            deliveries.entry(node_id).or_default().push((index, replica));
         }
     }
+    let session = Arc::new(Session { configuration, commands, trackers: trackers.into(), has_news: Condvar::new() });
+    for (node_id, deliveries) in deliveries {
+        // These threads are not joined, so that a replica which does not answer costs no time. They end by themselves.
+        let session = session.clone();
+        std::thread::Builder::new().spawn(move || session.serve_node(node_id, deliveries))?;
+    }
+    Ok(session.wait_for_outcomes())
 }
 
-fn find_agreed_period(periods: &[Period]) -> Option<Period> {
-    periods.iter().copied().find(|period| periods.iter().filter(|&other| other == period).count() >= QUORUM)
+fn create_tracker(clocks: &LoopClocks, loop_id: LoopId, frame: &[u8]) -> Result<Tracker> {
+    let (configuration, command) =
+        (&clocks.configuration, Command::decode(frame).context("the command has no values")?);
+    let time = clocks.read_time(loop_id).ok().with_context(|| format!("the time of loop {loop_id} is unknown"))?;
+    let create_view = |&id| ReplicaView { name: configuration.get_node(id).name.clone(), ..ReplicaView::default() };
+    let views = find_shard(configuration, loop_id)?.replicas.iter().map(create_view).collect();
+    Ok(Tracker::new(&command, configuration.cluster.settings.timing, time, Instant::now(), views))
+}
+
+impl Session {
+    fn lock_trackers(&self) -> MutexGuard<'_, Vec<Tracker>> {
+        self.trackers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn wait_for_outcomes(&self) -> Vec<Outcome> {
+        let mut trackers = self.lock_trackers();
+        loop {
+            let now = Instant::now();
+            trackers.iter_mut().for_each(|tracker| tracker.update_outcome(now));
+            if trackers.iter().all(|tracker| tracker.outcome.is_some()) {
+                return trackers.iter().filter_map(|tracker| tracker.outcome.clone()).collect();
+            }
+            let result = self.has_news.wait_timeout(trackers, DEADLINE_CHECK_INTERVAL);
+            trackers = result.unwrap_or_else(PoisonError::into_inner).0;
+        }
+    }
+
+    /// Returns once each of `deliveries` has an outcome or is saved on the node.
+    fn serve_node(&self, node_id: NodeId, mut deliveries: Vec<Delivery>) {
+        let mut resubmit_at = Instant::now() + RESUBMIT_INTERVAL;
+        while !deliveries.is_empty() {
+            let (trackers, now) = (self.lock_trackers(), Instant::now());
+            let (mut submissions, mut polls) = (Vec::new(), Vec::new());
+            deliveries.retain(|&(index, replica)| {
+                let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
+                let (is_open, is_due) = (tracker.outcome.is_none(), now >= tracker.activates_at);
+                if is_open && (!view.has_answered() || (view.has_accepted && !is_due && now >= resubmit_at)) {
+                    submissions.push((index, replica));
+                } else if is_open && is_due && tracker.views.iter().any(|view| view.has_accepted) {
+                    polls.push((index, replica));
+                }
+                is_open && !matches!(view.progress, Progress::Saved(_))
+            });
+            drop(trackers);
+            if now >= resubmit_at {
+                resubmit_at = now + RESUBMIT_INTERVAL;
+            }
+            self.exchange_batches(node_id, &submissions, SubmitRequest, |view, refusal| match refusal {
+                None => view.has_accepted = true,
+                refusal => view.refusal = refusal,
+            });
+            self.exchange_batches(node_id, &polls, ProgressRequest, |view, progress| {
+                view.progress = view.progress.max(progress)
+            });
+            std::thread::sleep(draw_retry_interval());
+        }
+    }
+
+    /// Sends the commands of `deliveries` in requests, and passes each one's part of the response to `store`.
+    fn exchange_batches<Item, R: Request<Response = Vec<Item>>>(
+        &self,
+        node_id: NodeId,
+        deliveries: &[Delivery],
+        create_request: impl Fn(Vec<SignedCommand>) -> R,
+        store: impl Fn(&mut ReplicaView, Item),
+    ) {
+        for batch in deliveries.chunks(BATCH_SIZE_MAX) {
+            let request = create_request(batch.iter().map(|&(index, _)| self.commands[index].clone()).collect());
+            let node = self.configuration.get_node(node_id);
+            let response = send_request(&self.configuration, node, &request, REQUEST_TIMEOUT).and_then(|items| {
+                ensure!(
+                    items.len() == batch.len(),
+                    "the response has {} entries, expected {}",
+                    items.len(),
+                    batch.len()
+                );
+                Ok(items)
+            });
+            let failure = response.as_ref().err().map(|error| format!("{error:#}"));
+            let (mut items, mut trackers) = (response.into_iter().flatten(), self.lock_trackers());
+            for &(index, replica) in batch {
+                let view = &mut trackers[index].views[replica];
+                view.failure.clone_from(&failure);
+                items.next().into_iter().for_each(|item| store(view, item));
+            }
+            self.has_news.notify_one();
+        }
+    }
 }

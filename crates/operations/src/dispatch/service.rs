@@ -1,94 +1,73 @@
-//! A replica's side of dispatch. It runs on the management threads.
+//! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or the disk.
 
-use super::{LEAD_TIME_MAX_S, LastCommand, LastCommandRequest, SignedCommand, read_latest_activation, read_period};
-use crate::Configuration;
+use super::LEAD_TIME_MAX_S;
+use super::messages::{ClockRequest, Progress, ProgressRequest, SignedCommand, SubmitRequest};
 use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Command;
-use quorumloop_engine::{CommandMailbox, CommandStatus};
-use quorumloop_wire::{LoopId, VerifyingKey};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
-
-const POLL_INTERVAL: Duration = Duration::from_micros(500);
-const WORKER_TIMEOUT: Duration = Duration::from_millis(1500);
+use quorumloop_engine::{Node, Shard};
+use quorumloop_node::read_system_clock;
+use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
+use std::sync::{Arc, Mutex, PoisonError};
 
 struct Service {
-    configuration: Arc<Configuration>,
-    operator_key: OperatorKey,
-    /// It holds one request per loop, so the lock serializes requests.
-    mailbox: Mutex<Arc<CommandMailbox>>,
+    node: Node,
+    /// The lock lets one request at a time verify signatures, so that clients can occupy only one core.
+    operator_key: Mutex<OperatorKey>,
 }
 
-/// Makes a replica node answer the requests of [`dispatch_command`](super::dispatch_command).
-pub fn add_handlers(
-    handlers: &mut Handlers,
-    configuration: Arc<Configuration>,
-    operator_key: OperatorKey,
-    mailbox: Arc<CommandMailbox>,
-) {
-    let service = Arc::new(Service { configuration, operator_key, mailbox: mailbox.into() });
-    let status_service = service.clone();
-    handlers.add_handler(move |LastCommandRequest { loop_id }| {
-        let accepted = read_status(&status_service.lock_mailbox(), loop_id)?.accepted;
-        Ok(accepted.map(|accepted| LastCommand {
-            frame: accepted.command.encode().to_vec(),
-            effect_period: accepted.effect_period,
-        }))
+/// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
+pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
+    let service = Arc::new(Service { node: node.clone(), operator_key: operator_key.into() });
+    let (clock_service, progress_service) = (service.clone(), service.clone());
+    handlers.add_handler(move |ClockRequest| {
+        let read_time = |shard: &Shard| (shard.id, read_loop_time(&clock_service.node, shard.loops.start));
+        Ok(clock_service.node.get_shards().map(read_time).collect())
     });
-    handlers.add_handler(move |signed: SignedCommand| {
-        let refusal = service.submit_command(&signed).err().map(|error| format!("{error:#}"));
-        match &refusal {
-            Some(reason) => tracing::debug!("refused a command for loop {}: {reason}", signed.loop_id),
-            None => tracing::info!("accepted a command for loop {}: {}", signed.loop_id, hex::encode(&signed.frame)),
-        }
-        Ok(refusal)
+    handlers.add_handler(move |ProgressRequest(commands)| {
+        Ok(commands.iter().map(|signed| progress_service.find_progress(signed).unwrap_or_default()).collect())
     });
+    handlers.add_handler(move |SubmitRequest(commands)| service.submit_commands(&commands));
 }
 
-fn read_status(mailbox: &CommandMailbox, loop_id: LoopId) -> Result<CommandStatus> {
-    ensure!(mailbox.post_request(loop_id, None), "this node has no replica of loop {loop_id}");
-    let deadline = Instant::now() + WORKER_TIMEOUT;
-    loop {
-        std::thread::sleep(POLL_INTERVAL);
-        if let Some(status) = mailbox.take_status(loop_id) {
-            return Ok(status);
-        }
-        ensure!(Instant::now() < deadline, "no worker served loop {loop_id} within {WORKER_TIMEOUT:?}");
-    }
+fn read_loop_time(node: &Node, loop_id: LoopId) -> Time {
+    read_system_clock().now + node.find_timeline(loop_id).map_or(0, |timeline| timeline.get_shift())
+}
+
+/// Returns the current period of one of the node's loops.
+fn read_loop_period(node: &Node, loop_id: LoopId) -> Period {
+    node.cluster.settings.timing.get_period(read_loop_time(node, loop_id))
 }
 
 impl Service {
-    fn lock_mailbox(&self) -> MutexGuard<'_, Arc<CommandMailbox>> {
-        self.mailbox.lock().unwrap_or_else(PoisonError::into_inner)
+    fn find_progress(&self, signed: &SignedCommand) -> Option<Progress> {
+        let (command, status) =
+            (Command::decode(&signed.frame)?, self.node.command_mailbox.read_status(signed.loop_id)?);
+        let is_replaced = status.certified.find_newest()?.command.activation_period > command.activation_period;
+        (status.saved.find_effect_period(&command).map(Progress::Saved))
+            .or(status.certified.find_effect_period(&command).map(Progress::InEffect))
+            .or(is_replaced.then_some(Progress::Replaced))
     }
 
-    fn submit_command(&self, signed: &SignedCommand) -> Result<()> {
-        let command = self.verify_command(signed)?;
-        let mailbox = self.lock_mailbox();
-        let CommandStatus { accepted, pending } = read_status(&mailbox, signed.loop_id)?;
-        // Someone else may have forwarded the operator's command first. That must not turn it into a refusal.
-        if pending.as_ref() == Some(&command) {
-            return Ok(());
-        }
-        let last_sequence = pending.or(accepted.map(|accepted| accepted.command)).map_or(0, |last| last.sequence);
-        let sequence = command.sequence;
-        ensure!(
-            sequence > last_sequence,
-            "replayed or superseded: sequence is {sequence}, expected above {last_sequence}"
-        );
-        self.check_periods(&command)?;
-        mailbox.post_request(signed.loop_id, Some(command));
-        Ok(())
+    fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<String>>> {
+        let operator_key = self.operator_key.lock().unwrap_or_else(PoisonError::into_inner);
+        let key = VerifyingKey::new(0, &operator_key.get_key())?;
+        let verified: Vec<_> = commands.iter().map(|signed| self.verify_command(signed, &key)).collect();
+        drop(operator_key);
+        let find_refusal = |(signed, command): (&SignedCommand, Result<Command>)| {
+            let error = command.and_then(|command| self.submit_command(signed.loop_id, &command)).err()?;
+            tracing::debug!("refused a command for loop {}: {error:#}", signed.loop_id);
+            Some(format!("{error:#}"))
+        };
+        Ok(commands.iter().zip(verified).map(find_refusal).collect())
     }
 
-    fn verify_command(&self, signed: &SignedCommand) -> Result<Command> {
-        let (cluster, operator_public_key) = (&self.configuration.cluster, &self.operator_key.get_key());
+    fn verify_command(&self, signed: &SignedCommand, key: &VerifyingKey) -> Result<Command> {
+        let cluster = &self.node.cluster;
         let signature = signed.signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
         ensure!(
-            VerifyingKey::new(0, operator_public_key)?
-                .verify_signature(&signed.get_signed_bytes(&cluster.id), signature),
+            key.verify_signature(&signed.get_signed_bytes(cluster)?, signature),
             "the signature does not verify with operator_public_key for this cluster and loop"
         );
         let command = Command::decode(&signed.frame).context("the frame does not have the size of a command")?;
@@ -96,9 +75,21 @@ impl Service {
         Ok(command)
     }
 
-    fn check_periods(&self, command: &Command) -> Result<()> {
+    fn submit_command(&self, loop_id: LoopId, command: &Command) -> Result<()> {
+        let (mailbox, period) = (&self.node.command_mailbox, read_loop_period(&self.node, loop_id));
+        // Someone else may have forwarded the operator's command first. That must not turn it into a refusal.
+        if mailbox.read_status(loop_id).is_some_and(|status| status.pending.contains(command)) {
+            return Ok(());
+        }
+        mailbox.check_sequence(loop_id, command, period)?;
+        self.check_periods(command, period)?;
+        mailbox.submit_command(loop_id, command, period)?;
+        tracing::info!("accepted a command for loop {loop_id}: {}", hex::encode(command.encode()));
+        Ok(())
+    }
+
+    fn check_periods(&self, command: &Command, period: Period) -> Result<()> {
         let Command { activation_period, expiry_period, .. } = *command;
-        let period = read_period(&self.configuration);
         ensure!(expiry_period > period, "expired: the expiry is period {expiry_period}, and it is period {period}");
         ensure!(
             expiry_period > activation_period,
@@ -106,10 +97,10 @@ impl Service {
         );
         ensure!(
             activation_period > period,
-            "late: the activation is period {activation_period}, and it is period {period}; compare the clocks"
+            "late: the activation is period {activation_period}, and it is period {period}; use a longer delay"
         );
         ensure!(
-            activation_period <= read_latest_activation(&self.configuration),
+            activation_period - period <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000),
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
         );
         Ok(())

@@ -3,6 +3,7 @@
 //! A segment is a directory, named by its sequence number, that holds a recording file and the configuration in
 //! force.
 
+mod free_space;
 mod recorder;
 
 pub(crate) use recorder::{Recorder, RecorderInput};

@@ -1,10 +1,12 @@
 //! Writes a node's entries to rotating segments.
 
+use super::free_space::make_room;
 use super::{DIRECTORY_NAME, list_segments};
 use crate::{Configuration, init};
 use anyhow::{Context, Result};
 use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
-use quorumloop_node::write_atomically;
+use quorumloop_node::{DiskSpace, write_atomically};
+use quorumloop_wire::Certificate;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -88,8 +90,22 @@ impl Recorder {
         self.configuration.recording_budget_mib << 20
     }
 
+    /// Frees the disk space for `size` bytes and the checkpoints, at the cost of the oldest segments.
+    fn make_room(&mut self, size: u64) -> Result<()> {
+        let cluster = &self.configuration.cluster;
+        let certificate_size = Certificate::get_size_max(cluster.settings.state_size) as u64;
+        make_room(
+            &self.data_directory.join(DIRECTORY_NAME),
+            size + self.configuration.text.len() as u64,
+            u64::from(cluster.get_loop_count()) * certificate_size,
+            || DiskSpace::measure_at(&self.data_directory),
+            |path| _ = self.segment.take_if(|segment| segment.directory == path),
+        )
+    }
+
     fn write_entries(&mut self, entries: &[u8]) -> Result<()> {
-        let size_max = self.get_budget() / SEGMENT_COUNT;
+        self.make_room(entries.len() as u64)?;
+        let size_max = self.get_budget().min(DiskSpace::measure_at(&self.data_directory)?.total) / SEGMENT_COUNT;
         if self.segment.as_ref().is_some_and(|segment| segment.size + entries.len() as u64 > size_max) {
             self.close_segment()?;
         }

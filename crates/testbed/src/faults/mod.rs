@@ -272,6 +272,10 @@ impl Host for FaultyHost<'_> {
         result
     }
 
+    fn request_save(&mut self) {
+        self.host.request_save();
+    }
+
     fn wake_workers(&mut self) {
         self.host.wake_workers();
     }

@@ -39,7 +39,8 @@ impl ScheduledCommand {
         Command { activation_period, expiry_period, ..self.command.clone() }
     }
 
-    pub(super) fn get_start(&self) -> Period {
+    /// Returns the activation period, counted from time 0.
+    pub fn get_start(&self) -> Period {
         self.command.activation_period
     }
 }
@@ -58,7 +59,7 @@ impl Scenario {
         let activation_period = self.timing.get_period(self.convert_start(table.at_ms)?);
         let shortest_ms = self.timing.period_ns as f64 / 1e6;
         let duration = table.duration_ms.map(|value| convert_time("duration_ms", value, shortest_ms..=1e12));
-        let command = Command {
+        let mut command = Command {
             sequence: table.sequence.unwrap_or(activation_period as u64 + 1),
             activation_period,
             expiry_period: duration
@@ -68,6 +69,7 @@ impl Scenario {
             fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
         };
         command.validate(fields).map_err(|error| error.to_string())?;
+        command.remove_latch_expiry(&self.registration.program);
         if command.sequence == 0 {
             return Err("sequence = 0 is out of range: expected at least 1".into());
         }

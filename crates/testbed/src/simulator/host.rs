@@ -56,6 +56,7 @@ pub struct Effects {
     /// Each step, with its interval from time 0.
     pub steps: Vec<(StepContext, Range<Time>)>,
     pub wakes_workers: bool,
+    pub save_requested_at: Option<Time>,
 }
 
 pub struct VirtualHost<'a> {
@@ -120,6 +121,10 @@ impl Host for VirtualHost<'_> {
         self.effects.steps.push((context, started_at..started_at + duration));
         self.now += duration;
         step.execute()
+    }
+
+    fn request_save(&mut self) {
+        self.effects.save_requested_at = Some(self.now);
     }
 
     fn wake_workers(&mut self) {

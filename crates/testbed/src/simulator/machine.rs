@@ -6,7 +6,7 @@ use super::{Delivery, EventKey, Transmission};
 use crate::faults::{Delayed, Injector};
 use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
-use quorumloop_engine::{Node, Poll, Worker};
+use quorumloop_engine::{CommandMailbox, Node, Poll, Worker};
 use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -41,6 +41,7 @@ pub struct Process {
     /// By shard id.
     usual_workers: Vec<usize>,
     pub checkpoints: CheckpointFile,
+    pub command_mailbox: Arc<CommandMailbox>,
 }
 
 impl Process {
@@ -58,7 +59,8 @@ impl Process {
             usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
         }
         let workers = workers.into_iter().map(|worker| SimulatedWorker { worker, busy_until, next_poll: None });
-        Self { injector, workers: workers.collect(), sockets, usual_workers, checkpoints }
+        let command_mailbox = node.command_mailbox.clone();
+        Self { injector, workers: workers.collect(), sockets, usual_workers, checkpoints, command_mailbox }
     }
 
     pub fn wake_workers(&mut self, at: Time, event_count: &mut u64) {

@@ -28,7 +28,8 @@ use quorumloop_engine::{Cluster, Node};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
 use quorumloop_wire::{NodeId, SecretKey, ShardId, Time};
-use std::collections::{BTreeMap, HashMap};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -40,6 +41,8 @@ const FIRST_TIME: Time = 100_000_000_000_000;
 const HOP_TIME: RangeInclusive<Time> = 20_000..=60_000;
 /// From the creation of a process until its workers run.
 const STARTUP_TIME: RangeInclusive<Time> = 5_000_000..=15_000_000;
+/// From a worker's request for a save until the file is on a healthy disk.
+const SAVE_TIME: Time = 5_000_000;
 const DEFAULT_WORKER_COUNT: usize = 4;
 
 struct Transmission {
@@ -73,6 +76,8 @@ pub struct Simulator {
     now: Time,
     events: BTreeMap<EventKey, Event>,
     event_count: u64,
+    /// The writes that workers have requested, by the time at which they finish.
+    requested_saves: BTreeSet<(Time, NodeId)>,
     machines: Vec<Machine>,
     /// The last arrival on each link, since only injected jitter reorders datagrams.
     last_arrivals: HashMap<(NodeId, NodeId, ShardId), Time>,
@@ -106,6 +111,7 @@ impl Simulator {
             random,
             events: BTreeMap::new(),
             event_count: 0,
+            requested_saves: BTreeSet::new(),
             cluster_overrides: HashMap::new(),
             last_arrivals: HashMap::new(),
             origin: Arc::default(),
@@ -275,6 +281,9 @@ impl Simulator {
         let had_alarm = disk.has_alarm;
         if let Some(process) = process.as_ref().filter(|process| !*is_paused && !process.checkpoints.0.is_empty()) {
             disk.save_file(process.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
+            let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
+            let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());
+            process.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));
         }
         if disk.has_alarm && !had_alarm {
             sink(Entry::Process { node, change: ProcessChange::DiskAlarm, at: self.now + CLOCK_OFFSET })?;

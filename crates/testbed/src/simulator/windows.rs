@@ -4,7 +4,7 @@
 
 use super::host::Effects;
 use super::machine::Window;
-use super::{EventKey, ExecutedStep, HOP_TIME, Simulator, Sink, Transmission};
+use super::{EventKey, ExecutedStep, HOP_TIME, SAVE_TIME, Simulator, Sink, Transmission};
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
 use quorumloop_wire::{NodeId, Period, Time};
@@ -18,9 +18,19 @@ impl Simulator {
         let (scenario, origin, has_probe) = (self.setup.scenario.clone(), self.get_origin(), self.probe.is_some());
         let mut window = Window { end, event_count: 0, scenario, origin, has_probe };
         while let Some((start_time, _)) = self.find_next_key().filter(|&key| key < end) {
+            self.finish_requested_saves(start_time, sink)?;
             (window.end, window.event_count) = (end.min((start_time + HOP_TIME.start(), 0)), self.event_count);
             self.run_window(&window, window.scenario.timing.get_period(start_time));
             self.commit_window(&window, sink)?;
+        }
+        self.finish_requested_saves(end.0, sink)
+    }
+
+    fn finish_requested_saves(&mut self, end: Time, sink: Sink) -> Result<()> {
+        while let Some(&(done_at, node)) = self.requested_saves.first().filter(|(done_at, _)| *done_at <= end) {
+            self.requested_saves.pop_first();
+            self.now = self.now.max(done_at);
+            self.save_checkpoints_of(node, sink)?;
         }
         Ok(())
     }
@@ -54,6 +64,7 @@ impl Simulator {
 
     fn apply_effects(&mut self, node: NodeId, effects: Effects, sink: Sink) -> Result<()> {
         self.busy_time += effects.busy_time;
+        self.requested_saves.extend(effects.save_requested_at.map(|requested_at| (requested_at + SAVE_TIME, node)));
         for transmission in effects.transmissions {
             let last_arrival = self.last_arrivals.entry((node, transmission.peer, transmission.shard)).or_default();
             *last_arrival = (transmission.sent_at + self.random.i64(HOP_TIME)).max(*last_arrival);

@@ -19,7 +19,8 @@ use crate::vote_verifier::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_R
 use crate::{Host, Node, Role, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, Priority, Replica, TimelineFollower, Timing};
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, Time};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A smaller shard stays in the cache, and a sleeping worker would wake for nothing.
 const PREFETCH_SHARD_SIZE_MIN: usize = 16;
@@ -71,6 +72,8 @@ pub struct ReplicaShard {
     /// Visits in a row that found a backlog. While it is above 0, a visit stores input and applies no rule.
     deferral_count: u32,
     commands: CommandOffers,
+    /// [`Node::is_stopping`], until the replicas have stopped voting.
+    stop_request: Option<Arc<AtomicBool>>,
 }
 
 impl ReplicaShard {
@@ -110,6 +113,7 @@ impl ReplicaShard {
             reply_cursors: [0; _],
             deferral_count: 0,
             commands: CommandOffers::new(node, shard),
+            stop_request: Some(node.is_stopping.clone()),
         }
     }
 
@@ -120,6 +124,9 @@ impl ReplicaShard {
 
     /// Applies the rules of every loop that has input or an expired timer.
     pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, effects: &mut VisitEffects, host: &mut dyn Host) {
+        if self.stop_request.as_ref().is_some_and(|is_stopping| is_stopping.load(Relaxed)) {
+            self.stop_voting(clock, effects);
+        }
         if self.commands.is_active() {
             self.pending.input |= self.commands.offer_commands(&mut self.replicas, clock, effects);
         }
@@ -152,7 +159,7 @@ impl ReplicaShard {
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
                     effects.record_certificate(bytes);
-                    host.save_certificate(self.first_loop_id + index as LoopId, bytes)
+                    self.commands.save_certificate(index, bytes, host)
                 });
                 self.update_pending_background_work(index);
             }
@@ -172,6 +179,12 @@ impl ReplicaShard {
             // Late in the period, when neither signing nor the peers' verification delays an output.
             self.checkpoints_due_at = clock.monotonic + self.timing.period_ns / 2;
         }
+    }
+
+    #[cold]
+    fn stop_voting(&mut self, clock: Clock, effects: &mut VisitEffects) {
+        self.stop_request = None;
+        (0..self.replicas.len()).for_each(|index| self.store_input(index, clock, effects, Replica::stop_voting));
     }
 
     fn update_pending_background_work(&mut self, index: usize) {

@@ -1,0 +1,176 @@
+//! What a node's workers and its ordinary threads know together about each loop's commands.
+
+use crate::{Cluster, Role, Shard};
+use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, Program};
+use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// The most commands that wait for their activation in one loop.
+pub(super) const PENDING_COMMAND_COUNT_MAX: usize = 16;
+
+/// One replica's view of a loop's commands.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CommandStatus {
+    /// Those that the replica offers from their activation, in the order in which they take effect.
+    pub pending: Vec<Command>,
+    /// Those in the replica's newest certified state.
+    pub certified: CommandHistory,
+    /// Those in the certified state that is on the replica's disk.
+    pub saved: CommandHistory,
+}
+
+impl CommandStatus {
+    /// Drops the pending commands that have taken effect, or no longer can.
+    pub(super) fn drop_finished_commands(&mut self, program: &Program, period: Period) {
+        let last_order = self.certified.find_last_order(program, period);
+        self.pending.retain(|command| {
+            period < command.get_entry_periods().end && Some(command.get_order(program)) > last_order
+        });
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandRefusal {
+    #[error("this node has no replica of loop {0}")]
+    UnknownLoop(LoopId),
+    #[error("replayed or superseded: sequence is {sequence}, expected above {last_sequence}")]
+    Superseded { sequence: u64, last_sequence: u64 },
+    #[error("replayed or superseded: a command with the same or a later activation has taken effect")]
+    Overtaken,
+    #[error("another pending command has the same activation period and sequence")]
+    Ambiguous,
+    #[error("a latching command stays in force until the next one, and cannot have an expiry")]
+    ExpiringLatch,
+    #[error("{PENDING_COMMAND_COUNT_MAX} commands are pending, which is the limit for a loop")]
+    TooManyPending,
+    #[error(
+        "nested too deeply: the loop would have to return to {COMMAND_HISTORY_LENGTH} earlier commands; give this one a \
+         fallback or no expiry"
+    )]
+    TooDeeplyNested,
+}
+
+pub(super) struct ShardMailbox {
+    pub loops: Range<LoopId>,
+    /// By loop. A worker only try-locks these.
+    pub statuses: Box<[Mutex<CommandStatus>]>,
+    /// By loop: a command was submitted or saved since a worker last read the status.
+    pub has_change: Box<[AtomicBool]>,
+    pub has_any_change: AtomicBool,
+}
+
+impl ShardMailbox {
+    fn new(shard: &Shard) -> Self {
+        Self {
+            loops: shard.loops.clone(),
+            statuses: shard.loops.clone().map(|_| Mutex::default()).collect(),
+            has_change: shard.loops.clone().map(|_| false.into()).collect(),
+            has_any_change: false.into(),
+        }
+    }
+
+    fn lock_status(&self, index: usize) -> MutexGuard<'_, CommandStatus> {
+        self.statuses[index].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn note_change(&self, index: usize) {
+        self.has_change[index].store(true, SeqCst);
+        self.has_any_change.store(true, SeqCst);
+    }
+}
+
+/// Holds a [`CommandStatus`] for each loop of which the node is a replica.
+pub struct CommandMailbox {
+    cluster: Arc<Cluster>,
+    shards: Vec<Arc<ShardMailbox>>,
+}
+
+impl CommandMailbox {
+    pub(crate) fn new(cluster: &Arc<Cluster>, node_id: NodeId) -> Self {
+        let shards = cluster.shards.iter().filter(|shard| matches!(shard.find_role(node_id), Some(Role::Replica(_))));
+        Self { cluster: cluster.clone(), shards: shards.map(ShardMailbox::new).map(Arc::new).collect() }
+    }
+
+    pub(super) fn find_shard(&self, loop_id: LoopId) -> Option<(&Arc<ShardMailbox>, usize)> {
+        let shard = self.shards.iter().find(|shard| shard.loops.contains(&loop_id))?;
+        Some((shard, (loop_id - shard.loops.start) as usize))
+    }
+
+    /// Returns `None` if the node has no replica of the loop.
+    pub fn read_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
+        self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+    }
+
+    /// Adds `command` to the pending ones, in the current `period`. The caller must have verified it. No command
+    /// displaces another.
+    pub fn submit_command(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), CommandRefusal> {
+        self.check_sequence(loop_id, command, period)?;
+        let (shard, index) = self.find_shard(loop_id).ok_or(CommandRefusal::UnknownLoop(loop_id))?;
+        let (program, mut status) = (&self.cluster.program, shard.lock_status(index));
+        status.drop_finished_commands(program, period);
+        self.check_command(&status, command, period)?;
+        let search = status.pending.binary_search_by_key(&command.get_order(program), |other| other.get_order(program));
+        status.pending.insert(search.err().ok_or(CommandRefusal::Ambiguous)?, command.clone());
+        drop(status);
+        shard.note_change(index);
+        Ok(())
+    }
+
+    /// Refuses `command` unless its sequence number exceeds that of the loop's newest certified command.
+    ///
+    /// That number counts only up to the last microsecond of its command's activation period. The activation time of
+    /// a new command is always above that, so no number locks out later commands.
+    pub fn check_sequence(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), CommandRefusal> {
+        let (shard, index) = self.find_shard(loop_id).ok_or(CommandRefusal::UnknownLoop(loop_id))?;
+        let last_sequence = shard.lock_status(index).certified.find_newest().map_or(0, |newest| {
+            let end_time = self.cluster.settings.timing.get_tick(newest.command.activation_period.min(period) + 1);
+            newest.command.sequence.min((end_time as u64 / 1000).saturating_sub(1))
+        });
+        let sequence = command.sequence;
+        if sequence > last_sequence { Ok(()) } else { Err(CommandRefusal::Superseded { sequence, last_sequence }) }
+    }
+
+    fn check_command(&self, status: &CommandStatus, command: &Command, period: Period) -> Result<(), CommandRefusal> {
+        let program = &self.cluster.program;
+        if Some(command.get_order(program)) <= status.certified.find_last_order(program, period) {
+            Err(CommandRefusal::Overtaken)
+        } else if command.clone().remove_latch_expiry(program) {
+            Err(CommandRefusal::ExpiringLatch)
+        } else if !status.certified.has_room_for(command) {
+            Err(CommandRefusal::TooDeeplyNested)
+        } else if status.pending.len() >= get_pending_limit(program, command) {
+            Err(CommandRefusal::TooManyPending)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Call it after each completed write. `find_certificate` returns a loop's certificate as the disk now holds it.
+    pub fn note_saved_certificates<'a>(&self, find_certificate: impl Fn(LoopId) -> Option<&'a [u8]>) {
+        for shard in &self.shards {
+            for (index, loop_id) in shard.loops.clone().enumerate() {
+                let mut status = shard.lock_status(index);
+                if status.saved != status.certified
+                    && let Some(saved) = find_certificate(loop_id).and_then(|bytes| self.find_history(bytes))
+                    && saved != status.saved
+                {
+                    status.saved = saved;
+                    drop(status);
+                    shard.note_change(index);
+                }
+            }
+        }
+    }
+
+    fn find_history(&self, certificate: &[u8]) -> Option<CommandHistory> {
+        let state = Certificate::parse(certificate).ok()?.state;
+        (state.len() == self.cluster.settings.state_size).then(|| self.cluster.program.get_command_history(state))
+    }
+}
+
+/// One more entry is reserved for a latching command, so that a full queue does not keep out a trip.
+fn get_pending_limit(program: &Program, command: &Command) -> usize {
+    PENDING_COMMAND_COUNT_MAX + usize::from(program.is_latching_command(&command.values))
+}

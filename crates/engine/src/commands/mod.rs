@@ -1,0 +1,10 @@
+//! Operator commands in a replica node. Ordinary threads use the [`CommandMailbox`], and the workers offer its commands
+//! as input.
+//!
+//! A worker never waits for those threads, and while there is no command a visit reads only two fields.
+
+mod mailbox;
+mod offers;
+
+pub use mailbox::{CommandMailbox, CommandRefusal, CommandStatus};
+pub(crate) use offers::CommandOffers;

@@ -1,0 +1,117 @@
+//! The workers' side of the mailbox, for one shard.
+
+use super::mailbox::{PENDING_COMMAND_COUNT_MAX, ShardMailbox};
+use crate::replica::{LoopSet, VisitEffects};
+use crate::{Cluster, Host, Node, Shard};
+use quorumloop_controller::{COMMAND_SOURCE, Command};
+use quorumloop_protocol::{Clock, Replica};
+use quorumloop_wire::{LoopId, Period, Sample};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+struct LoopCommands {
+    /// A copy of the mailbox's list, so that a thread that holds its lock cannot delay an offer.
+    pending: Vec<Command>,
+    /// The effect period of the newest certified command.
+    certified_period: Option<Period>,
+}
+
+pub(crate) struct CommandOffers {
+    cluster: Arc<Cluster>,
+    mailbox: Arc<ShardMailbox>,
+    loops: Box<[LoopCommands]>,
+    pending_loops: LoopSet,
+    /// The last period in which the due commands were offered.
+    offered_period: Option<Period>,
+}
+
+impl CommandOffers {
+    pub fn new(node: &Node, shard: &Shard) -> Self {
+        let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
+        let create_loop =
+            |_| LoopCommands { pending: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1), certified_period: None };
+        Self {
+            cluster: node.cluster.clone(),
+            mailbox: mailbox.clone(),
+            loops: shard.loops.clone().map(create_loop).collect(),
+            pending_loops: LoopSet::EMPTY,
+            offered_period: None,
+        }
+    }
+
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        !self.pending_loops.is_empty() || self.mailbox.has_any_change.load(Relaxed)
+    }
+
+    fn get_loop_id(&self, index: usize) -> LoopId {
+        self.mailbox.loops.start + index as LoopId
+    }
+
+    /// Once per period, adds each loop's first due command to its local value. Call it before the rules. Returns the
+    /// loops that got input.
+    #[cold]
+    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> LoopSet {
+        let (period, mut offered_loops) = (self.cluster.settings.timing.get_period(clock.now), LoopSet::EMPTY);
+        if self.mailbox.has_any_change.swap(false, SeqCst) {
+            (0..self.loops.len()).for_each(|index| self.read_change(index, period));
+        }
+        if self.offered_period.replace(period) == Some(period) {
+            return offered_loops;
+        }
+        for index in self.pending_loops {
+            let (loop_id, program) = (self.get_loop_id(index), &self.cluster.program);
+            let (pending, replica) = (&mut self.loops[index].pending, &mut replicas[index]);
+            pending.retain(|command| period < command.get_entry_periods().end);
+            self.pending_loops.set_member(index, !pending.is_empty());
+            if pending.first().is_none_or(|command| period < command.activation_period) {
+                continue;
+            }
+            // An executed command stays pending until it is certified, because a new epoch may drop its slot.
+            let last_order = program.get_command_history(replica.get_state()).find_last_order(program, period);
+            let next = pending.iter().find(|command| Some(command.get_order(program)) > last_order);
+            if let Some(command) = next.filter(|command| period >= command.activation_period) {
+                let values = &command.encode()[..];
+                effects.record_command(Sample { loop_id, period, source: COMMAND_SOURCE, values });
+                replica.set_clock(clock, effects);
+                // A verified command fits the layout, and the period is the current one.
+                _ = replica.store_frame(period, COMMAND_SOURCE, values);
+                offered_loops.add_member(index);
+            }
+        }
+        offered_loops
+    }
+
+    fn read_change(&mut self, index: usize, period: Period) {
+        let has_change = &self.mailbox.has_change[index];
+        if !has_change.load(SeqCst) {
+            return;
+        }
+        let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return self.mailbox.note_change(index) };
+        has_change.store(false, SeqCst);
+        status.drop_finished_commands(&self.cluster.program, period);
+        let commands = &mut self.loops[index];
+        commands.pending.clone_from(&status.pending);
+        self.pending_loops.set_member(index, !commands.pending.is_empty());
+    }
+
+    /// Queues a loop's new `certificate` for the disk. If its commands have changed, publishes them and asks for an
+    /// immediate write. Returns false to be called again later.
+    #[inline]
+    pub fn save_certificate(&mut self, index: usize, certificate: &[u8], host: &mut dyn Host) -> bool {
+        if !host.save_certificate(self.get_loop_id(index), certificate) {
+            return false;
+        }
+        let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
+        let certified_period = self.cluster.program.find_accepted_command(state).map(|newest| newest.effect_period);
+        if certified_period != self.loops[index].certified_period {
+            let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };
+            status.certified = self.cluster.program.get_command_history(state);
+            drop(status);
+            self.loops[index].certified_period = certified_period;
+            self.mailbox.note_change(index);
+            host.request_save();
+        }
+        true
+    }
+}

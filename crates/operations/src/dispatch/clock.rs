@@ -1,0 +1,105 @@
+//! The time of each loop as its replicas have it. The operator's own clock has no influence on a command.
+
+use super::messages::ClockRequest;
+use super::{REQUEST_TIMEOUT, draw_retry_interval};
+use crate::Configuration;
+use crate::management::{Request, send_request};
+use anyhow::{Result, anyhow};
+use quorumloop_engine::Shard;
+use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::time::Instant;
+
+type Response = Result<(<ClockRequest as Request>::Response, Instant)>;
+
+/// The answers of the replicas of some loops, each with the time of its arrival.
+pub struct LoopClocks {
+    pub(super) configuration: Arc<Configuration>,
+    responses: BTreeMap<NodeId, Response>,
+}
+
+impl LoopClocks {
+    /// Asks the replicas of `loops`, and returns once 3 of each loop have answered, or after a timeout.
+    pub fn read_from_replicas(configuration: &Configuration, loops: &[LoopId]) -> Result<Self> {
+        let mut clocks = Self { configuration: Arc::new(configuration.clone()), responses: BTreeMap::new() };
+        let mut shards = loops.iter().map(|&loop_id| find_shard(configuration, loop_id)).collect::<Result<Vec<_>>>()?;
+        shards.dedup_by_key(|shard| shard.id);
+        let (sender, responses) = channel();
+        for &node_id in shards.iter().flat_map(|shard| &shard.replicas).collect::<BTreeSet<_>>() {
+            // These threads are not joined, so that a replica which does not answer costs no time.
+            let (configuration, sender) = (clocks.configuration.clone(), sender.clone());
+            std::thread::Builder::new()
+                .spawn(move || _ = sender.send((node_id, request_times(&configuration, node_id))))?;
+        }
+        drop(sender);
+        while !shards.is_empty()
+            && let Ok((node_id, response)) = responses.recv()
+        {
+            clocks.responses.insert(node_id, response);
+            shards.retain(|shard| clocks.list_times(shard).len() < QUORUM_SIZE);
+        }
+        Ok(clocks)
+    }
+
+    /// Returns the current time on each replica of `shard` that has answered, in ascending order.
+    fn list_times(&self, shard: &Shard) -> Vec<Time> {
+        let find_time = |node_id| {
+            let (times, received_at) = self.responses.get(node_id)?.as_ref().ok()?;
+            Some((*times.get(&shard.id)?).clamp(0, NUMBER_MAX) + received_at.elapsed().as_nanos() as Time)
+        };
+        let mut times: Vec<_> = shard.replicas.iter().filter_map(find_time).collect();
+        times.sort_unstable();
+        times
+    }
+
+    /// Returns the loop's current time, or why each replica did not answer.
+    ///
+    /// The second highest of 3 or 4 answers lies between those of correct replicas. With 2 answers, a false one can
+    /// only make a command late, which the replicas refuse.
+    pub fn read_time(&self, loop_id: LoopId) -> Result<Time, Vec<String>> {
+        let shard = find_shard(&self.configuration, loop_id).map_err(|error| vec![error.to_string()])?;
+        let times = self.list_times(shard);
+        times.get(times.len().saturating_sub(2)).copied().ok_or_else(|| {
+            let describe_failure = |node_id: &NodeId| {
+                let error = self.responses.get(node_id).and_then(|response| response.as_ref().err());
+                let cause = error.map_or("it has no replica of the loop".into(), |error| format!("{error:#}"));
+                format!("{} did not answer: {}", self.configuration.get_node(*node_id).name, cause.escape_debug())
+            };
+            shard.replicas.iter().map(describe_failure).collect()
+        })
+    }
+}
+
+pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Result<&Shard> {
+    configuration.cluster.find_shard(loop_id).ok_or_else(|| {
+        let loop_count = configuration.cluster.get_loop_count();
+        anyhow!("loop {loop_id} is not in {}: expected below {loop_count}", configuration.path.display())
+    })
+}
+
+/// Retries until [`REQUEST_TIMEOUT`], unless no process listens.
+fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
+    let (node, deadline) = (configuration.get_node(node_id), Instant::now() + REQUEST_TIMEOUT);
+    loop {
+        let error = match send_request(configuration, node, &ClockRequest, deadline - Instant::now()) {
+            Ok(times) => return Ok((times, Instant::now())),
+            Err(error) => error,
+        };
+        let is_final =
+            error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+        let interval = draw_retry_interval();
+        if is_final || Instant::now() + 2 * interval >= deadline {
+            return Err(error);
+        }
+        std::thread::sleep(interval);
+    }
+}
+
+/// Returns the current period of a loop, from its replicas.
+pub fn read_period(configuration: &Configuration, loop_id: LoopId) -> Result<Period> {
+    let time = LoopClocks::read_from_replicas(configuration, &[loop_id])?.read_time(loop_id);
+    Ok(configuration.cluster.settings.timing.get_period(time.map_err(|replies| anyhow!(replies.join("; ")))?))
+}
