@@ -1,5 +1,8 @@
 //! Deployed nodes as real processes on loopback. These tests assert safety and recovery, not deadlines.
 
+#[path = "deployment/hosts.rs"]
+mod hosts;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::collections::BTreeMap;

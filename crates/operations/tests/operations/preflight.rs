@@ -37,3 +37,15 @@ fn a_host_is_judged_by_its_cores_stalls_and_buffers() {
     assert_eq!(judge(200, 1, Some(212_992)), [Outcome::Pass, Outcome::Warn, Outcome::Warn]);
     assert_eq!(judge(2000, 50, Some(1 << 20)), [Outcome::Fail, Outcome::Fail, Outcome::Pass]);
 }
+
+#[test]
+fn more_polling_workers_than_cores_fail() {
+    let judge = |polling| {
+        let (core_count, worker_count, loop_count, step_time, socket_buffer_size) = (2, 3, 1, 0, None);
+        let stalls = Vec::new();
+        let host =
+            HostMeasurements { core_count, worker_count, polling, loop_count, step_time, stalls, socket_buffer_size };
+        evaluate_host(TIMING, host)[0].outcome
+    };
+    assert_eq!([Polling::Busy, Polling::Sleep].map(judge), [Outcome::Fail, Outcome::Pass]);
+}
