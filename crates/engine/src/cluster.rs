@@ -7,7 +7,7 @@ use quorumloop_controller::{Program, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
-    SOURCE_COUNT_MAX, SecretKey, ShardId,
+    SOURCE_COUNT_MAX, SecretKey, ShardId, Time,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,6 +102,8 @@ pub struct Cluster {
     /// not understand them, so they are off in a configuration without the key. [`Self::new`] turns them on. See
     /// `journal/short-votes.md`.
     pub short_votes: bool,
+    /// Replaces the timeouts that a replica derives from the period. Replicas may differ in it.
+    pub step_timeout: Option<Time>,
 }
 
 impl Cluster {
@@ -150,7 +152,17 @@ impl Cluster {
             setpoint_count: description.setpoints.len(),
         };
         let fingerprint = compute_fingerprint(&program, timing, &shards);
-        Ok(Self { id, program, settings, shards, public_keys, fingerprint, ride_through: None, short_votes: true })
+        Ok(Self {
+            id,
+            program,
+            settings,
+            shards,
+            public_keys,
+            fingerprint,
+            ride_through: None,
+            short_votes: true,
+            step_timeout: None,
+        })
     }
 
     /// Sets [`Settings::early_votes`]. Nodes that differ in it stay safe, so it is not part of the fingerprint.
@@ -163,6 +175,10 @@ impl Cluster {
     #[must_use]
     pub fn with_short_votes(self, short_votes: bool) -> Self {
         Self { short_votes, ..self }
+    }
+
+    pub fn with_step_timeout(self, step_timeout: Option<Time>) -> Self {
+        Self { step_timeout, ..self }
     }
 
     #[must_use]

@@ -1,8 +1,9 @@
 //! The boundary between the engine and whatever drives it.
 
-use quorumloop_controller::{Program, StepContext, StepError};
+use quorumloop_controller::{Program, StepContext, StepError, with_step_timeout};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
+use std::time::Duration;
 
 /// The most bytes that one [`Host::receive_datagrams`] returns.
 pub const RECEIVE_SIZE_MAX: usize = 65536;
@@ -43,11 +44,15 @@ pub struct Step<'a> {
     pub frames: &'a [&'a [u8]],
     pub state: &'a mut [u8],
     pub setpoints: &'a mut [f32],
+    /// In real time.
+    pub timeout: Time,
 }
 
 impl Step<'_> {
     pub fn execute(&mut self) -> Result<(), StepError> {
-        self.program.execute_step(&self.context, self.frames, self.state, self.setpoints)
+        with_step_timeout(Duration::from_nanos(self.timeout as u64), || {
+            self.program.execute_step(&self.context, self.frames, self.state, self.setpoints)
+        })
     }
 }
 
@@ -60,6 +65,8 @@ pub enum Work {
     Hashes(usize),
     Sign,
     Verify,
+    /// A step has run for this long without a result.
+    TimedOutStep(Time),
 }
 
 /// One worker's clock, network and storage. No method may block.

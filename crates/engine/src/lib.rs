@@ -29,7 +29,9 @@ pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
-pub use quorumloop_protocol::{Clock, ExecutionMode, Milestones, RestartCause, Settings, Timing, allocate_vector};
+pub use quorumloop_protocol::{
+    Clock, ExecutionMode, Milestones, RestartCause, Settings, StepFailure, Timing, allocate_vector,
+};
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
 pub use replica::{LoopSet, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};

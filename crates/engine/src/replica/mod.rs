@@ -11,6 +11,7 @@ mod outbox;
 mod output_queue;
 mod shard;
 mod signatures;
+mod step_timeouts;
 mod steps;
 
 use crate::lane::{InputClaim, Lane};
@@ -27,6 +28,7 @@ use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
 use std::sync::Arc;
+use step_timeouts::StepTimeouts;
 use steps::StepBatch;
 
 /// Why a worker visits a lane, which decides the work that it takes.
@@ -65,7 +67,9 @@ pub fn create_replica_workers<'a>(
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
-    let create_state = |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, clock);
+    let timeouts = Arc::new(StepTimeouts::new(node.cluster.settings.timing.period_ns, node.cluster.step_timeout));
+    let create_state =
+        |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, timeouts.clone(), clock);
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
@@ -85,7 +89,7 @@ pub fn create_replica_workers<'a>(
         backlogs: backlogs.clone(),
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         clock_outbox: ClockOutbox::new(),
-        steps: StepBatch::new(&node.cluster.settings),
+        steps: StepBatch::new(&node.cluster.settings, timeouts.clone()),
         verifier: Verifier::new(&node.cluster.settings),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),

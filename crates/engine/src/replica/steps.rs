@@ -1,9 +1,11 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
 
+use super::step_timeouts::StepTimeouts;
 use crate::{Host, Node, Step};
 use quorumloop_controller::{StepContext, StepError};
 use quorumloop_protocol::{Settings, StepFailure, StepJob};
 use quorumloop_wire::Time;
+use std::sync::Arc;
 
 /// The expected execution time at which a batch is full. A worker polls its links between batches.
 const BATCH_DURATION: Time = 20_000;
@@ -18,11 +20,25 @@ const SLOW_STEP_DURATION: Time = 30_000;
 pub struct StepEstimate {
     pub duration: Time,
     last_duration: Option<Time>,
+    /// The last step timed out.
+    has_timed_out: bool,
+    /// The monotonic time until which the loop has the short timeout.
+    restricted_until: Time,
 }
 
 impl StepEstimate {
-    pub fn add_sample(&mut self, duration: Time) {
-        self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
+    #[inline]
+    pub fn add_result(&mut self, step: &ClaimedStep) {
+        self.has_timed_out = step.job.failure == Some(StepFailure::Timeout);
+        self.restricted_until = self.restricted_until.max(step.estimate.restricted_until);
+        if let Some(duration) = step.duration {
+            self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
+        }
+    }
+
+    /// An undecided value may have caused the loop's timeout, and a quick step gains little from running early.
+    pub fn allows_speculation(&self, now: Time) -> bool {
+        now >= self.restricted_until || self.duration > SLOW_STEP_DURATION
     }
 
     /// Alternatives of a quick step gain little, so they run only if one for each of the shard's `loop_count` loops
@@ -38,18 +54,21 @@ impl StepEstimate {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.duration > SLOW_STEP_DURATION
+        self.duration > SLOW_STEP_DURATION || self.has_timed_out
     }
 }
 
 pub struct ClaimedStep {
     pub loop_index: usize,
     pub job: StepJob,
-    /// Measured when the job is executed.
-    pub duration: Time,
+    pub error: Option<StepError>,
+    estimate: StepEstimate,
+    /// Measured when the job is executed, unless a timeout is part of the measurement.
+    duration: Option<Time>,
 }
 
 pub struct StepBatch {
+    timeouts: Arc<StepTimeouts>,
     steps: Vec<ClaimedStep>,
     step_count: usize,
     expected_duration: Time,
@@ -59,9 +78,22 @@ pub struct StepBatch {
 }
 
 impl StepBatch {
-    pub fn new(settings: &Settings) -> Self {
-        let steps = (0..BATCH_SIZE).map(|_| ClaimedStep { loop_index: 0, job: StepJob::new(settings), duration: 0 });
-        Self { steps: steps.collect(), step_count: 0, expected_duration: 0, is_slow: false, needs_timing: false }
+    pub fn new(settings: &Settings, timeouts: Arc<StepTimeouts>) -> Self {
+        let steps = (0..BATCH_SIZE).map(|_| ClaimedStep {
+            loop_index: 0,
+            job: StepJob::new(settings),
+            error: None,
+            estimate: StepEstimate::default(),
+            duration: None,
+        });
+        Self {
+            timeouts,
+            steps: steps.collect(),
+            step_count: 0,
+            expected_duration: 0,
+            is_slow: false,
+            needs_timing: false,
+        }
     }
 
     pub fn clear(&mut self) {
@@ -93,9 +125,13 @@ impl StepBatch {
     pub fn add_step(&mut self, loop_index: usize, estimate: StepEstimate, claim: impl FnOnce(&mut StepJob) -> bool) {
         let step = &mut self.steps[self.step_count];
         if claim(&mut step.job) {
-            step.loop_index = loop_index;
+            (step.loop_index, step.estimate) = (loop_index, estimate);
             self.step_count += 1;
-            self.expected_duration += estimate.duration;
+            self.expected_duration += if estimate.has_timed_out {
+                self.timeouts.get_short_timeout(estimate.duration)
+            } else {
+                estimate.duration
+            };
             self.is_slow |= estimate.is_slow();
             self.needs_timing |= !estimate.was_short();
         }
@@ -109,25 +145,35 @@ impl StepBatch {
         let (program, period_ns) = (&node.cluster.program, node.cluster.settings.timing.period_ns);
         let group_size = if self.needs_timing { 1 } else { BATCH_SIZE };
         let mut started_at = host.read_clock().monotonic;
-        for group in self.get_steps().chunks_mut(group_size) {
-            for ClaimedStep { job, .. } in &mut *group {
+        for group in self.steps[..self.step_count].chunks_mut(group_size) {
+            let mut has_timed_out = false;
+            for ClaimedStep { job, error, estimate, .. } in &mut *group {
                 let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
                 let (input, state, setpoints) = job.get_arguments();
                 let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
-                let result = host.execute_step(&mut Step { program, context, frames: &input.frames, state, setpoints });
-                job.failure = result.err().map(classify_error);
+                let timeout = self.timeouts.get_timeout(estimate.duration, estimate.restricted_until, started_at);
+                let mut step = Step { program, context, frames: &input.frames, state, setpoints, timeout };
+                if let Err(cause) = host.execute_step(&mut step) {
+                    if cause == StepError::Timeout {
+                        let now = host.read_clock().monotonic;
+                        estimate.restricted_until = self.timeouts.note_timeout(estimate.restricted_until, now);
+                        has_timed_out = true;
+                    }
+                    (job.failure, *error) = (Some(classify_error(&cause)), Some(cause));
+                }
             }
             let ended_at = host.read_clock().monotonic;
             let total = ended_at - std::mem::replace(&mut started_at, ended_at);
             // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
             let mean = total / group.len() as Time;
-            group.iter_mut().for_each(|step| step.duration = if mean <= SHORT_STEP_DURATION { mean } else { total });
+            let duration = (!has_timed_out).then_some(if mean <= SHORT_STEP_DURATION { mean } else { total });
+            group.iter_mut().for_each(|step| step.duration = duration);
         }
     }
 }
 
 #[cold]
-fn classify_error(error: StepError) -> StepFailure {
+fn classify_error(error: &StepError) -> StepFailure {
     match error {
         StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
         StepError::Panic { .. } => StepFailure::Panic,

@@ -21,6 +21,7 @@ pub struct RootTable {
     pub delay_bound_us: f64,
     #[serde(default)]
     pub sensor_delay_us: f64,
+    pub step_timeout_us: Option<i64>,
     pub candidate_limit: Option<usize>,
     #[serde(default)]
     pub early_votes: bool,

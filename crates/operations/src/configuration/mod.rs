@@ -146,6 +146,7 @@ impl Configuration {
         let timing = convert_timing(&table)?;
         let candidate_limit = table.candidate_limit.unwrap_or(DEFAULT_CANDIDATE_LIMIT);
         check_range("candidate_limit", candidate_limit, 1..=64)?;
+        table.step_timeout_us.map_or(Ok(()), |value| check_range("step_timeout_us", value, 200..=10_000_000))?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
         check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=256)?;
@@ -161,6 +162,7 @@ impl Configuration {
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = cluster
             .with_early_votes(table.early_votes)
+            .with_step_timeout(table.step_timeout_us.map(|value| value * 1000))
             .with_short_votes(table.short_votes)
             .with_ride_through(ride_through.transpose()?);
         validation::check_ports(&nodes, &cluster)?;

@@ -20,6 +20,8 @@ const HASH_COST: Time = 130;
 const SIGN_COST: Time = 10_000;
 const VERIFY_COST: Time = 25_000;
 const STEP_COST: Time = 1_500;
+/// A step that takes longer in real time counts as one that never returns. The host's speed must not decide that.
+const REAL_STEP_TIMEOUT: Time = 200_000_000;
 
 #[derive(Clone, Default)]
 pub struct Socket {
@@ -120,7 +122,12 @@ impl Host for VirtualHost<'_> {
         let duration = STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at);
         self.effects.steps.push((context, started_at..started_at + duration));
         self.now += duration;
-        step.execute()
+        let timeout = std::mem::replace(&mut step.timeout, REAL_STEP_TIMEOUT);
+        let result = step.execute();
+        if result == Err(StepError::Timeout) {
+            self.note_work(Work::TimedOutStep(timeout));
+        }
+        result
     }
 
     fn request_save(&mut self) {
@@ -137,6 +144,8 @@ impl Host for VirtualHost<'_> {
             Work::Hashes(count) => HASH_COST * count as Time,
             Work::Sign => SIGN_COST,
             Work::Verify => VERIFY_COST,
+            // The latest time at which the timeout is detected.
+            Work::TimedOutStep(timeout) => timeout * 11 / 8,
         };
     }
 }

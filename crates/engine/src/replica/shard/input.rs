@@ -44,9 +44,13 @@ impl ReplicaShard {
         effects: &mut VisitEffects,
     ) {
         for step in steps.get_steps() {
-            self.estimates[step.loop_index].add_sample(step.duration);
+            self.estimates[step.loop_index].add_result(step);
             let estimate = self.estimates[step.loop_index];
             self.slow_step_loops.set_member(step.loop_index, estimate.is_slow());
+            self.unspeculated_loops.set_member(step.loop_index, !estimate.allows_speculation(clock.monotonic));
+            if step.job.failure.is_some() {
+                self.note_failed_step(step, effects);
+            }
             let is_wide = estimate.allows_wide_speculation(self.replicas.len());
             self.store_input(step.loop_index, clock, effects, |replica| {
                 replica.set_speculation(is_wide);

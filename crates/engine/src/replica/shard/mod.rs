@@ -1,5 +1,6 @@
 //! The replicas of one shard, and which of them have which work. A visit uses this only while it holds the lock.
 
+mod failed_steps;
 mod input;
 mod tasks;
 mod timeline;
@@ -11,6 +12,7 @@ use super::fairness::MessageCounts;
 use super::loop_set::LoopSet;
 use super::loss_detection::FetchFilter;
 use super::output_queue::OutputQueue;
+use super::step_timeouts::StepTimeouts;
 use super::steps::StepEstimate;
 use crate::budget::Budget;
 use crate::commands::CommandOffers;
@@ -50,6 +52,13 @@ pub struct ReplicaShard {
     pending: Pending,
     estimates: Vec<StepEstimate>,
     slow_step_loops: LoopSet,
+    timeouts: Arc<StepTimeouts>,
+    /// Their last step timed out, so the next waits until the node allows a retry.
+    held_loops: LoopSet,
+    /// The loop after the last one that was released.
+    retry_cursor: usize,
+    /// They execute only decided values.
+    unspeculated_loops: LoopSet,
     contested_loops: LoopSet,
     admission: Admission,
     message_counts: MessageCounts,
@@ -78,7 +87,13 @@ pub struct ReplicaShard {
 
 impl ReplicaShard {
     /// `initial_states` is in loop order.
-    pub fn new(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> Self {
+    pub fn new(
+        node: &Node,
+        shard: &Shard,
+        initial_states: &[Vec<u8>],
+        timeouts: Arc<StepTimeouts>,
+        clock: Clock,
+    ) -> Self {
         let settings = &node.cluster.settings;
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
         let write_state =
@@ -98,6 +113,10 @@ impl ReplicaShard {
             pending: Pending::default(),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             slow_step_loops: LoopSet::EMPTY,
+            timeouts,
+            held_loops: LoopSet::EMPTY,
+            retry_cursor: 0,
+            unspeculated_loops: LoopSet::EMPTY,
             contested_loops: LoopSet::EMPTY,
             admission: Admission::new(node),
             message_counts: MessageCounts::new(shard.loops.len()),
@@ -165,6 +184,9 @@ impl ReplicaShard {
             }
             self.update_pending_step(index);
         }
+        if !self.held_loops.is_empty() {
+            self.release_held_loop(clock);
+        }
         // These have not set their `FETCH` timer.
         for index in fetch_filter.find_released_loops(&self.decided_periods, period) {
             self.wake_times[index] = clock.monotonic;
@@ -198,7 +220,7 @@ impl ReplicaShard {
 
     #[inline(always)]
     fn update_pending_step(&mut self, index: usize) {
-        let (priority, pending) = (self.replicas[index].get_step_priority(), &mut self.pending);
+        let (priority, pending) = (self.find_allowed_priority(index), &mut self.pending);
         if std::mem::replace(&mut self.step_priorities[index], priority) == priority {
             return;
         }

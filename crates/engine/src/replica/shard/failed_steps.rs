@@ -1,0 +1,39 @@
+//! Records failed steps, and holds back the steps of loops that have timed out.
+
+use super::ReplicaShard;
+use crate::replica::effects::VisitEffects;
+use crate::replica::steps::ClaimedStep;
+use quorumloop_protocol::{Clock, Priority, StepFailure};
+
+impl ReplicaShard {
+    #[cold]
+    pub(super) fn note_failed_step(&mut self, step: &mut ClaimedStep, _: &mut VisitEffects) {
+        if step.job.failure == Some(StepFailure::Timeout) {
+            self.held_loops.add_member(step.loop_index);
+            self.update_pending_step(step.loop_index);
+        }
+    }
+
+    /// Returns the priority of the loop's waiting step, unless it must not be executed now.
+    #[inline]
+    pub(super) fn find_allowed_priority(&self, index: usize) -> Option<Priority> {
+        let priority = self.replicas[index].get_step_priority()?;
+        let is_withheld = self.held_loops.contains(index)
+            || (self.unspeculated_loops.contains(index) && priority != Priority::Decided);
+        (!is_withheld).then_some(priority)
+    }
+
+    /// Lets the next held loop that has a decided step execute it, if the node allows a retry.
+    #[cold]
+    pub(super) fn release_held_loop(&mut self, clock: Clock) {
+        let (held, cursor) = (self.held_loops, self.retry_cursor);
+        let mut indexes = held.filter(|&index| index >= cursor).chain(held.filter(|&index| index < cursor));
+        if let Some(index) = indexes.find(|&index| self.replicas[index].get_step_priority() == Some(Priority::Decided))
+            && self.timeouts.try_start_retry(self.estimates[index].duration, clock.monotonic)
+        {
+            self.held_loops.set_member(index, false);
+            self.retry_cursor = index + 1;
+            self.update_pending_step(index);
+        }
+    }
+}
