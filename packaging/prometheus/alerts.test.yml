@@ -5,22 +5,22 @@ tests:
   - name: the loss of one replica is named while no deadline is missed
     interval: 15s
     input_series:
-      - { series: 'quorumloop_replica_absent_loops{node="actuator0",replica="replica1"}', values: 0x8 }
-      - { series: 'quorumloop_replica_absent_loops{node="actuator0",replica="replica2"}', values: 0x3 200x4 }
-      - { series: 'quorumloop_applied_periods_total{node="actuator0"}', values: 0+1500000x8 }
-      - { series: 'quorumloop_missed_periods_total{node="actuator0"}', values: 0x6 9000 90000 }
+      - { series: 'quorumloop_replica_absent_loops{node="actuator0",site="east",replica="replica1"}', values: 0x8 }
+      - { series: 'quorumloop_replica_absent_loops{node="actuator0",site="east",replica="replica2"}', values: 0x3 200x4 }
+      - { series: 'quorumloop_applied_periods_total{node="actuator0",site="east"}', values: 0+1500000x8 }
+      - { series: 'quorumloop_missed_periods_total{node="actuator0",site="east"}', values: 0x6 9000 90000 }
     alert_rule_test:
       - { eval_time: 45s, alertname: QuorumloopRedundancyLost }
       - eval_time: 60s
         alertname: QuorumloopRedundancyLost
         exp_alerts:
-          - exp_labels: { replica: replica2, severity: critical }
-            exp_annotations: { summary: replica2 is not voting on 200 loops. One more fault stops them. }
+          - exp_labels: { node: actuator0, site: east, replica: replica2, severity: critical }
+            exp_annotations: { summary: replica2 is not voting on 200 loops of east. One more fault stops them. }
       - { eval_time: 90s, alertname: QuorumloopDeadlinesMissed }
       - eval_time: 120s
         alertname: QuorumloopDeadlinesMissed
         exp_alerts:
-          - exp_labels: { node: actuator0, severity: critical }
+          - exp_labels: { node: actuator0, site: east, severity: critical }
             exp_annotations: { summary: "actuator0 misses more than 1,000 ppm of its deadlines." }
   - name: one replica cannot accuse a peer
     interval: 15s
@@ -34,3 +34,77 @@ tests:
         exp_alerts:
           - exp_labels: { peer: replica3, severity: warning }
             exp_annotations: { summary: "The key or the settings of replica3 differ from its peers'." }
+  - name: replicas are counted per site, and every such alert names its site
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_stalled_loops{node="replica0",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{node="replica1",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{node="replica2",site="west"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{node="replica0",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{node="replica1",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{node="replica2",site="west",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{node="replica0",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{node="replica1",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{node="replica2",site="west",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{node="replica0",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{node="replica1",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{node="replica2",site="west",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{node="replica0",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{node="replica1",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{node="replica2",site="west",alarm="state_lost",severity="warning"}', values: 1 1 }
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: QuorumloopLoopsStalled
+        exp_alerts:
+          - exp_labels: { site: east, severity: critical }
+            exp_annotations: { summary: "2 replicas have loops that decide nothing. `quorumloop status` lists them." }
+      - eval_time: 15s
+        alertname: QuorumloopPeerRefused
+        exp_alerts:
+          - exp_labels: { site: east, peer: replica3, severity: warning }
+            exp_annotations: { summary: "The key or the settings of replica3 differ from its peers'." }
+      - eval_time: 15s
+        alertname: QuorumloopReplicaDistrusted
+        exp_alerts:
+          - exp_labels: { site: east, peer: replica3, severity: critical }
+            exp_annotations: { summary: 2 replicas get false or no votes from replica3. One more fault stops its loops. }
+      - eval_time: 15s
+        alertname: QuorumloopStaleInput
+        exp_alerts:
+          - exp_labels: { site: east, channel: level, severity: critical }
+            exp_annotations: { summary: Loops of east have no valid reading of level. }
+      - eval_time: 15s
+        alertname: QuorumloopLoopAlarm
+        exp_alerts:
+          - exp_labels: { site: east, alarm: state_lost, severity: warning }
+            exp_annotations: { summary: "Loops of east have the alarm state_lost. `quorumloop status` lists them." }
+  - name: the alarms of one node keep all labels
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_alarmed_loops{deployment="north",node="actuator0",site="east",alarm="latched"}', values: 0 3 }
+      - { series: 'quorumloop_node_alarm{node="sensor0",site="east",alarm="clock_unsynchronized"}', values: 0 1 }
+      - { series: 'quorumloop_node_alarm{node="replica0",alarm="reload_incomplete",severity="warning"}', values: 0 1 }
+      - { series: 'quorumloop_dropped_total{node="actuator0",site="east",peer="sensor0",reason="devices_differ"}', values: 1 7500 }
+    alert_rule_test:
+      - { eval_time: 0s, alertname: QuorumloopLatched }
+      - { eval_time: 0s, alertname: QuorumloopClockUnsynchronized }
+      - eval_time: 15s
+        alertname: QuorumloopLatched
+        exp_alerts:
+          - exp_labels: { deployment: north, node: actuator0, site: east, alarm: latched, severity: critical }
+            exp_annotations: { summary: actuator0 holds the safe setpoints on 3 loops of east until it is reset. }
+      - eval_time: 15s
+        alertname: QuorumloopClockUnsynchronized
+        exp_alerts:
+          - exp_labels: { node: sensor0, site: east, alarm: clock_unsynchronized, severity: critical }
+            exp_annotations: { summary: "The clock of sensor0 differs from the replicas' by over half the delay bound." }
+      - eval_time: 15s
+        alertname: QuorumloopNodeAlarm
+        exp_alerts:
+          - exp_labels: { node: replica0, alarm: reload_incomplete, severity: warning }
+            exp_annotations: { summary: "replica0 has the alarm reload_incomplete. `quorumloop status` gives the cause." }
+      - eval_time: 15s
+        alertname: QuorumloopDevicesDiffer
+        exp_alerts:
+          - exp_labels: { node: actuator0, site: east, peer: sensor0, reason: devices_differ, severity: critical }
+            exp_annotations: { summary: "actuator0 refuses sensor0, because only one of them is simulated." }

@@ -1,20 +1,29 @@
 # Alert rules for quorumloop. Scrape every node in a job named quorumloop, at an interval of 15 s or less.
-# The rules about replicas use the actuator nodes' metrics, so they hold whatever a faulty replica says about itself.
+#
+# A rule either uses a device node's metrics or needs 2 replicas, so it holds whatever a faulty replica says about others.
+# The rules that count replicas keep the labels deployment and site. If a target has a label site of its own, Prometheus
+# renames the node's to exported_site, and they keep that too. All other rules keep every label.
 groups:
   - name: quorumloop
     rules:
       - alert: QuorumloopRedundancyLost
-        expr: sum by (replica) (quorumloop_replica_absent_loops) > 0
+        expr: quorumloop_replica_absent_loops > 0
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.replica }} is not voting on {{ $value }} loops. One more fault stops them."
+          summary: "{{ $labels.replica }} is not voting on {{ $value }} loops of {{ $labels.site }}. One more fault stops them."
       - alert: QuorumloopReplicaDisagrees
-        expr: sum by (replica) (quorumloop_replica_disagreeing_loops) > 0
+        expr: quorumloop_replica_disagreeing_loops > 0
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.replica }} has signed false setpoints on {{ $value }} loops."
+          summary: "{{ $labels.replica }} has signed false setpoints on {{ $value }} loops of {{ $labels.site }}."
+      - alert: QuorumloopReplicaDistrusted
+        expr: count by (job, deployment, site, peer) (quorumloop_peer_distrusted > 0) >= 2
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} replicas get false or no votes from {{ $labels.peer }}. One more fault stops its loops."
       - alert: QuorumloopDeadlinesMissed
         expr: >
           rate(quorumloop_missed_periods_total[1m])
@@ -33,17 +42,51 @@ groups:
         annotations:
           summary: "On {{ $labels.node }}, the 99.9th percentile of latency is above 80% of the period."
       - alert: QuorumloopLoopsStalled
-        expr: count(quorumloop_stalled_loops > 0) >= 2
+        expr: count by (job, deployment, site) (quorumloop_stalled_loops > 0) >= 2
         labels:
           severity: critical
         annotations:
           summary: "{{ $value }} replicas have loops that decide nothing. `quorumloop status` lists them."
+      - alert: QuorumloopStaleInput
+        expr: count by (job, deployment, site, exported_site, channel) (quorumloop_stale_loops > 0) >= 2
+        labels:
+          severity: critical
+        annotations:
+          summary: "Loops of {{ $labels.site }} have no valid reading of {{ $labels.channel }}."
+      - alert: QuorumloopLatched
+        expr: quorumloop_alarmed_loops{alarm="latched"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} holds the safe setpoints on {{ $value }} loops of {{ $labels.site }} until it is reset."
+      - alert: QuorumloopLoopAlarm
+        expr: >
+          count by (job, deployment, site, exported_site, alarm, severity)
+          (quorumloop_alarmed_loops{alarm!~"latched|stale_input"} > 0) >= 2
+        annotations:
+          summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
+      - alert: QuorumloopClockUnsynchronized
+        expr: quorumloop_node_alarm{alarm="clock_unsynchronized"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the replicas' by over half the delay bound."
+      - alert: QuorumloopNodeAlarm
+        expr: quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|recording_failed"} > 0
+        annotations:
+          summary: "{{ $labels.node }} has the alarm {{ $labels.alarm }}. `quorumloop status` gives the cause."
       - alert: QuorumloopPeerRefused
-        expr: count by (peer) (quorumloop_peer_refused > 0) >= 2
+        expr: count by (job, deployment, site, exported_site, peer) (quorumloop_peer_refused > 0) >= 2
         labels:
           severity: warning
         annotations:
           summary: "The key or the settings of {{ $labels.peer }} differ from its peers'."
+      - alert: QuorumloopDevicesDiffer
+        expr: increase(quorumloop_dropped_total{reason="devices_differ"}[1m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} refuses {{ $labels.peer }}, because only one of them is simulated."
       - alert: QuorumloopDiskAlarm
         expr: quorumloop_disk_alarm > 0
         labels:

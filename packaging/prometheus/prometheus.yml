@@ -1,0 +1,12 @@
+# A central Prometheus server for the deployment of docs/deployment.md. Each node serves its metrics at the host of its
+# `address` and the next port.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: quorumloop
+    static_configs:
+      # One entry per deployment. Its label tells the alerts of several deployments apart.
+      - targets: ["a:7401", "b:7401", "c:7401", "d:7401", "s:7401", "t:7401"]
+        labels: { deployment: north }
