@@ -1,11 +1,12 @@
 //! A node's report in the Prometheus text format, and the HTTP endpoint for it. `docs/operations.md` lists the metrics.
 
 use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
-use crate::report::{Deadlines, LATENCY_BUCKET_COUNT, NodeReport, VoteCounts};
+use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
 use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
+use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
@@ -100,17 +101,36 @@ impl Exposition<'_> {
             "Loops that have decided none of the last 128 periods.",
             report.stalled_loops.len(),
         );
+        let mut stale_counts = BTreeMap::<String, usize>::new();
+        for (&id, shard_report) in &report.shards {
+            let site = find_site(self.configuration, &self.configuration.cluster.shards[usize::from(id)]);
+            for (channel, count) in &shard_report.stale_loop_counts {
+                *stale_counts.entry(self.format_site_label(site) + &format_label("channel", channel)).or_default() +=
+                    count;
+            }
+        }
+        self.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
     }
 
     fn add_peer_metrics(&mut self, report: &NodeReport) {
         let configuration = self.configuration;
         let format_peer = |peer: NodeId| format!(",peer=\"{}\"", configuration.get_node(peer).name);
-        let mut refusals = BTreeMap::<NodeId, u8>::new();
-        for (&peer, link) in report.shards.values().flat_map(|shard| &shard.links) {
-            *refusals.entry(peer).or_default() |= u8::from(link.refusal.is_some());
+        let list_flags = |is_set: fn(&LinkReport) -> bool| {
+            let mut flags = BTreeMap::<NodeId, u8>::new();
+            for (&peer, link) in report.shards.values().flat_map(|shard| &shard.links) {
+                *flags.entry(peer).or_default() |= u8::from(is_set(link));
+            }
+            flags.into_iter().map(|(peer, flag)| (format_peer(peer), flag))
+        };
+        self.add_family(
+            "peer_refused",
+            "1 while the peer's key or settings differ.",
+            list_flags(|link| link.refusal.is_some()),
+        );
+        if self.node.kind == NodeKind::Replica {
+            let help = "1 while the peer has lied, or does not vote for the decided values.";
+            self.add_family("peer_distrusted", help, list_flags(|link| link.complaint >= Some(Complaint::AbsentVotes)));
         }
-        let refusals = refusals.into_iter().map(|(peer, is_refused)| (format_peer(peer), is_refused));
-        self.add_family("peer_refused", "1 while the peer's key or settings differ.", refusals);
         let offsets = report.clock_offsets_ns.iter().map(|(&id, &offset)| (format_peer(id), offset as f64 / 1e9));
         self.add_family("clock_offset_seconds", "The replica's clock minus this node's.", offsets);
         let late_hops = report.peers.iter().map(|(&id, peer)| (format_peer(id), peer.late_hop_count));
@@ -163,12 +183,16 @@ impl Exposition<'_> {
     }
 }
 
+fn find_site<'a>(configuration: &'a Configuration, shard: &Shard) -> &'a Site {
+    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= shard.loops.start)]
+}
+
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
-    let sites = &configuration.sites;
-    let shards = configuration.cluster.get_shards_of(node.id);
-    let indexes = shards.map(|shard| sites.partition_point(|site| site.loops.end <= shard.loops.start));
-    indexes.collect::<BTreeSet<_>>().into_iter().map(|index| &sites[index]).collect()
+    let mut sites: Vec<_> =
+        configuration.cluster.get_shards_of(node.id).map(|shard| find_site(configuration, shard)).collect();
+    sites.dedup_by_key(|site| site.loops.start);
+    sites
 }
 
 /// `report` must be the node's own.

@@ -62,6 +62,8 @@ pub struct ShardReport {
     pub controlled_loop_count: usize,
     /// The loops for which this replica process has recently signed setpoints.
     pub signing_loop_count: usize,
+    /// By channel name: the loops on which this replica has no recent valid reading of it.
+    pub stale_loop_counts: BTreeMap<String, usize>,
     /// By replica index; only from an actuator node.
     pub votes: Option<[VoteCounts; REPLICA_COUNT]>,
 }
@@ -71,6 +73,19 @@ pub struct LinkReport {
     pub is_heard: bool,
     /// Datagrams arrive from the peer's address, but none is accepted.
     pub refusal: Option<Refusal>,
+    /// Only about a peer that is heard.
+    pub complaint: Option<Complaint>,
+}
+
+/// What is wrong with a replica's recent datagrams, in order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Complaint {
+    /// Far more of its hops than of the other replicas' exceed the delay bound.
+    LateMessages,
+    AbsentVotes,
+    InvalidMessages,
+    FalseVotes,
 }
 
 /// What differs between a node and the peer that it refuses.
@@ -180,6 +195,17 @@ impl SharedSettings {
     pub fn describe_expectation(&self, refusal: Refusal) -> String {
         let settings = self.list_settings().into_iter().filter(|setting| setting.2 == refusal);
         settings.map(|(name, value, _)| format!("{name} = {value}")).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl Complaint {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::LateMessages => "its messages exceed the delay bound",
+            Self::AbsentVotes => "it does not vote for the decided values",
+            Self::InvalidMessages => "it sends invalid messages",
+            Self::FalseVotes => "it lied in its votes",
+        }
     }
 }
 

@@ -1,14 +1,16 @@
 //! Reduces a node's records to its [`NodeReport`], from which status, metrics and alarms all derive.
 
 mod deadlines;
+mod peers;
 mod votes;
 
 pub use deadlines::RECENT_DURATION_S;
 
 use crate::alarm::Alarms;
-use crate::report::{LinkReport, NodeReport, PeerReport, Refusal, ShardReport, VoteCounts};
+use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
-use quorumloop_engine::{Block, Clock, DropReason, Node, Record, Shard, WITNESS_PERIODS};
+use peers::{CONTRADICTION_TIMEOUT, LinkState};
+use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
 use quorumloop_wire::{
     DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root, ShardId, SignedBatch, Time,
 };
@@ -19,15 +21,6 @@ use votes::LoopVotes;
 /// Two witness periods are less than twice [`WITNESS_PERIODS`] apart, so one late vote changes nothing.
 const EVIDENCE_PERIODS: Period = 4 * WITNESS_PERIODS;
 const EVIDENCE_TIMEOUT_MIN: Time = 250_000_000;
-/// A false vote counts against a replica for this long, so that a scrape sees even a single one.
-const CONTRADICTION_TIMEOUT: Time = 30_000_000_000;
-
-#[derive(Clone, Copy, Default)]
-struct LinkState {
-    /// Monotonic.
-    heard_at: Option<Time>,
-    refusal: Option<(Refusal, Time)>,
-}
 
 struct ShardState {
     shard: Shard,
@@ -115,11 +108,12 @@ impl Observer {
             }
             Record::Missed { period_count, .. } => self.deadlines.count_misses(period_count as u64, clock.monotonic),
             Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
-            Record::LateHop { peer, .. } => self.open_peer(peer).late_hop_count += 1,
+            Record::LateHop { peer, .. } => {
+                state.links.entry(peer).or_default().note_late_hop(clock.monotonic);
+                self.open_peer(peer).late_hop_count += 1;
+            }
             Record::Dropped { peer, reason, count } => {
-                if let Some(refusal) = find_refusal(reason) {
-                    state.links.entry(peer).or_default().refusal = Some((refusal, clock.monotonic));
-                }
+                state.links.entry(peer).or_default().note_drop(reason, clock.monotonic);
                 *self.open_peer(peer).drop_counts.entry(reason.get_name().into()).or_default() += u64::from(count);
             }
             _ => {}
@@ -133,11 +127,6 @@ impl Observer {
     pub fn create_report(&self, clock: Clock) -> NodeReport {
         let timing = self.node.cluster.settings.timing;
         let timeout = timing.get_tick(EVIDENCE_PERIODS).max(EVIDENCE_TIMEOUT_MIN);
-        let report_link = |link: &LinkState| {
-            let is_heard = link.heard_at.is_some_and(|time| clock.monotonic - time <= timeout);
-            let refusal = link.refusal.filter(|(_, time)| !is_heard && clock.monotonic - time <= timeout);
-            LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal) }
-        };
         let report_shard = |state: &ShardState| {
             let now = clock.monotonic + state.clock_offset;
             let is_within =
@@ -152,9 +141,10 @@ impl Observer {
             };
             ShardReport {
                 shift_ns: state.shift,
-                links: state.links.iter().map(|(&peer, link)| (peer, report_link(link))).collect(),
+                links: state.report_links(clock.monotonic, timeout),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
+                stale_loop_counts: BTreeMap::new(),
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
         };
@@ -170,6 +160,16 @@ impl Observer {
 }
 
 impl ShardState {
+    fn report_links(&self, monotonic: Time, timeout: Time) -> BTreeMap<NodeId, LinkReport> {
+        let report_link = |(&peer, link): (&NodeId, &LinkState)| {
+            let others =
+                self.shard.replicas.iter().filter(|&&other| other != peer).filter_map(|other| self.links.get(other));
+            let other_late_hop_count = others.map(|other| other.count_late_hops(monotonic - timeout)).max();
+            (peer, link.create_report(monotonic, timeout, other_late_hop_count.unwrap_or(0)))
+        };
+        self.links.iter().map(report_link).collect()
+    }
+
     /// The actuator checked only the MAC of surplus votes, and a vote with a bad signature is of no use.
     fn verify_votes(&mut self, node: &Node, replica: usize, payload: &[u8], tree: &mut MerkleTree) -> bool {
         let Ok(root) = SignedBatch::parse(payload).and_then(|batch| batch.compute_root(tree)) else { return false };
@@ -188,16 +188,5 @@ impl ShardState {
                 self.loops[index].note_vote(replica, &vote, current_period);
             }
         }
-    }
-}
-
-fn find_refusal(reason: DropReason) -> Option<Refusal> {
-    match reason {
-        DropReason::Unauthenticated => Some(Refusal::Key),
-        DropReason::ControllerDiffers => Some(Refusal::Controller),
-        DropReason::TimingDiffers => Some(Refusal::Timing),
-        DropReason::PlacementDiffers => Some(Refusal::Placement),
-        DropReason::DevicesDiffer => Some(Refusal::Devices),
-        _ => None,
     }
 }

@@ -1,6 +1,7 @@
 //! The state of the whole fleet, from the reports of all its nodes.
 
 mod alarms;
+mod stop_hazard;
 mod table;
 mod verdict;
 
@@ -19,6 +20,7 @@ use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use stop_hazard::find_stop_hazard;
 use verdict::NodeReports;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -188,32 +190,6 @@ impl NodeStatus {
             self.warnings.insert(0, "the replicas get no frames from it".into());
         }
     }
-}
-
-/// The other three replicas must all be voting and hear each other. A liar can only make the answer more cautious.
-fn find_stop_hazard(
-    configuration: &Configuration,
-    shard: &Shard,
-    node: NodeId,
-    node_reports: NodeReports,
-) -> Option<String> {
-    let others = shard.replicas.iter().copied().enumerate().filter(|&(_, other)| other != node);
-    let get_name = |node_id| &configuration.get_node(node_id).name;
-    let absence = others.clone().find_map(|(replica, other)| {
-        let (state, reason) = node_reports.evaluate_replica(shard, replica);
-        if state != State::Voting {
-            return Some(format!("{} is not voting: {reason}", get_name(other)));
-        }
-        (!node_reports.claims_to_vote(shard, other))
-            .then(|| format!("{} does not confirm that it votes", get_name(other)))
-    });
-    let pairs = others.clone().flat_map(|(_, reporter)| others.clone().map(move |(_, peer)| (reporter, peer)));
-    absence.or_else(|| {
-        let is_heard = |reporter, peer| node_reports.find_link(shard, reporter, peer).is_some_and(|link| link.is_heard);
-        let (reporter, peer) =
-            pairs.into_iter().find(|&(reporter, peer)| reporter != peer && !is_heard(reporter, peer))?;
-        Some(format!("{} does not confirm that it hears {}", get_name(reporter), get_name(peer)))
-    })
 }
 
 impl SiteStatus {

@@ -1,6 +1,6 @@
 //! Judges one replica of one shard. Its own report plays no part, and no single peer can change the verdict.
 
-use crate::report::{LinkReport, NodeReport, VoteCounts};
+use crate::report::{Complaint, LinkReport, NodeReport, VoteCounts};
 use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
 use serde::Serialize;
@@ -18,7 +18,7 @@ pub enum State {
     /// Others hear the replica, but its votes are absent or late.
     Recovering,
     Unreachable,
-    /// It signed other values than those applied, or its peers refuse its key or its settings.
+    /// It signed other values than those applied, it lied to its peers, or they refuse its key or its settings.
     Disagreeing,
 }
 
@@ -47,13 +47,23 @@ impl NodeReports<'_> {
         let peers = shard.replicas.iter().filter(|&&peer| peer != node);
         let links: Vec<_> = peers.filter_map(|&peer| self.find_link(shard, peer, node)).collect();
         let refusals: Vec<_> = links.iter().filter_map(|link| link.refusal).collect();
+        // The severest complaint that 2 peers make or exceed.
+        let mut complaints: Vec<_> = links.iter().filter_map(|link| link.complaint).collect();
+        complaints.sort();
+        let complaint = complaints.iter().rev().nth(1).copied();
         let unheard_count = links.iter().filter(|link| !link.is_heard).count();
         let is_heard_by_actuator = self.find_link(shard, shard.actuator, node).is_some_and(|link| link.is_heard);
+        if let Some(complaint) = complaint.filter(|&complaint| complaint > Complaint::AbsentVotes) {
+            return (State::Disagreeing, complaint.get_description());
+        }
         match self.find_votes(shard, replica) {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
             Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
             _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
             None => (State::Unknown, "the actuator node does not answer"),
+            _ if complaint == Some(Complaint::AbsentVotes) => {
+                (State::Recovering, Complaint::AbsentVotes.get_description())
+            }
             Some(votes) if votes.matching_loop_count == shard.loops.len() => (State::Voting, ""),
             _ if unheard_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
             _ => (State::Recovering, "its votes are absent or late"),

@@ -4,6 +4,7 @@ use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_engine::{Block, Clock, Node};
 use quorumloop_files::entry::Entry;
 use quorumloop_operations::Configuration;
+use quorumloop_operations::alarm::{Alarm, AlarmKind};
 use quorumloop_operations::metrics::format_metrics;
 use quorumloop_operations::observer::Observer;
 use quorumloop_operations::report::{NodeReport, SharedSettings};
@@ -145,8 +146,12 @@ fn the_alert_rules_use_only_exported_metrics() {
     let rules =
         std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml")).unwrap();
     let names: Vec<_> =
-        rules.split([' ', '(', ')', '[', '\n']).filter(|word| word.starts_with("quorumloop_")).collect();
-    assert!(names.len() >= 8 && names.iter().all(|name| metrics.contains(&format!("\n{name}{{"))), "{names:?}");
+        rules.split([' ', '(', ')', '[', '{', '\n']).filter(|word| word.starts_with("quorumloop_")).collect();
+    assert!(
+        names.len() >= 8
+            && names.iter().all(|name| metrics.contains(&format!("# TYPE {} ", name.trim_end_matches("_bucket")))),
+        "{names:?}"
+    );
 }
 
 #[test]
@@ -178,4 +183,19 @@ fn a_fleet_is_healthy_after_a_leap_second_and_shows_the_shift() {
     assert_eq!(fleet.judge_fleet().sites[0].timeline_shift_s, Some(1.0));
     let metrics = fleet.format_actuator_metrics();
     assert!(metrics.lines().any(|line| line.starts_with("quorumloop_timeline_shift_seconds") && line.ends_with(" 1")));
+}
+
+#[test]
+fn only_the_unhealthy_replica_is_safe_to_stop() {
+    let lost_frames = "[[fault]]\nat_ms = 100\nkind = 'link'\nfrom = ['sensors']\nto = ['replica1']\nloss = 1";
+    for faults in [format_fault("replay"), format_fault("delay_votes"), lost_frames.into()] {
+        assert_eq!(simulate_fleet(&faults).get_stop_permissions(), [false, true, false, false], "{faults}");
+    }
+    let mut fleet = simulate_fleet("");
+    for (kind, expected) in
+        [(AlarmKind::ClockUnsynchronized, [false, true, false, false]), (AlarmKind::ReloadIncomplete, [true; 4])]
+    {
+        fleet.reports[REPLICAS[1]].alarms = vec![Alarm { name: kind.get_definition().name.into(), ..Alarm::default() }];
+        assert_eq!((fleet.get_stop_permissions(), fleet.judge_fleet().is_healthy), (expected, false));
+    }
 }

@@ -1,0 +1,71 @@
+//! What one node has recently seen of a peer on one shard. Times are monotonic.
+
+use crate::report::{Complaint, LinkReport, Refusal};
+use quorumloop_engine::DropReason;
+use quorumloop_wire::Time;
+use std::collections::VecDeque;
+
+/// A lie counts against a replica for this long, so that a scrape sees even a single one.
+pub const CONTRADICTION_TIMEOUT: Time = 30_000_000_000;
+/// A peer is late if it has this many recent late hops, and [`LATE_HOP_RATIO`] times as many as any other. A stall of
+/// the receiver makes the hops of all peers late.
+const LATE_HOP_COUNT_MIN: usize = 16;
+const LATE_HOP_RATIO: usize = 4;
+const LATE_HOP_COUNT_MAX: usize = 1024;
+
+#[derive(Clone, Default)]
+pub struct LinkState {
+    pub heard_at: Option<Time>,
+    /// The last time that the peer had not voted for any value that a loop decided since its previous sample.
+    pub absent_votes_at: Option<Time>,
+    pub false_vote_at: Option<Time>,
+    refusal: Option<(Refusal, Time)>,
+    invalid_message_at: Option<Time>,
+    late_hop_times: VecDeque<Time>,
+}
+
+impl LinkState {
+    pub fn note_drop(&mut self, reason: DropReason, now: Time) {
+        let refusal = match reason {
+            DropReason::Unauthenticated => Refusal::Key,
+            DropReason::ControllerDiffers => Refusal::Controller,
+            DropReason::TimingDiffers => Refusal::Timing,
+            DropReason::PlacementDiffers => Refusal::Placement,
+            DropReason::DevicesDiffer => Refusal::Devices,
+            DropReason::Malformed | DropReason::InvalidSignature | DropReason::OverBudget => {
+                return self.invalid_message_at = Some(now);
+            }
+            _ => return,
+        };
+        self.refusal = Some((refusal, now));
+    }
+
+    pub fn note_late_hop(&mut self, now: Time) {
+        if self.late_hop_times.len() == LATE_HOP_COUNT_MAX {
+            self.late_hop_times.pop_front();
+        }
+        self.late_hop_times.push_back(now);
+    }
+
+    pub fn count_late_hops(&self, since: Time) -> usize {
+        self.late_hop_times.iter().rev().take_while(|&&time| time >= since).count()
+    }
+
+    /// Evidence expires after `timeout`. `other_late_hop_count` is the highest [`Self::count_late_hops`] of another peer.
+    pub fn create_report(&self, now: Time, timeout: Time, other_late_hop_count: usize) -> LinkReport {
+        let is_within = |time: Option<Time>, timeout| time.is_some_and(|time| now - time <= timeout);
+        let is_heard = is_within(self.heard_at, timeout);
+        let refusal = self.refusal.filter(|(_, time)| !is_heard && now - time <= timeout);
+        let is_late =
+            self.count_late_hops(now - timeout) >= LATE_HOP_COUNT_MIN.max(LATE_HOP_RATIO * other_late_hop_count);
+        let complaints = [
+            (Complaint::FalseVotes, is_within(self.false_vote_at, CONTRADICTION_TIMEOUT)),
+            (Complaint::InvalidMessages, is_within(self.invalid_message_at, timeout)),
+            (Complaint::AbsentVotes, is_within(self.absent_votes_at, timeout)),
+            (Complaint::LateMessages, is_late),
+        ];
+        let complaint =
+            complaints.into_iter().find_map(|(complaint, applies)| (is_heard && applies).then_some(complaint));
+        LinkReport { is_heard, refusal: refusal.map(|(refusal, _)| refusal), complaint }
+    }
+}

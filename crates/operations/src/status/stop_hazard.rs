@@ -1,0 +1,73 @@
+//! Decides whether the other three replicas of a shard can carry it alone. A liar can only make the answer more cautious.
+
+use super::State;
+use super::verdict::NodeReports;
+use crate::Configuration;
+use crate::alarm::Scope;
+use quorumloop_engine::Shard;
+use quorumloop_wire::NodeId;
+
+struct Stop<'a> {
+    configuration: &'a Configuration,
+    shard: &'a Shard,
+    stopped: NodeId,
+    reports: NodeReports<'a>,
+}
+
+/// Returns why stopping the replica node `stopped` would cost deadlines on `shard`.
+pub fn find_stop_hazard(
+    configuration: &Configuration,
+    shard: &Shard,
+    stopped: NodeId,
+    reports: NodeReports,
+) -> Option<String> {
+    let stop = Stop { configuration, shard, stopped, reports };
+    let mut others = shard.replicas.iter().copied().enumerate().filter(|&(_, other)| other != stopped);
+    (others.clone().find_map(|(replica, other)| stop.find_replica_fault(replica, other)))
+        .or_else(|| others.find_map(|(_, other)| stop.find_link_fault(other)))
+}
+
+impl Stop<'_> {
+    fn get_name(&self, node_id: NodeId) -> &str {
+        &self.configuration.get_node(node_id).name
+    }
+
+    fn find_replica_fault(&self, replica: usize, node_id: NodeId) -> Option<String> {
+        let (name, (state, reason)) = (self.get_name(node_id), self.reports.evaluate_replica(self.shard, replica));
+        if state != State::Voting {
+            return Some(format!("{name} is not voting: {reason}"));
+        }
+        if !self.reports.claims_to_vote(self.shard, node_id) {
+            return Some(format!("{name} does not confirm that it votes"));
+        }
+        // The text of an unknown alarm would be the faulty node's own.
+        let alarms =
+            self.reports.0[usize::from(node_id)]?.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
+        let mut names =
+            alarms.map(|alarm| alarm.find_kind().map_or("of a later version", |kind| kind.get_definition().name));
+        names.next().map(|alarm| format!("{name} has the alarm {alarm}"))
+    }
+
+    /// Examines what the remaining nodes get from the replica `node_id`, and what it gets from the sensor nodes.
+    fn find_link_fault(&self, node_id: NodeId) -> Option<String> {
+        let (name, shard) = (self.get_name(node_id), self.shard);
+        let is_heard = |reporter, peer| self.reports.find_link(shard, reporter, peer).is_some_and(|link| link.is_heard);
+        let peers = shard.replicas.iter().copied().filter(|&peer| peer != node_id && peer != self.stopped);
+        if let Some(peer) = peers.clone().find(|&peer| !is_heard(peer, node_id)) {
+            return Some(format!("{} does not confirm that it hears {name}", self.get_name(peer)));
+        }
+        for reporter in peers.chain([shard.actuator]) {
+            if let Some(complaint) = self.reports.find_link(shard, reporter, node_id).and_then(|link| link.complaint) {
+                return Some(format!(
+                    "{} reports of {name} that {}",
+                    self.get_name(reporter),
+                    complaint.get_description()
+                ));
+            }
+        }
+        // A sensor node that no replica hears is no reason against the stop.
+        let sensor =
+            shard.sources.iter().find(|&&sensor| is_heard(self.stopped, sensor) && !is_heard(node_id, sensor))?;
+        Some(format!("{name} does not confirm that it hears {}", self.get_name(*sensor)))
+    }
+}
