@@ -2,6 +2,7 @@
 
 use crate::budget::Budget;
 use crate::timeline::PublishedTimeline;
+use crate::vote_verifier::get_vote_datagram_rate;
 use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::{Clock, Rejection};
@@ -13,11 +14,18 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
 /// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
 const LOCK_TIMEOUT: Time = 1_000_000;
 
+/// Such a read takes about 1 us, so a flood gets a quarter of an idle worker at most, and a full socket buffer is empty
+/// 3 to 11 ms after the flood has ended.
+const DISCARD_INTERVAL: Time = 4_000;
+const DISCARD_BURST: usize = 256;
+
 pub struct Link {
     pub peer: NodeId,
     pub role: Role,
-    /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer.
+    /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer, until an idle worker discards them.
     pub receive_budget: Budget,
+    /// In reads that discard datagrams.
+    pub discard_budget: Budget,
     /// The link is not read before this monotonic time, whatever its budget.
     pub paused_until: AtomicI64,
     /// In verifications of checkpoint signatures.
@@ -58,11 +66,14 @@ pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
 
 impl<State> Lane<State> {
     pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
-        let (rate, period_ns) = (get_datagram_rate(node, shard), node.cluster.settings.timing.period_ns);
+        let (settings, period_ns) = (&node.cluster.settings, node.cluster.settings.timing.period_ns);
+        let is_actuator = node.get_id() == shard.actuator;
+        let rate = if is_actuator { get_vote_datagram_rate(settings, shard) } else { get_datagram_rate(node, shard) };
         let links = shard.get_peers(node.get_id()).into_iter().map(|peer| Link {
             peer,
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
+            discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
             paused_until: AtomicI64::new(Time::MIN),
             verify_budget: Budget::new(2, period_ns, 16),
             witness_at: AtomicI64::new(Time::MIN),

@@ -11,6 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Datagrams read from one link per visit, so that a busy link cannot delay the others.
 const VISIT_DATAGRAM_COUNT: usize = 32;
+/// Tokens of a discard budget that a worker spends before it looks for other work.
+const DISCARD_PIECE_TOKEN_COUNT: usize = 8;
+/// Coalesced datagrams that cost as much to discard as one read.
+const DISCARD_TOKEN_DATAGRAM_COUNT: usize = 8;
 /// Reads that empty a full socket buffer.
 const DISCARD_READ_COUNT_MAX: usize = 4096;
 
@@ -98,11 +102,36 @@ impl Inbox {
         }
         // One read nearly always empties a link. A poll confirms that for all links, and costs less than another read.
         if read_links != 0 {
-            for (link_index, _) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
-                while self.read_link(node, lane, link_index, host) {}
+            for (link_index, link) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
+                while now >= link.receive_budget.get_ready_time() && self.read_link(node, lane, link_index, host) {}
             }
         }
         read_links != 0
+    }
+
+    /// Discards a few datagrams of the links that are over their budget, and returns true if there were any. Left in
+    /// the socket, they would delay the peer's messages for dozens of periods after it has been repaired.
+    #[cold]
+    pub fn discard_excess<State>(&mut self, lane: &Lane<State>, now: Time, host: &mut dyn Host) -> bool {
+        let is_over_budget = |link: &Link| now < link.receive_budget.get_ready_time();
+        if !lane.links.iter().any(is_over_budget) {
+            return false;
+        }
+        self.clear();
+        let mut token_count = 0;
+        for (_, link) in select_links(lane, host.poll_links(lane.shard.id)).filter(|(_, link)| is_over_budget(link)) {
+            while token_count < DISCARD_PIECE_TOKEN_COUNT
+                && now >= link.discard_budget.get_ready_time()
+                && let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes)
+            {
+                let datagram_count = reception.size.div_ceil(reception.segment_size.max(1)).max(1);
+                let cost = datagram_count.div_ceil(DISCARD_TOKEN_DATAGRAM_COUNT);
+                link.discard_budget.spend_tokens(cost, now);
+                lane.count_drops(link, DropReason::OverBudget, datagram_count as u32);
+                token_count += cost;
+            }
+        }
+        token_count > 0
     }
 
     /// After a long pause a checkpoint is both newer and cheaper than what the sockets hold.

@@ -197,7 +197,13 @@ impl<S: Service> ScheduledWorker<S> {
             }
         }
         *background_due_at = Time::MAX;
-        service.serve_background(context, now, host).map_err(|background_at| background_at.min(wake_at))
+        let Err(background_at) = service.serve_background(context, now, host) else { return Ok(()) };
+        let WorkerContext { inbox, assignment, .. } = context;
+        let has_discarded = inbox.throttled_until.is_some()
+            && assignment
+                .get_available_lanes(pool, now)
+                .any(|index| inbox.discard_excess(&pool.lanes[index], now, host));
+        if has_discarded { Ok(()) } else { Err(background_at.min(wake_at)) }
     }
 }
 

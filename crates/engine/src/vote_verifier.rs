@@ -7,8 +7,8 @@ use crate::link::Datagram;
 use crate::roots::RootCache;
 use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
-use crate::{DropReason, Host, Node, Role, Shard, Work};
-use quorumloop_wire::{Kind, OutputStatement, Period, REPLICA_COUNT, SignedBatch, Time};
+use crate::{DropReason, Host, Node, Role, Settings, Shard, Work};
+use quorumloop_wire::{Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, SignedBatch, Time};
 
 /// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
 /// verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot use up its time.
@@ -20,6 +20,14 @@ pub(crate) const EARLY_ROOT_BURST: usize = 2;
 /// Votes of one replica that are hashed per loop and period, and at once: its vote, another worker's repetition of it,
 /// and a late vote that shares their batch.
 pub(crate) const VOTE_RATE: usize = 3;
+
+/// Datagrams per period that a correct replica's link to the actuator stays under.
+pub fn get_vote_datagram_rate(settings: &Settings, shard: &Shard) -> usize {
+    // A statement has up to 29 bytes before its setpoints, and a datagram's signature and path take under a third of it.
+    let votes_size = shard.loops.len() * (29 + settings.setpoint_count * size_of::<f32>());
+    let kind_count = 1 + usize::from(settings.early_votes);
+    2 * (ROOT_RATE + EARLY_ROOT_RATE) + kind_count * VOTE_RATE * votes_size / (PAYLOAD_SIZE_MAX * 2 / 3)
+}
 
 /// What one replica may cost with one kind of votes.
 struct VoteBudget {

@@ -112,7 +112,7 @@ impl Transport {
         host: &mut dyn Host,
     ) {
         let (header, kind, _) = parse_datagram(datagrams).expect("the engine sends valid datagrams");
-        if active.0.is_empty() || kind == Kind::Feedback {
+        if active.0.is_empty() {
             return host.send_datagrams(shard, peer, datagrams);
         }
         let route = Route { injector, active, peer, header };

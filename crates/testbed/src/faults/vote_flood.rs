@@ -41,9 +41,10 @@ impl VoteFlooder {
         // A random interval puts the bursts at every phase of the period.
         let mean_interval = (BURST_DATAGRAM_COUNT * node.worker_count) as f64 * 1e9 / rate_per_s;
         self.due_at = clock.monotonic + (mean_interval * (0.5 + traffic.random.f64())) as Time;
-        // The actuator has no quorum for this period yet. It does not store these votes, so they raise no suspicion.
-        let period = node.cluster.settings.timing.get_period(clock.now) + 3;
         for shard in node.get_shards() {
+            let shift = node.timelines[usize::from(shard.id)].get_shift();
+            // The actuator has no quorum for this period yet. It does not store these votes, so they raise no suspicion.
+            let period = node.cluster.settings.timing.get_period(clock.now + shift) + 3;
             (0..BURST_BATCH_COUNT).for_each(|_| push_batch(node, shard, period, is_signed, traffic));
             let payloads: Vec<_> = traffic.buffer.get_payloads().map(|(_, payload)| payload.to_vec()).collect();
             for payload in payloads.iter().cycle().take(BURST_DATAGRAM_COUNT.saturating_sub(payloads.len())) {

@@ -1,0 +1,54 @@
+//! Input that is too old or too much.
+
+use crate::fixture::{NO_FAULT, Run};
+
+const COMMANDS: &str = "command = [{ values = [500, 0, 1] }, { at_ms = 2000, values = [-1000, 0, 1] }]";
+const FEEDBACK_LINK: &str = "kind = 'link', from = ['actuators'], to = ['sensors']";
+
+#[test]
+fn feedback_that_is_delayed_by_8_s_has_the_effect_of_lost_feedback() {
+    let simulate = |impairment: &str| {
+        let fault = format!("{FEEDBACK_LINK}, {impairment}, at_ms = 1500, duration_ms = 2");
+        Run::simulate(&format!("duration_ms = 9600; {COMMANDS}"), &[fault]).expect_no_miss()
+    };
+    let (delayed, lost) = (simulate("delay_us = 8e6"), simulate("loss = 1"));
+    assert_eq!((delayed.count_drops("out_of_range"), lost.count_drops("out_of_range")), (1, 0), "{delayed}");
+    let setpoints = delayed.get_setpoints(0);
+    assert!(setpoints[&750][0] - setpoints[&4749][0] > 1000.0, "the delayed value must differ from the current one");
+    assert!(setpoints == lost.get_setpoints(0));
+}
+
+/// The checker compares each frame's feedback with what the actuator applied.
+#[test]
+fn reordered_and_duplicated_feedback_is_never_used_when_it_is_stale() {
+    for jitter_us in [3000, 12_000, 100_000] {
+        let fault = format!("{FEEDBACK_LINK}, jitter_us = {jitter_us}, duplicate = 0.5, at_ms = 20");
+        let run = Run::simulate("duration_ms = 300; command = [{ values = [1000, 0, 1] }]", &[fault]).expect_no_miss();
+        assert_eq!(run.count_drops("out_of_range") > 0, jitter_us > 8000, "{run}");
+    }
+}
+
+#[test]
+fn a_flood_of_votes_takes_little_of_an_actuator_with_one_worker_for_4_shards() {
+    let keys = "duration_ms = 100; loop_count = 200; worker_count = 1; shard_count = 4";
+    let latency_us = Run::simulate(keys, NO_FAULT).expect_no_miss().report.latency_us.max;
+    for is_signed in [false, true] {
+        let fault = format!("kind = 'vote_flood', node = 'replica3', is_signed = {is_signed}");
+        let run = Run::simulate(keys, &[fault]).expect_no_miss();
+        assert!(run.count_drops("over_budget") > 4 * 50 * 50, "{run}");
+        assert_eq!(run.count_drops("invalid_signature") == 0, is_signed, "{run}");
+        assert!(run.report.latency_us.max < latency_us + 300, "latency_us={latency_us}\n{run}");
+    }
+}
+
+#[test]
+fn a_flood_costs_no_deadline_if_another_replica_crashes_after_its_end() {
+    for flood in ["kind = 'flood'", "kind = 'flood', rate_per_s = 400e3", "kind = 'vote_flood', rate_per_s = 200e3"] {
+        for gap_periods in [4, 15, 25] {
+            let flood = format!("{flood}, node = 'replica0', duration_ms = 100");
+            let crash = format!("kind = 'crash', node = 'replica1', at_ms = {}", 100 + 2 * gap_periods);
+            let run = Run::simulate("duration_ms = 200", &[flood, crash]).expect_no_miss();
+            assert!(run.count_drops("over_budget") > 1000, "{run}");
+        }
+    }
+}
