@@ -127,6 +127,7 @@ fn a_silent_dns_server_blocks_neither_a_start_nor_a_stop() {
     });
     write_hosts(&[]);
     site.stop_node("replica0", Signal::KILL);
+    wait_until("replica0 is unreachable", || site.fetch_node_status("replica0")["state"] == "unreachable");
     expect_prompt(|| {
         site.start_named_node("replica0");
         wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
