@@ -1,6 +1,7 @@
 """An actuator node for the controller `tank`. It prints `applied|missed LOOP PERIOD VALVE` for every period."""
 
 import contextlib
+import signal
 import struct
 import time
 from collections import Counter, defaultdict
@@ -69,5 +70,10 @@ class Actuator:
 
 if __name__ == "__main__":
     actuator = Actuator(open_node(ACTUATOR_ID, __doc__))
-    while True:
-        actuator.run_period()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt):
+        while True:
+            actuator.run_period()
+    actuator.period += 1
+    for loop_id in actuator.node.loop_ids:
+        actuator.write_output("missed", loop_id, SAFE_SETPOINTS)

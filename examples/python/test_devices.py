@@ -48,8 +48,9 @@ class Cluster:
         return [self.start_process(TANK, "replica", f"replica{index}") for index in range(4)]
 
     def start_actuator(self, *command):
-        stream = self.start_process(*command, stdout=subprocess.PIPE).stdout
-        threading.Thread(target=lambda: [self.lines.put(line) for line in stream], daemon=True).start()
+        process = self.start_process(*command, stdout=subprocess.PIPE)
+        threading.Thread(target=lambda: [self.lines.put(line) for line in process.stdout], daemon=True).start()
+        return process
 
     def wait_until(self, loop_id, is_expected, period_count=10):
         """Reads outputs until consecutive ones of a loop are as expected, and checks every output's safety."""
@@ -90,6 +91,22 @@ def test_python_devices_close_the_loop_and_signal_misses(cluster):
 
     replicas[1].kill()
     cluster.wait_until(63, lambda output: output.outcome == "missed", period_count=20)
+
+
+def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safely(cluster):
+    cluster.start_replicas(loop_count=1)
+    simulated_sensor = cluster.start_process(TANK, "sensor", "sensor0")
+    actuator = cluster.start_actuator(sys.executable, EXAMPLE_DIRECTORY / "actuator.py", "quorumloop.toml")
+    # The simulated tank is empty, so its readings would open the valve.
+    cluster.wait_until(0, lambda output: (output.outcome, output.valve) == ("applied", 0), period_count=20)
+
+    simulated_sensor.kill()
+    simulated_sensor.wait()
+    cluster.start_process(sys.executable, EXAMPLE_DIRECTORY / "sensor.py", "quorumloop.toml")
+    cluster.wait_until(0, lambda output: output.valve > 0)
+    actuator.terminate()
+    assert actuator.wait(TIMEOUT_S) == 0
+    cluster.wait_until(0, lambda output: (output.outcome, output.valve) == ("missed", 0), period_count=1)
 
 
 def test_the_rust_devices_pass_readings_in_and_setpoints_out(cluster):
