@@ -140,6 +140,7 @@ pub fn merge_recordings(recordings: &[Vec<PathBuf>], output_directory: &Path, re
     let deployment = Deployment {
         node_names: configuration.nodes.iter().map(|node| node.name.clone()).collect(),
         shards: cluster.shards.clone(),
+        sites: Some(cluster.get_sites().clone()),
         alternative_keys: alternative_keys.clone(),
     };
     let manifest = Manifest {

@@ -38,7 +38,7 @@ pub use description::{
 pub use guard::with_step_timeout;
 pub use input::{AGE_UNKNOWN, Input};
 pub use plant::{NoisePlant, Plant, PlantSettings};
-pub use program::{BINDING_SIZE, Program, StepContext, StepError};
+pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
 pub use trace::{GapPolicy, MissingValue, TRACE_EVENT_KIND, TimeUnit, Trace, TraceError, TraceOptions};

@@ -19,8 +19,8 @@ use crate::{
     DescriptionError, Input, StoredState, math,
 };
 
-/// The bytes at the end of a state that no step touches. A cluster stores the loop's binding there.
-pub const BINDING_SIZE: usize = size_of::<u64>();
+/// The bytes at the end of a state that hold the loop's binding. No step touches them.
+const BINDING_SIZE: usize = size_of::<u64>();
 
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -135,7 +135,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
 /// channel, the controller's own state, 4 bytes about failed steps, the recent operator commands, then the binding.
 /// Methods panic if a state or setpoint slice has the wrong length.
 #[derive(Clone)]
-pub struct Program(Arc<Parts>, InitialState);
+pub struct Program(Arc<Parts>, InitialState, Bindings);
+
+/// By loop id. A loop without one has the binding 0.
+type Bindings = Arc<[u64]>;
 
 /// Which of the controller's states a loop starts with.
 #[derive(Clone, Copy)]
@@ -203,12 +206,21 @@ impl Program {
             command_offset,
             state_size,
         };
-        Ok(Self(Arc::new(parts), InitialState::Deployment))
+        Ok(Self(Arc::new(parts), InitialState::Deployment, Bindings::default()))
     }
 
     /// Returns the program for a scenario, whose loops start with [`Controller::get_demonstration_state`].
     pub fn with_demonstration(&self) -> Self {
-        Self(self.0.clone(), InitialState::Demonstration)
+        Self(self.0.clone(), InitialState::Demonstration, self.2.clone())
+    }
+
+    /// Returns the program whose states end with `bindings[loop_id]`, which names what they belong to.
+    pub fn with_bindings(&self, bindings: Bindings) -> Self {
+        Self(self.0.clone(), self.1, bindings)
+    }
+
+    pub fn get_binding(&self, loop_id: u32) -> u64 {
+        self.2.get(loop_id as usize).copied().unwrap_or(0)
     }
 
     /// Returns [`Controller::get_plausible_range`] of each channel.
@@ -275,6 +287,7 @@ impl Program {
     /// Overwrites `state` with the state of loop `loop_id` before its first step.
     pub fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         state.fill(0);
+        state[self.0.state_size - BINDING_SIZE..].copy_from_slice(&self.get_binding(loop_id).to_le_bytes());
         let (mut held, controller_state, _) = self.split_state(state);
         held.increase_ages(AGE_UNKNOWN);
         match self.1 {

@@ -1,14 +1,14 @@
 //! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
 
-use crate::CommandMailbox;
-use crate::PublishedTimeline;
+use crate::{CommandMailbox, EarlierLayouts, PublishedTimeline, Sites};
 use arrayvec::ArrayVec;
-use quorumloop_controller::{Program, RideThrough};
+use quorumloop_controller::{Program, Retention, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
     SOURCE_COUNT_MAX, SecretKey, ShardId, Time,
 };
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -96,6 +96,10 @@ pub struct Cluster {
     /// Indexed by node id.
     pub public_keys: Vec<PublicKey>,
     pub fingerprint: Fingerprint,
+    /// The bindings in `program` follow from these.
+    sites: Sites,
+    /// What to keep of stored state, by [`Layout::compute_change_id`](crate::Layout::compute_change_id).
+    pub carry_over: BTreeMap<String, Retention>,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
     /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Version 0.1.0 does
@@ -151,8 +155,11 @@ impl Cluster {
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),
         };
-        let fingerprint = compute_fingerprint(&program, timing, &shards);
+        let sites = Sites::new_single(&shards);
+        let (program, fingerprint) = bind_program(&program, timing, &shards, &sites);
         Ok(Self {
+            sites,
+            carry_over: BTreeMap::new(),
             id,
             program,
             settings,
@@ -186,6 +193,22 @@ impl Cluster {
         Self { ride_through, ..self }
     }
 
+    /// Names the loops, which binds their states to those names. `sites` must cover the loops in order.
+    #[must_use]
+    pub fn with_sites(self, sites: Sites) -> Self {
+        let (program, fingerprint) = bind_program(&self.program, self.settings.timing, &self.shards, &sites);
+        Self { fingerprint, program, sites, ..self }
+    }
+
+    #[must_use]
+    pub fn with_carry_over(self, carry_over: BTreeMap<String, Retention>) -> Self {
+        Self { carry_over, ..self }
+    }
+
+    pub fn get_sites(&self) -> &Sites {
+        &self.sites
+    }
+
     pub fn get_loop_count(&self) -> LoopId {
         self.shards.last().map_or(0, |shard| shard.loops.end)
     }
@@ -206,7 +229,12 @@ impl Cluster {
     }
 }
 
-fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard]) -> Fingerprint {
+fn bind_program(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> (Program, Fingerprint) {
+    let bindings = sites.compute_bindings(program.get_fingerprint(), timing.period_ns);
+    (program.with_bindings(bindings), compute_fingerprint(program, timing, shards, sites))
+}
+
+fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard], sites: &Sites) -> Fingerprint {
     fn hash_numbers(numbers: impl IntoIterator<Item = i64>) -> u64 {
         xxh3_64(&numbers.into_iter().flat_map(i64::to_le_bytes).collect::<Vec<_>>())
     }
@@ -214,12 +242,11 @@ fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard]) -> F
         let nodes = shard.replicas.iter().chain(&shard.sources).chain([&shard.actuator]).map(|&id| i64::from(id));
         nodes.chain([shard.loops.start.into(), shard.loops.end.into()])
     });
-    // Without a sensor delay the hash is that of version 0.1.0, so that the two versions accept each other.
-    let sensor_delay = (timing.sensor_delay_ns != 0).then_some(timing.sensor_delay_ns);
+    let site_ids = sites.0.iter().map(|(site_id, _)| xxh3_64(site_id.as_bytes()) as i64);
     Fingerprint {
         controller: program.get_fingerprint() as u32,
-        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns].into_iter().chain(sensor_delay)) as u16,
-        placement: hash_numbers(placement) as u16,
+        timing: hash_numbers([timing.period_ns, timing.delay_bound_ns, timing.sensor_delay_ns]) as u16,
+        placement: hash_numbers(placement.chain(site_ids)) as u16,
     }
 }
 
@@ -232,6 +259,8 @@ pub struct Node {
     /// Must be freshly random in every process: it makes the MAC nonces unique.
     pub nonce_seed: u128,
     pub command_mailbox: Arc<CommandMailbox>,
+    /// [`Self::new`] gives none.
+    pub earlier_layouts: Arc<EarlierLayouts>,
     /// Set it some periods before an orderly stop. The node's replicas then stop voting, and certify their last slots.
     pub is_stopping: Arc<AtomicBool>,
     /// By shard id. Only the entries of this node's shards change.
@@ -256,7 +285,17 @@ impl Node {
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
         let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
         let (is_simulated, is_stopping) = (false, Arc::default());
-        Ok(Self { cluster, keyring, timelines, worker_count, nonce_seed, is_simulated, is_stopping, command_mailbox })
+        Ok(Self {
+            cluster,
+            keyring,
+            timelines,
+            worker_count,
+            nonce_seed,
+            is_simulated,
+            is_stopping,
+            earlier_layouts: Arc::default(),
+            command_mailbox,
+        })
     }
 
     pub fn get_id(&self) -> NodeId {

@@ -7,12 +7,14 @@
 
 mod actuator;
 mod budget;
+mod certificates;
 mod cluster;
 mod commands;
 mod digest_cache;
 mod feedback;
 mod host;
 mod lane;
+mod layout;
 mod link;
 mod parallel;
 mod record;
@@ -26,9 +28,11 @@ mod vote_demand;
 mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
+pub use certificates::{CertificateOpener, EarlierLayouts, OpenError};
 pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
+pub use layout::{Layout, LoopName, Sites};
 pub use quorumloop_protocol::{
     Clock, ExecutionMode, Milestones, RestartCause, Settings, StepFailure, Timing, allocate_vector,
 };

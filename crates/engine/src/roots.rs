@@ -43,8 +43,13 @@ impl RootCache {
         if !root.verify_signature(&node.cluster.id, signer, node.keyring.get_verifying_key(signer)) {
             return Err(DropReason::InvalidSignature);
         }
+        self.remember_root(signer, root);
+        Ok(())
+    }
+
+    /// The caller has verified the signature of `root`.
+    pub fn remember_root(&mut self, signer: NodeId, root: &Root) {
         self.roots[self.next_index] = Some((signer, *root));
         self.next_index = (self.next_index + 1) % self.roots.len();
-        Ok(())
     }
 }

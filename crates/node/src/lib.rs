@@ -9,6 +9,7 @@ mod saving;
 mod simulated_devices;
 mod startup;
 mod storage;
+mod stored_state;
 #[allow(unsafe_code)]
 mod system;
 
@@ -21,6 +22,7 @@ pub use saving::SAVE_DURATION_MAX;
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
 pub use startup::{NodeSettings, OpenNode, StartupError};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};
+pub use stored_state::{StateLoss, StoredState, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
 pub use system::memory_lock::lock_memory;
 pub use system::scheduler::{check_cores, pin_thread};

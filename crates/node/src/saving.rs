@@ -1,6 +1,8 @@
 //! The loop of the thread that writes a node's certificates.
 
-use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost};
+use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost, read_system_clock};
+use quorumloop_engine::{CertificateOpener, Node};
+use quorumloop_wire::{Certificate, Period};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
@@ -24,6 +26,7 @@ pub(crate) fn save_certificates(
     mut report: impl FnMut(Option<io::Error>),
 ) {
     let (node, store) = (host.get_node(), host.get_store());
+    let first_period = node.cluster.settings.timing.get_period(read_system_clock().now);
     let (mut has_alarm, mut is_last) = (false, false);
     while !is_last {
         if !is_stopping.load(Relaxed) {
@@ -43,6 +46,26 @@ pub(crate) fn save_certificates(
             }
         }
         node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
+        if file.layouts.len() > 1 {
+            retire_earlier_layouts(node, &mut file, first_period);
+        }
+    }
+}
+
+/// Ends the validity of earlier layouts for each loop that has been certified since `first_period`, and drops them from
+/// `file` once no loop needs them.
+fn retire_earlier_layouts(node: &Node, file: &mut CheckpointFile, first_period: Period) {
+    let (mut opener, layouts) = (CertificateOpener::default(), &node.earlier_layouts);
+    for (&loop_id, certificate) in &file.certificates {
+        if layouts.are_accepted_for(loop_id)
+            && Certificate::parse_checkpoint(certificate).is_ok_and(|checkpoint| checkpoint.period >= first_period)
+            && opener.is_of_present_layout(node, loop_id, certificate)
+        {
+            layouts.retire_for(loop_id);
+        }
+    }
+    if !node.get_shards().flat_map(|shard| shard.loops.clone()).any(|loop_id| layouts.are_accepted_for(loop_id)) {
+        file.layouts.truncate(1);
     }
 }
 

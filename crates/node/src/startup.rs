@@ -2,10 +2,10 @@
 
 use crate::system::heap::reserve_whole_heaps;
 use crate::{
-    CheckpointFile, Network, NetworkError, RecordRings, Runtime, Scheduling, StorageError, SystemHost,
-    draw_random_bytes, write_atomically,
+    CheckpointFile, Network, NetworkError, RecordRings, Runtime, Scheduling, StorageError, StoredState, SystemHost,
+    draw_random_bytes, load_stored_state, write_atomically,
 };
-use quorumloop_engine::{Cluster, ClusterError, Node, Worker};
+use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
 use quorumloop_wire::{NodeId, SecretKey};
 use std::io;
 use std::net::SocketAddr;
@@ -32,26 +32,31 @@ pub struct NodeSettings<'a> {
     /// Each node's first address, by node id.
     pub addresses: &'a [SocketAddr],
     pub data_directory: &'a Path,
+    /// See [`load_stored_state`].
+    pub list_recorded_layouts: &'a dyn Fn() -> Vec<Layout>,
 }
 
 /// A node that has its keys, sockets and checkpoints, but no threads yet.
 pub struct OpenNode {
     pub host: SystemHost,
-    pub checkpoints: CheckpointFile,
+    /// Empty unless the node is a replica.
+    pub stored: StoredState,
     checkpoint_path: PathBuf,
 }
 
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
-        let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory } = settings;
+        let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory, .. } = settings;
         reserve_whole_heaps();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
-        let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
-        let host = SystemHost::new(&node, Network::open(&node, addresses)?, rings)?;
-        let checkpoint_path = CheckpointFile::get_path(data_directory);
-        let checkpoints = CheckpointFile::read_from(data_directory, &cluster.id)
-            .map_err(|cause| StartupError::Storage { path: checkpoint_path.clone(), cause })?;
-        Ok(Self { host, checkpoints, checkpoint_path })
+        let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
+        let network = Network::open(&node, addresses)?;
+        let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
+        if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
+            stored = load_stored_state(&mut node, data_directory, settings.list_recorded_layouts)
+                .map_err(|cause| StartupError::Storage { path: checkpoint_path.clone(), cause })?;
+        }
+        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, checkpoint_path })
     }
 
     /// `prepare_write` runs before each write of the checkpoints, so that the testbed can delay or fail it.
@@ -66,7 +71,7 @@ impl OpenNode {
         let mut runtime = Runtime::start_workers(&self.host, workers, scheduling)?;
         let path = self.checkpoint_path;
         let write_file = move |bytes: &[u8]| prepare_write().and_then(|()| write_atomically(&path, bytes));
-        runtime.start_saving(self.checkpoints, write_file, report_disk)?;
+        runtime.start_saving(self.stored.file, write_file, report_disk)?;
         Ok(runtime)
     }
 }

@@ -1,6 +1,7 @@
 //! Durable checkpoints: workers hand over certificates without blocking, and another thread writes them to one file.
 
-use quorumloop_wire::{Checkpoint, ClusterId, DecodeError, LoopId, Reader};
+use quorumloop_engine::Layout;
+use quorumloop_wire::{Certificate, ClusterId, DecodeError, LoopId, Reader};
 use spin::mutex::SpinMutex;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -15,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The time between writes, and so about what a power loss on every replica rolls back. A command is written at once.
 pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAGIC: &[u8; 8] = b"QLCHECKP";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -23,10 +24,15 @@ pub enum StorageError {
     Read(#[from] io::Error),
     #[error("its checksum does not match")]
     Corrupt,
-    #[error("its format version is {0}, and this program reads version {VERSION}")]
+    #[error("its format version is {0}, and this program reads versions 1 to {VERSION}")]
     UnknownVersion(u32),
-    #[error("it belongs to another cluster")]
+    #[error("it belongs to another cluster_id: restore that setting, or delete the file to discard its state")]
     OtherCluster,
+    /// The text names the changed settings and the way on.
+    #[error("{0}")]
+    Refused(String),
+    #[error("cannot import {}: {cause}", path.display())]
+    Import { path: PathBuf, cause: Box<Self> },
 }
 
 impl From<DecodeError> for StorageError {
@@ -35,27 +41,23 @@ impl From<DecodeError> for StorageError {
     }
 }
 
-/// The newest encoded certificate of each loop.
+/// The contents of a replica's checkpoint file. `docs/stored-state.md` has the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct CheckpointFile(pub BTreeMap<LoopId, Vec<u8>>);
+pub struct CheckpointFile {
+    /// First the writer's layout, then each earlier one under which a certificate may have been signed. A file of
+    /// version 1 has none.
+    pub layouts: Vec<Layout>,
+    /// The newest encoded certificate of each loop, by the loop's number in the writer's layout.
+    pub certificates: BTreeMap<LoopId, Vec<u8>>,
+}
 
 impl CheckpointFile {
-    pub fn get_path(data_directory: &Path) -> PathBuf {
-        data_directory.join("checkpoints")
+    pub fn new(layout: Layout) -> Self {
+        Self { layouts: vec![layout], certificates: BTreeMap::new() }
     }
 
-    /// A missing or corrupt file counts as empty, because the peers hold the same data. A valid file that this node
-    /// cannot use is an error, so that it is not overwritten.
-    pub fn read_from(data_directory: &Path, cluster_id: &ClusterId) -> Result<Self, StorageError> {
-        let path = Self::get_path(data_directory);
-        match std::fs::read(&path).map_err(StorageError::from).and_then(|bytes| Self::decode(&bytes, cluster_id)) {
-            Err(StorageError::Read(error)) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            Err(error @ StorageError::Corrupt) => {
-                tracing::warn!("ignoring {}: {error}", path.display());
-                Ok(Self::default())
-            }
-            result => result,
-        }
+    pub fn get_path(data_directory: &Path) -> PathBuf {
+        data_directory.join("checkpoints")
     }
 
     pub fn decode(bytes: &[u8], cluster_id: &ClusterId) -> Result<Self, StorageError> {
@@ -64,23 +66,33 @@ impl CheckpointFile {
         if xxh3_64(covered) != u64::from_le_bytes(*checksum) || reader.read_array()? != *MAGIC {
             return Err(StorageError::Corrupt);
         }
-        match reader.read_u32()? {
-            VERSION if reader.read_array()? == *cluster_id => {}
-            VERSION => return Err(StorageError::OtherCluster),
-            version => return Err(StorageError::UnknownVersion(version)),
+        let version = reader.read_u32()?;
+        if !(1..=VERSION).contains(&version) {
+            return Err(StorageError::UnknownVersion(version));
+        }
+        if reader.read_array()? != *cluster_id {
+            return Err(StorageError::OtherCluster);
         }
         let mut file = Self::default();
+        if version > 1 {
+            let size = reader.read_u32()? as usize;
+            file.layouts = serde_json::from_slice(reader.read_bytes(size)?).map_err(|_| StorageError::Corrupt)?;
+        }
         while !reader.is_empty() {
+            let loop_id = (version > 1).then(|| reader.read_u32()).transpose()?;
             let certificate = reader.read_sized_bytes()?;
-            let checkpoint = Checkpoint::parse(Reader::new(certificate).read_bytes(Checkpoint::ENCODED_SIZE)?)?;
-            file.0.insert(checkpoint.loop_id, certificate.into());
+            let checkpoint = Certificate::parse_checkpoint(certificate)?;
+            file.certificates.insert(loop_id.unwrap_or(checkpoint.loop_id), certificate.into());
         }
         Ok(file)
     }
 
     pub fn encode(&self, cluster_id: &ClusterId) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id].concat();
-        for certificate in self.0.values() {
+        let layouts = serde_json::to_vec(&self.layouts).expect("a layout has only strings and integers");
+        let size = (layouts.len() as u32).to_le_bytes();
+        let mut bytes = [&MAGIC[..], &VERSION.to_le_bytes(), cluster_id, &size, &layouts].concat();
+        for (loop_id, certificate) in &self.certificates {
+            bytes.extend(loop_id.to_le_bytes());
             bytes.extend((certificate.len() as u16).to_le_bytes());
             bytes.extend_from_slice(certificate);
         }
@@ -89,7 +101,7 @@ impl CheckpointFile {
     }
 
     pub fn find_certificate(&self, loop_id: LoopId) -> Option<&[u8]> {
-        self.0.get(&loop_id).map(Vec::as_slice)
+        self.certificates.get(&loop_id).map(Vec::as_slice)
     }
 }
 
@@ -140,7 +152,7 @@ impl CheckpointStore {
                 continue;
             };
             if !buffer.is_empty() {
-                file.0.entry(*loop_id).or_default().clone_from(&buffer);
+                file.certificates.entry(*loop_id).or_default().clone_from(&buffer);
                 buffer.clear();
             }
         }
@@ -161,20 +173,22 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use quorumloop_wire::Checkpoint;
 
     fn create_file() -> CheckpointFile {
         let mut certificate = Vec::new();
         Checkpoint { loop_id: 7, ..Checkpoint::default() }.encode(&mut certificate);
-        CheckpointFile([(7, certificate)].into())
+        CheckpointFile { layouts: Vec::new(), certificates: [(8, certificate)].into() }
     }
 
     #[test]
     fn a_written_file_reads_back() {
         let directory = tempfile::tempdir().unwrap();
-        assert_eq!(CheckpointFile::read_from(directory.path(), &[1; 16]).unwrap(), CheckpointFile::default());
-        write_atomically(&CheckpointFile::get_path(directory.path()), &create_file().encode(&[1; 16])).unwrap();
-        assert_eq!(CheckpointFile::read_from(directory.path(), &[1; 16]).unwrap(), create_file());
-        assert!(matches!(CheckpointFile::read_from(directory.path(), &[2; 16]), Err(StorageError::OtherCluster)));
+        let path = &CheckpointFile::get_path(directory.path());
+        write_atomically(path, &create_file().encode(&[1; 16])).unwrap();
+        let bytes = &std::fs::read(path).unwrap();
+        assert_eq!(CheckpointFile::decode(bytes, &[1; 16]).unwrap(), create_file());
+        assert!(matches!(CheckpointFile::decode(bytes, &[2; 16]), Err(StorageError::OtherCluster)));
     }
 
     #[test]
@@ -190,8 +204,8 @@ mod tests {
 
     #[test]
     fn a_later_version_is_refused_instead_of_overwritten() {
-        let mut bytes = [&MAGIC[..], &2_u32.to_le_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &3_u32.to_le_bytes()].concat();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(2))));
+        assert!(matches!(CheckpointFile::decode(&bytes, &[1; 16]), Err(StorageError::UnknownVersion(3))));
     }
 }

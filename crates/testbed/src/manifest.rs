@@ -3,7 +3,7 @@
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Registration, Registry};
-use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Shard, place_loops};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Shard, Sites, place_loops};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -65,6 +65,8 @@ pub struct Deployment {
     /// By node id.
     pub node_names: Vec<String>,
     pub shards: Vec<Shard>,
+    /// Version 1 has none.
+    pub sites: Option<Sites>,
     /// Keys that a node had before or after its host was replaced.
     pub alternative_keys: Vec<(NodeId, NodeKeys)>,
 }
@@ -228,6 +230,17 @@ impl Setup {
         .with_early_votes(scenario.early_votes)
         .with_short_votes(scenario.short_votes)
         .with_ride_through(scenario.ride_through);
+        let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
+            Some(sites) => {
+                let site_end = sites
+                    .0
+                    .iter()
+                    .try_fold(0, |start, (_, loops)| (loops.start == start && loops.end > start).then_some(loops.end));
+                ensure!(site_end == loop_count, "{FILE_NAME}: the sites do not hold the loops in order");
+                cluster.with_sites(sites)
+            }
+            None => cluster,
+        };
         Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
     }
 }

@@ -91,6 +91,11 @@ impl<'a> Certificate<'a> {
         output.extend_from_slice(state);
     }
 
+    /// Reads only the checkpoint with which an encoded certificate starts.
+    pub fn parse_checkpoint(bytes: &[u8]) -> Result<Checkpoint, DecodeError> {
+        Checkpoint::parse(Reader::new(bytes).read_bytes(Checkpoint::ENCODED_SIZE)?)
+    }
+
     /// Checks the number of signers and the state's digest. The caller must verify the signatures.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);

@@ -48,7 +48,7 @@ impl Program {
         ControllerIdentity { name: self.0.description.name.clone(), revision: Some(*self.get_revision()) }
     }
 
-    /// Overwrites `state` with what `stored` means to this program, and leaves its binding zero.
+    /// Overwrites `state` with what `stored` means to this program.
     pub fn convert_state(
         &self,
         conversion: &Conversion,

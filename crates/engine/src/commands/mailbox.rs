@@ -153,7 +153,7 @@ impl CommandMailbox {
             for (index, loop_id) in shard.loops.clone().enumerate() {
                 let mut status = shard.lock_status(index);
                 if status.saved != status.certified
-                    && let Some(saved) = find_certificate(loop_id).and_then(|bytes| self.find_history(bytes))
+                    && let Some(saved) = find_certificate(loop_id).and_then(|bytes| self.find_history(loop_id, bytes))
                     && saved != status.saved
                 {
                     status.saved = saved;
@@ -164,9 +164,9 @@ impl CommandMailbox {
         }
     }
 
-    fn find_history(&self, certificate: &[u8]) -> Option<CommandHistory> {
+    fn find_history(&self, loop_id: LoopId, certificate: &[u8]) -> Option<CommandHistory> {
         let state = Certificate::parse(certificate).ok()?.state;
-        (state.len() == self.cluster.settings.state_size).then(|| self.cluster.program.get_command_history(state))
+        self.cluster.has_current_binding(loop_id, state).then(|| self.cluster.program.get_command_history(state))
     }
 }
 

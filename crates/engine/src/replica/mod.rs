@@ -18,7 +18,7 @@ use crate::lane::{InputClaim, Lane};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::timeline::ClockOutbox;
-use crate::{Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
+use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::Backlogs;
 pub(crate) use effects::VisitEffects;
 pub use loop_set::LoopSet;
@@ -56,14 +56,14 @@ struct ReplicaService {
     is_speculating: bool,
 }
 
-/// `load_certificate` returns a loop's certificate from the disk. One whose signatures do not verify is ignored.
+/// `load_certificate` returns a loop's certificate from the disk. One that cannot be opened is ignored.
 pub fn create_replica_workers<'a>(
     node: Node,
     host: &mut dyn Host,
     load_certificate: impl Fn(LoopId) -> Option<&'a [u8]>,
 ) -> Vec<Box<dyn Worker>> {
     signatures::precompute_peer_keys(&node);
-    let mut verifier = Verifier::new(&node.cluster.settings);
+    let (mut opener, mut stored_state) = (CertificateOpener::default(), vec![0; node.cluster.settings.state_size]);
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
@@ -73,12 +73,16 @@ pub fn create_replica_workers<'a>(
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
-            let certificate = load_certificate(loop_id);
-            if let Some(bytes) =
-                certificate.filter(|bytes| verifier.verify_certificate(&node, shard, bytes, None, host).is_ok())
+            let may_verify = &mut || {
+                host.note_work(Work::Verify);
+                true
+            };
+            if let Some(bytes) = load_certificate(loop_id)
+                && let Ok((checkpoint, signers)) =
+                    opener.open_certificate(&node, loop_id, bytes, &mut stored_state, may_verify)
             {
-                // A certificate of another controller has another size. The peers then supply the state.
-                _ = OpenedCertificate::parse(bytes).map(|certificate| replica.store_certificate(None, certificate));
+                _ = replica
+                    .store_certificate(None, OpenedCertificate { checkpoint, state: &stored_state, signers, bytes });
             }
         }
         Lane::new(&node, shard, state)

@@ -3,11 +3,10 @@
 use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
-use crate::roots::RootCache;
-use crate::{DropReason, Host, Node, Role, SHARD_SIZE_MAX, Shard};
+use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, SHARD_SIZE_MAX, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
-    Certificate, Checkpoint, DatagramBuffer, Kind, MerkleTree, PROOF_SIZE_MAX, REPLICA_COUNT, SignedBatch,
+    Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet, SignedBatch,
 };
 use std::ops::Range;
 
@@ -38,15 +37,23 @@ pub struct Signature {
     proof: Range<usize>,
 }
 
+struct ReceivedCertificate {
+    loop_index: usize,
+    /// In `certificate_bytes`.
+    bytes: Range<usize>,
+    /// The checkpoint and the signers, once it has been opened.
+    opened: Option<(Checkpoint, ReplicaSet)>,
+}
+
 pub struct Verifier {
-    roots: RootCache,
-    tree: MerkleTree,
+    opener: CertificateOpener,
     signatures: Vec<Signature>,
     /// By signer.
     signature_counts: [usize; REPLICA_COUNT],
     proof_bytes: Vec<u8>,
-    /// Loop index and position in `certificate_bytes`.
-    certificates: Vec<(usize, Range<usize>)>,
+    certificates: Vec<ReceivedCertificate>,
+    /// The opened state of each of `certificates`.
+    states: Vec<Box<[u8]>>,
     certificate_bytes: Vec<u8>,
     /// The replica that sent `certificates`.
     pub certificate_sender: usize,
@@ -55,8 +62,8 @@ pub struct Verifier {
 impl Verifier {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            roots: RootCache::new(),
-            tree: MerkleTree::default(),
+            opener: CertificateOpener::default(),
+            states: vec![vec![0; settings.state_size].into(); CERTIFICATE_COUNT_MAX],
             signatures: Vec::with_capacity(REPLICA_COUNT * SIGNATURE_COUNT_MAX),
             signature_counts: [0; _],
             proof_bytes: allocate_vector(REPLICA_COUNT * SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
@@ -81,8 +88,9 @@ impl Verifier {
 
     /// Each verified certificate with its loop index.
     pub fn get_certificates(&self) -> impl Iterator<Item = (usize, OpenedCertificate<'_>)> {
-        self.certificates.iter().filter_map(|(loop_index, range)| {
-            Some((*loop_index, OpenedCertificate::parse(&self.certificate_bytes[range.clone()]).ok()?))
+        self.certificates.iter().zip(&self.states).filter_map(|(received, state)| {
+            let ((checkpoint, signers), bytes) = (received.opened?, &self.certificate_bytes[received.bytes.clone()]);
+            Some((received.loop_index, OpenedCertificate { checkpoint, state, signers, bytes }))
         })
     }
 
@@ -116,14 +124,14 @@ impl Verifier {
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
-        let root = batch.compute_root(&mut self.tree)?;
-        if !self.roots.has_root(link.peer, &root) {
+        let root = batch.compute_root(&mut self.opener.tree)?;
+        if !self.opener.roots.has_root(link.peer, &root) {
             if *root_count == VISIT_ROOT_COUNT_MAX {
                 return Err(DropReason::OverBudget);
             }
             *root_count += 1;
         }
-        self.roots.verify_root(node, link.peer, &root, Some(&link.verify_budget), host)?;
+        self.opener.roots.verify_root(node, link.peer, &root, Some(&link.verify_budget), host)?;
         self.split_batch(shard, signer, &batch)
     }
 
@@ -132,7 +140,7 @@ impl Verifier {
         let Some(Role::Replica(signer)) = shard.find_role(node.get_id()) else { return };
         for (_, payload) in datagrams.get_payloads() {
             let batch = SignedBatch::parse(payload).expect("this worker encoded the batch");
-            batch.compute_root(&mut self.tree).expect("this worker built the proof");
+            batch.compute_root(&mut self.opener.tree).expect("this worker built the proof");
             self.split_batch(shard, signer, &batch).expect("the batch holds this shard's checkpoints");
         }
     }
@@ -147,7 +155,8 @@ impl Verifier {
             }
             self.signature_counts[signer] += 1;
             let start = self.proof_bytes.len();
-            batch.select_range(index..index + 1, &self.tree, |single| single.proof.encode(&mut self.proof_bytes));
+            batch
+                .select_range(index..index + 1, &self.opener.tree, |single| single.proof.encode(&mut self.proof_bytes));
             self.signatures.push(Signature { loop_index, signer, checkpoint, proof: start..self.proof_bytes.len() });
         }
         Ok(())
@@ -161,10 +170,14 @@ impl Verifier {
     pub fn push_certificate(&mut self, loop_index: usize, certificate: &[u8]) {
         let start = self.certificate_bytes.len();
         self.certificate_bytes.extend_from_slice(certificate);
-        self.certificates.push((loop_index, start..self.certificate_bytes.len()));
+        self.certificates.push(ReceivedCertificate {
+            loop_index,
+            bytes: start..self.certificate_bytes.len(),
+            opened: None,
+        });
     }
 
-    /// Keeps only the valid ones of the certificates that came from one link.
+    /// Opens the certificates that came from one link.
     pub fn verify_certificates<State>(
         &mut self,
         node: &Node,
@@ -175,35 +188,21 @@ impl Verifier {
         let link = &lane.links[link_index];
         let Role::Replica(sender) = link.role else { return self.certificates.clear() };
         self.certificate_sender = sender;
-        let (mut certificates, bytes) =
-            (std::mem::take(&mut self.certificates), std::mem::take(&mut self.certificate_bytes));
-        certificates.retain(|(_, range)| {
-            let result = self.verify_certificate(node, &lane.shard, &bytes[range.clone()], Some(link), host);
-            result.map_err(|reason| reject_signature(lane, link, reason, host)).is_ok()
-        });
-        (self.certificates, self.certificate_bytes) = (certificates, bytes);
-    }
-
-    pub fn verify_certificate(
-        &mut self,
-        node: &Node,
-        shard: &Shard,
-        bytes: &[u8],
-        charged_link: Option<&Link>,
-        host: &mut dyn Host,
-    ) -> Result<(), DropReason> {
-        let certificate = Certificate::parse(bytes)?;
-        for (signer, proof) in certificate.proofs.iter().enumerate().filter_map(|(i, proof)| Some((i, (*proof)?))) {
-            let root = proof.compute_root([certificate.statement].into_iter(), &mut self.tree)?;
-            self.roots.verify_root(
-                node,
-                *shard.replicas.get(signer).ok_or(DropReason::Malformed)?,
-                &root,
-                charged_link.map(|link| &link.verify_budget),
-                host,
-            )?;
+        for (received, state) in self.certificates.iter_mut().zip(&mut self.states) {
+            let loop_id = lane.shard.loops.start + received.loop_index as LoopId;
+            let may_verify = &mut || {
+                let has_budget = link.verify_budget.try_spend_token(host.read_clock().monotonic);
+                has_budget.then(|| host.note_work(Work::Verify)).is_some()
+            };
+            let bytes = &self.certificate_bytes[received.bytes.clone()];
+            match self.opener.open_certificate(node, loop_id, bytes, state, may_verify) {
+                Ok(opened) => received.opened = Some(opened),
+                Err(OpenError::Invalid(reason)) => reject_signature(lane, link, reason, host),
+                Err(OpenError::Discarded | OpenError::NotConverted(..)) => {
+                    lane.count_drops(link, DropReason::OutOfRange, 1)
+                }
+            }
         }
-        Ok(())
     }
 }
 

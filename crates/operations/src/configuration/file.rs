@@ -3,11 +3,12 @@
 use crate::Address;
 use crate::keys::parse_public_key;
 use anyhow::Result;
-use quorumloop_controller::RideThroughSettings;
+use quorumloop_controller::{Retention, RideThroughSettings};
 use quorumloop_files::toml_file::parse_toml;
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey};
 use serde::{Deserialize, Deserializer, de};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 #[derive(Deserialize)]
@@ -33,6 +34,8 @@ pub struct RootTable {
     pub recording_budget_mib: Option<u64>,
     pub ride_through: Option<RideThroughSettings>,
     #[serde(default)]
+    pub carry_over: BTreeMap<String, Retention>,
+    #[serde(default)]
     pub replica: Vec<NodeTable>,
     #[serde(default)]
     pub site: Vec<SiteTable>,
@@ -42,6 +45,7 @@ pub struct RootTable {
 #[serde(deny_unknown_fields)]
 pub struct SiteTable {
     pub name: String,
+    pub id: Option<String>,
     pub loop_count: usize,
     pub shard_count: Option<usize>,
     pub shard_size: Option<usize>,

@@ -1,6 +1,7 @@
 //! A validated configuration: the nodes, the sites, and the cluster that every node derives from them alone.
 
 mod file;
+pub(crate) mod layout;
 mod placement;
 pub mod settings;
 mod validation;
@@ -12,7 +13,7 @@ use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode, Timing};
 use quorumloop_files::toml_file;
 use quorumloop_node::Polling;
-use quorumloop_wire::{LoopId, NodeId, PublicKey, REPLICA_COUNT, Time};
+use quorumloop_wire::{LoopId, NodeId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
@@ -50,6 +51,8 @@ pub struct NodeConfiguration {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Site {
     pub name: String,
+    /// Part of its loops' identities. It is the name, unless the site has been renamed.
+    pub id: String,
     pub loops: Range<LoopId>,
     /// The sensor node of each source.
     pub sources: Vec<NodeId>,
@@ -132,6 +135,7 @@ impl Configuration {
                 !self.nodes.iter().map(|node| &node.name).eq(other.nodes.iter().map(|node| &node.name)),
             ),
             ("the placement of loops", left.shards != right.shards),
+            ("the list of sites", left.get_sites() != right.get_sites()),
         ];
         differences.into_iter().find_map(|(name, differs)| differs.then_some(name))
     }
@@ -149,8 +153,7 @@ impl Configuration {
         table.step_timeout_us.map_or(Ok(()), |value| check_range("step_timeout_us", value, 200..=10_000_000))?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
-        check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=256)?;
-        check_range("the number of [[site]] tables", table.site.len(), 1..=8192)?;
+        validation::check_table_counts(&table)?;
 
         let nodes = list_nodes(&table)?;
         validation::check_identities(&nodes, &table.operator_public_key)?;
@@ -161,6 +164,8 @@ impl Configuration {
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = cluster
+            .with_sites(layout::list_site_loops(&sites))
+            .with_carry_over(table.carry_over)
             .with_early_votes(table.early_votes)
             .with_step_timeout(table.step_timeout_us.map(|value| value * 1000))
             .with_short_votes(table.short_votes)

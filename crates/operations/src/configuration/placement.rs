@@ -25,6 +25,8 @@ pub fn place_sites(
     for table in tables {
         let name = &table.name;
         ensure!(names.insert(name), "the site name {name:?} is used twice");
+        let id = table.id.as_ref().unwrap_or(name);
+        ensure!(id == name || names.insert(id), "the id {id:?} of site {name} is the name or the id of another site");
         let first_loop = sites.last().map_or(0, |site| site.loops.end);
         check_range(&format!("loop_count of site {name}"), table.loop_count, 1..=LOOP_COUNT_MAX - first_loop as usize)?;
         let shard_count = table.shard_count.unwrap_or(cycle_length.div_ceil(tables.len()));
@@ -45,7 +47,7 @@ pub fn place_sites(
             ..shard
         }));
         let loops = first_loop..first_loop + table.loop_count as LoopId;
-        sites.push(Site { name: name.clone(), loops, sources, actuator });
+        sites.push(Site { name: name.clone(), id: id.clone(), loops, sources, actuator });
     }
     ensure!(
         shards.len() * REPLICA_COUNT >= replicas.len(),

@@ -1,11 +1,11 @@
 //! Checks on a configuration that its types do not express.
 
-use super::file::NodeTable;
+use super::file::{NodeTable, RootTable};
 use super::{NodeConfiguration, NodeKind};
 use crate::keys::OPERATOR_NAME;
 use anyhow::{Result, bail, ensure};
 use quorumloop_engine::Cluster;
-use quorumloop_wire::PublicKey;
+use quorumloop_wire::{PublicKey, REPLICA_COUNT};
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -13,6 +13,11 @@ use std::ops::RangeInclusive;
 pub fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
     ensure!(range.contains(&value), "{key} is {value}, expected {} to {}", range.start(), range.end());
     Ok(())
+}
+
+pub fn check_table_counts(table: &RootTable) -> Result<()> {
+    check_range("the number of [[replica]] tables", table.replica.len(), REPLICA_COUNT..=256)?;
+    check_range("the number of [[site]] tables", table.site.len(), 1..=8192)
 }
 
 pub fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {

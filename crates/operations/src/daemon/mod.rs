@@ -3,6 +3,7 @@
 mod actuator_devices;
 mod alarms;
 mod clock_monitor;
+mod directory_lock;
 mod failure;
 mod orderly_stop;
 mod peers;
@@ -21,12 +22,14 @@ use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
 use crate::preflight::probe::{get_probe_address, start_responder};
+use crate::recording::list_version_1_layouts;
 use crate::report::ReportRequest;
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
 use anyhow::{Context, Result, ensure};
 use clock_monitor::ClockMonitor;
+use directory_lock::DirectoryLock;
 use failure::{classify_startup_error, classify_system_error};
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
@@ -69,6 +72,7 @@ pub struct Daemon {
     peers: Peers,
     reloader: Reloader,
     data_directory: PathBuf,
+    _directory_lock: DirectoryLock,
     signals: Signals,
     created_at: Time,
     is_simulated: bool,
@@ -87,6 +91,7 @@ impl Daemon {
         let memory_lock = lock_memory();
         check_cores(&node.cores).with_context(|| format!("cores of {}", node.name))?;
         let data_directory = &options.data_directory.clone().unwrap_or(configuration.data_directory.join(&node.name));
+        let directory_lock = DirectoryLock::lock_directory(data_directory)?;
         let peers = Peers::resolve_addresses(&configuration, &node, data_directory, || signals.is_stopping())?;
         let address = peers.get_address(node.id);
         let metrics_address = match &node.metrics_address {
@@ -98,14 +103,20 @@ impl Daemon {
         let metrics_listener = bind_listener(metrics_address, "metrics").map_err(classify_system_error)?;
         start_responder(get_probe_address(&configuration, &node, address.ip()), peers.create_host_filter())
             .map_err(classify_system_error)?;
-        std::fs::create_dir_all(data_directory)
-            .with_context(|| format!("cannot create {}", data_directory.display()))
-            .map_err(classify_system_error)?;
 
         let core_count = count_cores();
         let (worker_count, scheduling) = plan_workers(&configuration, &node, core_count);
         let (cluster, node_id, addresses) = (&configuration.cluster, node.id, &peers.get_addresses());
-        let settings = NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory };
+        let list_recorded_layouts = &|| list_version_1_layouts(&configuration, data_directory);
+        let settings = NodeSettings {
+            cluster,
+            node_id,
+            secret_key,
+            worker_count,
+            addresses,
+            data_directory,
+            list_recorded_layouts,
+        };
         let rings = RecordRings::create(cluster, node_id).map_err(classify_system_error)?;
         let open_node = OpenNode::open(settings, rings).map_err(classify_startup_error)?;
         match memory_lock {
@@ -123,6 +134,7 @@ impl Daemon {
             metrics_listener,
             peers,
             data_directory: data_directory.clone(),
+            _directory_lock: directory_lock,
             signals,
             created_at,
             is_simulated: false,
@@ -147,8 +159,8 @@ impl Daemon {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
         crate::dispatch::add_handlers(&mut self.handlers, self.open_node.host.get_node(), operator_key);
-        let OpenNode { host, checkpoints, .. } = &mut self.open_node;
-        let workers = create_replica_workers(host.get_node().clone(), host, |id| checkpoints.find_certificate(id));
+        let OpenNode { host, stored, .. } = &mut self.open_node;
+        let workers = create_replica_workers(host.get_node().clone(), host, |id| stored.file.find_certificate(id));
         self.run_workers(workers)
     }
 

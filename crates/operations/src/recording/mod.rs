@@ -1,13 +1,18 @@
 //! A node's production recording: a sequence of segments within a disk budget.
 //!
-//! A segment is a directory, named by its sequence number, that holds a recording file and the configuration in
-//! force.
+//! A segment is a directory, named by its sequence number, that holds a recording file, the configuration in force and
+//! the controller's description and fingerprint.
 
+mod controller_file;
 mod free_space;
 mod recorder;
 
+pub use controller_file::ControllerFile;
 pub(crate) use recorder::{Recorder, RecorderInput};
 
+use crate::configuration::layout::parse_version_1_layout;
+use crate::{Configuration, init};
+use quorumloop_engine::Layout;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -29,6 +34,17 @@ pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
     }
     recordings.sort();
     recordings
+}
+
+/// Returns the layout of each segment that version 0.1.0 has left in `data_directory`, newest first. If recording is
+/// off, later changes of the configuration have left no segment, so there is none.
+pub(crate) fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<Layout> {
+    let segments = list_segments(&data_directory.join(DIRECTORY_NAME)).unwrap_or_default();
+    let segments = segments.iter().rev().map(|(_, path)| path).filter(|_| configuration.recording_budget_mib > 0);
+    let segments = segments.filter(|path| matches!(ControllerFile::read_from(path), Ok(None)));
+    segments
+        .filter_map(|path| parse_version_1_layout(&std::fs::read_to_string(path.join(init::FILE_NAME)).ok()?).ok())
+        .collect()
 }
 
 /// Returns the sequence number and the path of each segment, oldest first.

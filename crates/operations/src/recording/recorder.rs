@@ -1,7 +1,7 @@
 //! Writes a node's entries to rotating segments.
 
 use super::free_space::make_room;
-use super::{DIRECTORY_NAME, list_segments};
+use super::{ControllerFile, DIRECTORY_NAME, list_segments};
 use crate::{Configuration, init};
 use anyhow::{Context, Result};
 use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
@@ -130,9 +130,9 @@ impl Recorder {
         let describe_failure = || format!("cannot write in {}", parent.display());
         let segments =
             fs::create_dir_all(&parent).and_then(|()| list_segments(&parent)).with_context(describe_failure)?;
-        let size = self.configuration.text.len() as u64;
         // The second share covers the headers of chunks.
-        let mut total_size = size + 2 * first_size.max(self.get_budget() / SEGMENT_COUNT);
+        let mut total_size =
+            self.configuration.text.len() as u64 + 2 * first_size.max(self.get_budget() / SEGMENT_COUNT);
         for (_, path) in segments.iter().rev() {
             total_size += measure_directory(path);
             if total_size > self.get_budget() {
@@ -140,10 +140,12 @@ impl Recorder {
             }
         }
         let directory = parent.join(format!("{:08}", segments.last().map_or(0, |(number, _)| number + 1)));
+        // A segment with a configuration but no controller file would pass for one of version 0.1.0.
         let result = fs::create_dir(&directory)
+            .and_then(|()| ControllerFile::new(&self.configuration.cluster.program).write_to(&directory))
             .and_then(|()| write_atomically(&directory.join(init::FILE_NAME), self.configuration.text.as_bytes()));
         result.inspect_err(|_| _ = fs::remove_dir_all(&directory)).with_context(describe_failure)?;
         let writer = RecordingWriter::create(&directory, self.configuration.recording_budget_mib)?;
-        Ok(Segment { directory, writer, size, synced_at: Instant::now() })
+        Ok(Segment { size: measure_directory(&directory), directory, writer, synced_at: Instant::now() })
     }
 }

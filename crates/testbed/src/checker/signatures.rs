@@ -159,12 +159,12 @@ impl SignatureVerifier {
         is_valid
     }
 
-    /// Parsing has checked the number of signers and the state's digest.
+    /// True if a quorum of the signatures is valid. Parsing has checked the state's digest.
     pub fn verify_certificate(&mut self, certificate: &Certificate) -> bool {
-        let mut proofs = certificate.proofs.iter().enumerate();
-        proofs.all(|(replica, proof)| {
-            proof.is_none_or(|proof| self.verify_statement(replica, &proof, certificate.statement))
-        })
+        let mut valid_proofs = certificate.proofs.iter().enumerate().filter(|(replica, proof)| {
+            proof.is_some_and(|proof| self.verify_statement(*replica, &proof, certificate.statement))
+        });
+        valid_proofs.nth(certificate.checkpoint.get_quorum() - 1).is_some()
     }
 }
 

@@ -46,7 +46,7 @@ pub struct Colluder {
 fn create_false_state(node: &Node, loop_id: LoopId) -> Vec<u8> {
     let mut state = vec![0; node.cluster.settings.state_size];
     node.cluster.program.write_initial_state(loop_id, &mut state);
-    *state.last_mut().expect("a state has a channel") ^= 1;
+    state[0] ^= 1;
     state
 }
 

@@ -60,6 +60,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         worker_count: launch.plan.get_worker_count(node_id),
         addresses: &launch.addresses,
         data_directory: &launch.data_directory,
+        list_recorded_layouts: &Vec::new,
     };
     let mut open_node = OpenNode::open(settings, rings)?;
     let host = open_node.host.clone();
@@ -70,7 +71,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     });
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =
-        assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.checkpoints, &mut open_node.host);
+        assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.stored.file, &mut open_node.host);
     let workers = workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect();
     let scheduling =
         Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: launch.plan.is_real_time };

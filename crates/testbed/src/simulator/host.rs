@@ -113,7 +113,7 @@ impl Host for VirtualHost<'_> {
     }
 
     fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
-        self.checkpoints.0.insert(loop_id, certificate.into());
+        self.checkpoints.certificates.insert(loop_id, certificate.into());
         true
     }
 

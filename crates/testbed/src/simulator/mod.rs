@@ -279,7 +279,9 @@ impl Simulator {
         let fault = orchestration::find_disk_fault(&self.setup.scenario, node, self.get_scenario_time());
         let Machine { process, is_paused, disk, .. } = &mut self.machines[usize::from(node)];
         let had_alarm = disk.has_alarm;
-        if let Some(process) = process.as_ref().filter(|process| !*is_paused && !process.checkpoints.0.is_empty()) {
+        if let Some(process) =
+            process.as_ref().filter(|process| !*is_paused && !process.checkpoints.certificates.is_empty())
+        {
             disk.save_file(process.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());

@@ -1,0 +1,209 @@
+//! Opens a certificate for a loop: verifies it, and converts it if it was signed under an earlier layout.
+//!
+//! A replica knows earlier layouts only from its own disk, and accepts them for a loop only until it has saved a
+//! certificate of the present one. After that, a replaced key is worthless.
+
+use crate::roots::RootCache;
+use crate::{Cluster, DropReason, Layout, Node};
+use arrayvec::ArrayVec;
+use quorumloop_controller::{Conversion, ConversionError, Retention};
+use quorumloop_wire::{
+    Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, PublicKey, REPLICA_COUNT, ReplicaSet,
+    VerifyingKey,
+};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+struct EarlierLayout {
+    layout: Layout,
+    retention: Option<Retention>,
+    keys: BTreeMap<NodeId, VerifyingKey>,
+}
+
+/// The layouts, other than the present one, under which a node's stored certificates may have been signed.
+#[derive(Default)]
+pub struct EarlierLayouts {
+    layouts: Vec<EarlierLayout>,
+    /// By loop; empty if there is no earlier layout.
+    is_accepted: Box<[AtomicBool]>,
+}
+
+impl EarlierLayouts {
+    pub fn new(cluster: &Cluster, layouts: &[Layout]) -> Self {
+        let current = &cluster.get_layout();
+        let open_layout = |layout: &Layout| {
+            let parse_key = |(&node_id, &signing)| {
+                Some((node_id, VerifyingKey::new(node_id, &PublicKey { signing, exchange: [0; _] }).ok()?))
+            };
+            let retention = cluster.carry_over.get(&layout.compute_change_id(current)).copied();
+            let keys = layout.signing_keys.iter().filter_map(parse_key).collect();
+            EarlierLayout { layout: layout.clone(), retention, keys }
+        };
+        let loop_count = if layouts.is_empty() { 0 } else { cluster.get_loop_count() };
+        Self {
+            layouts: layouts.iter().map(open_layout).collect(),
+            is_accepted: (0..loop_count).map(|_| true.into()).collect(),
+        }
+    }
+
+    pub fn are_accepted_for(&self, loop_id: LoopId) -> bool {
+        self.is_accepted.get(loop_id as usize).is_some_and(|is_accepted| is_accepted.load(Relaxed))
+    }
+
+    /// From now on, only certificates of the present layout are valid for `loop_id`.
+    pub fn retire_for(&self, loop_id: LoopId) {
+        self.is_accepted.get(loop_id as usize).inspect(|is_accepted| is_accepted.store(false, Relaxed));
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum OpenError {
+    /// It is malformed, belongs to no known layout of the loop, lacks valid signatures or exceeds the budget.
+    Invalid(DropReason),
+    /// The operator has chosen to keep nothing of its layout.
+    Discarded,
+    /// With the index of its layout among the earlier ones.
+    NotConverted(usize, ConversionError),
+}
+
+impl From<DropReason> for OpenError {
+    fn from(reason: DropReason) -> Self {
+        Self::Invalid(reason)
+    }
+}
+
+pub struct CertificateOpener {
+    /// Roots that a present key has signed.
+    pub(crate) roots: RootCache,
+    earlier_roots: RootCache,
+    pub(crate) tree: MerkleTree,
+}
+
+impl Default for CertificateOpener {
+    fn default() -> Self {
+        Self { roots: RootCache::new(), earlier_roots: RootCache::new(), tree: MerkleTree::default() }
+    }
+}
+
+impl CertificateOpener {
+    /// Writes the certified state to `state` in the present terms, and returns its checkpoint and its signers.
+    /// `may_verify` is called before each verification of a signature.
+    pub fn open_certificate(
+        &mut self,
+        node: &Node,
+        loop_id: LoopId,
+        bytes: &[u8],
+        state: &mut [u8],
+        may_verify: &mut dyn FnMut() -> bool,
+    ) -> Result<(Checkpoint, ReplicaSet), OpenError> {
+        let (cluster, certificate) = (&*node.cluster, &Certificate::parse(bytes).map_err(DropReason::from)?);
+        let (name, layouts) = (cluster.get_loop_name(loop_id), &node.earlier_layouts);
+        let mut reason = DropReason::Malformed;
+        let accepted_layouts = if layouts.are_accepted_for(loop_id) { &layouts.layouts[..] } else { &[] };
+        for (index, earlier) in accepted_layouts.iter().enumerate() {
+            if !earlier.layout.is_certificate_of(name, certificate) {
+                continue;
+            }
+            let replicas = earlier.layout.get_replicas(certificate.checkpoint.loop_id);
+            let find_key = |signer: usize| replicas.get(signer).and_then(|id| Some((*id, earlier.keys.get(id)?)));
+            match verify_quorum(cluster, certificate, find_key, &mut self.earlier_roots, &mut self.tree, may_verify) {
+                Ok(()) if earlier.retention == Some(Retention::Nothing) => return Err(OpenError::Discarded),
+                Ok(()) => {
+                    let checkpoint = convert_certificate(cluster, loop_id, earlier, certificate, state)
+                        .map_err(|error| OpenError::NotConverted(index, error))?;
+                    return Ok((checkpoint, certificate.get_signers()));
+                }
+                Err(error) => reason = error,
+            }
+        }
+        if !cluster.is_current_certificate(loop_id, bytes) || certificate.state.len() != state.len() {
+            return Err(reason.into());
+        }
+        self.verify_present_quorum(node, certificate, may_verify)?;
+        state.copy_from_slice(certificate.state);
+        Ok((certificate.checkpoint, certificate.get_signers()))
+    }
+
+    /// True if `bytes` can be opened without an earlier layout.
+    pub fn is_of_present_layout(&mut self, node: &Node, loop_id: LoopId, bytes: &[u8]) -> bool {
+        node.cluster.is_current_certificate(loop_id, bytes)
+            && Certificate::parse(bytes)
+                .is_ok_and(|certificate| self.verify_present_quorum(node, &certificate, &mut || true).is_ok())
+    }
+
+    fn verify_present_quorum(
+        &mut self,
+        node: &Node,
+        certificate: &Certificate,
+        may_verify: &mut dyn FnMut() -> bool,
+    ) -> Result<(), DropReason> {
+        let replicas = &node.cluster.find_shard(certificate.checkpoint.loop_id).ok_or(DropReason::OutOfRange)?.replicas;
+        let find_key = |signer: usize| replicas.get(signer).map(|&id| (id, node.keyring.get_verifying_key(id)));
+        verify_quorum(&node.cluster, certificate, find_key, &mut self.roots, &mut self.tree, may_verify)
+    }
+}
+
+/// A quorum of valid signatures suffices, so a certificate outlives the replacement of one signer's key.
+fn verify_quorum<'a>(
+    cluster: &Cluster,
+    certificate: &Certificate,
+    find_key: impl Fn(usize) -> Option<(NodeId, &'a VerifyingKey)>,
+    roots: &mut RootCache,
+    tree: &mut MerkleTree,
+    may_verify: &mut dyn FnMut() -> bool,
+) -> Result<(), DropReason> {
+    let (mut missing_count, mut unverified) =
+        (certificate.checkpoint.get_quorum(), ArrayVec::<_, REPLICA_COUNT>::new());
+    for (signer, proof) in certificate.proofs.iter().enumerate() {
+        let Some((proof, (node_id, key))) = proof.zip(find_key(signer)) else { continue };
+        let root = proof.compute_root([certificate.statement].into_iter(), tree)?;
+        if roots.has_root(node_id, &root) {
+            missing_count = missing_count.saturating_sub(1);
+        } else {
+            unverified.push((node_id, key, root));
+        }
+    }
+    while missing_count > 0 {
+        if unverified.len() < missing_count {
+            return Err(DropReason::InvalidSignature);
+        }
+        if !may_verify() {
+            return Err(DropReason::OverBudget);
+        }
+        let (node_id, key, root) = unverified.remove(0);
+        if root.verify_signature(&cluster.id, node_id, key) {
+            roots.remember_root(node_id, &root);
+            missing_count -= 1;
+        }
+    }
+    Ok(())
+}
+
+fn convert_certificate(
+    cluster: &Cluster,
+    loop_id: LoopId,
+    EarlierLayout { layout, retention, .. }: &EarlierLayout,
+    certificate: &Certificate,
+    state: &mut [u8],
+) -> Result<Checkpoint, ConversionError> {
+    let conversion = Conversion {
+        loop_id,
+        stored_controller: &layout.controller,
+        stored_period_ns: layout.period_ns,
+        period_ns: cluster.settings.timing.period_ns,
+        retention: *retention,
+    };
+    // The same binding means the same state, down to the bytes that a conversion resets.
+    if cluster.has_current_binding(loop_id, certificate.state) {
+        state.copy_from_slice(certificate.state);
+    } else {
+        cluster.program.convert_state(&conversion, certificate.state, state)?;
+    }
+    let Checkpoint { id, period, .. } = certificate.checkpoint;
+    Ok(Checkpoint {
+        loop_id,
+        id: CheckpointId { epoch: conversion.convert_period(id.epoch), ..id },
+        period: conversion.convert_period(period),
+        state_digest: Digest::compute(&[state]),
+    })
+}
