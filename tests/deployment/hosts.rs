@@ -161,6 +161,8 @@ fn a_node_locks_its_memory_only_if_that_has_no_limit() {
     ["replica0", "replica1"].into_iter().for_each(|name| site.wait_for_log(name, "is running"));
     site.wait_for_log("replica1", "memory is not locked: RLIMIT_MEMLOCK is 1048576 bytes");
     assert_eq!(site.read_process_status("replica1", "VmLck:"), "0 kB");
+    // The record rings are resident in both, so a worker's first write causes no page fault.
+    assert_eq!(site.read_process_status("replica0", "RssShmem:"), site.read_process_status("replica1", "RssShmem:"));
 
     // Every mapping is locked but the kernel's own, and the heaps' reserves are not resident.
     let read_size_kb = |field| site.read_process_status("replica0", field).replace(" kB", "").parse::<u64>().unwrap();

@@ -3,7 +3,7 @@
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::fs::File;
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub struct Mapping {
     address: usize,
@@ -17,7 +17,12 @@ impl Mapping {
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::POPULATE);
         // SAFETY: the kernel chooses the address, so no existing memory is replaced.
         let address = unsafe { mmap(std::ptr::null_mut(), size, protection, flags, file, 0) }?;
-        Ok(Self { address: address.expose_provenance(), size })
+        let mapping = Self { address: address.expose_provenance(), size };
+        // The kernel ignores `MAP_POPULATE` after `lock_memory`.
+        for word in mapping.get_words().iter().step_by(rustix::param::page_size() / 8) {
+            std::hint::black_box(word.load(Relaxed));
+        }
+        Ok(mapping)
     }
 
     #[inline]
