@@ -17,7 +17,22 @@ pub fn parse_toml<Table: DeserializeOwned>(text: &str) -> Result<Table, String> 
         let message = error.message().trim_end().replace('\n', ", ");
         let Some(span) = error.span().filter(|span| span.end > 0) else { return message };
         let line_index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
-        let excerpt: String = text.lines().nth(line_index).unwrap_or("").trim().chars().take(EXCERPT_LENGTH).collect();
-        format!("line {} ({}): {message}", line_index + 1, excerpt.replace(char::is_control, " "))
+        let line = text.lines().nth(line_index).unwrap_or("");
+        let excerpt: String = line.trim().chars().take(EXCERPT_LENGTH).collect();
+        // The excerpt cannot show it, and text that was copied from a web page often has one.
+        let hint = line.chars().find(|character| character.is_whitespace() && !character.is_ascii()).map(|space| {
+            format!("; the line contains U+{:04X}, which TOML does not accept as a space", u32::from(space))
+        });
+        let excerpt = excerpt.replace(char::is_control, " ");
+        format!("line {} ({excerpt}): {message}{}", line_index + 1, hint.unwrap_or_default())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_error_names_a_no_break_space() {
+        let message = super::parse_toml::<toml::Table>("seed = 1\nloop_count =\u{a0}2\n").unwrap_err();
+        assert!(message.starts_with("line 2") && message.contains("U+00A0"), "{message}");
+    }
 }

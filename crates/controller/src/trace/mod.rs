@@ -133,6 +133,9 @@ impl Trace {
 }
 
 fn read_table(text: &str, options: &TraceOptions) -> Result<Table, String> {
+    if text.lines().next().is_some_and(|line| line.contains('\0')) {
+        return Err("line 1 contains a NUL byte, expected CSV in UTF-8, or in UTF-16 with a byte order mark".into());
+    }
     let find_table = |known_count| Table::find_in_text(text, |names| count_known_names(names, options) >= known_count);
     let table = find_table(2).or_else(|| options.sample_interval_s.and_then(|_| find_table(1))).ok_or_else(|| {
         let first_line: String = text.lines().next().unwrap_or_default().chars().take(200).collect();

@@ -68,15 +68,15 @@ pub fn find_nominal_voltage(
     voltages: &[Series],
     configured: Option<f64>,
 ) -> Result<(f64, String), String> {
-    let get_name = |series: &Series| &table.names[series.column];
-    let unit = find_voltage_unit(get_name(&voltages[0]));
+    let get_label = |series: &Series| table.get_label(series.column);
+    let unit = find_voltage_unit(&get_label(&voltages[0]));
     // A phase that is labelled V looks like a unit.
     let get_scale =
         |unit| Some(unit).filter(|&unit| unit != VoltageUnit::Absolute("V") && unit != VoltageUnit::Unnamed);
     if let Some(other) =
-        voltages.iter().find(|&series| get_scale(find_voltage_unit(get_name(series))) != get_scale(unit))
+        voltages.iter().find(|&series| get_scale(find_voltage_unit(&get_label(series))) != get_scale(unit))
     {
-        let names = [&voltages[0], other].map(get_name);
+        let names = [&voltages[0], other].map(get_label);
         return Err(format!("line {}: columns {names:?} have different units; set voltage_columns", table.header_line));
     }
     let level = voltages.iter().map(Series::compute_initial_level).sum::<f64>() / voltages.len() as f64;

@@ -48,7 +48,12 @@ impl Series {
             samples.push(Sample { time_s, value, row_index });
         }
         if samples.len() < 2 {
-            return Err(format!("column {:?} has {} numbers, expected at least 2", table.names[column], samples.len()));
+            return Err(format!(
+                "line {}: column {:?} has {} numbers, expected at least 2; set frequency_column or voltage_columns",
+                table.header_line,
+                table.names[column],
+                samples.len()
+            ));
         }
         let interval_s = compute_median_interval(&Vec::from_iter(samples.iter().map(|sample| sample.time_s)));
         let is_interpolated = options.gaps == Some(GapPolicy::Interpolate);

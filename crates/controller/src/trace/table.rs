@@ -1,10 +1,14 @@
 //! Splits a CSV file into a header and rows.
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+/// One of these identifies a row of units.
+const UNIT_SYMBOLS: [&str; 7] = ["hz", "v", "kv", "pu", "%", "s", "ms"];
 
 pub struct Table {
     pub header_line: u64,
     pub names: Vec<String>,
+    /// A row below the header that holds each column's unit.
+    units: Option<Row>,
     pub rows: Vec<Row>,
     has_decimal_comma: bool,
 }
@@ -20,6 +24,12 @@ impl Row {
         self.cells.get(column).unwrap_or_default()
     }
 
+    fn is_unit_row(&self) -> bool {
+        let is_unit = |cell: &str| UNIT_SYMBOLS.contains(&&*cell.trim_matches(['(', ')', '[', ']']).to_lowercase());
+        let is_value = |cell: &str| cell.starts_with(|character: char| character.is_ascii_digit());
+        self.cells.iter().any(is_unit) && !self.cells.iter().any(is_value)
+    }
+
     fn get_names(&self) -> Vec<String> {
         self.cells.iter().map(str::to_owned).collect()
     }
@@ -33,12 +43,19 @@ impl Table {
         let lines: Vec<_> = text.split(['\r', '\n']).map(|line| if is_comment(line) { "" } else { line }).collect();
         let text = lines.join("\n");
         DELIMITERS.into_iter().find_map(|delimiter| {
-            let mut rows = read_rows(&text, delimiter);
+            let mut rows = read_rows(&text, delimiter).peekable();
             let is_commented_out = |row: &Row| row.get_cell(0).starts_with('#') && row.get_cell(0) != "#";
             let header = rows.find(|row| !is_commented_out(row) && is_header(&row.get_names()))?;
             let (header_line, names) = (header.line, header.get_names());
-            Some(Self { header_line, names, rows: rows.collect(), has_decimal_comma: delimiter != b',' })
+            let units = rows.next_if(Row::is_unit_row);
+            Some(Self { header_line, names, units, rows: rows.collect(), has_decimal_comma: delimiter != b',' })
         })
+    }
+
+    /// Returns the column's name, followed by its cell in the row of units.
+    pub fn get_label(&self, column: usize) -> String {
+        let unit = self.units.as_ref().map_or("", |row| row.get_cell(column));
+        format!("{} {unit}", self.names[column])
     }
 
     pub fn validate_shape(&self) -> Result<(), String> {

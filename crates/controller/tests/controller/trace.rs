@@ -32,6 +32,7 @@ fn the_same_trace_is_read_in_every_common_form() {
         "time,f\n2025-03-01 23:59:59 UTC,50\n2025-03-02 00:00:01 UTC,49.5\n",
         "#,TimeMs,GridFrequency\r1,0,50\r# a \"comment, too\r2,2000,49.5\r",
         "Time of day (s),f,note\n57120,50,\"two\nlines\"\n57122,49.5,\n",
+        "time,f\n[ms],[Hz]\n0,50\n2000,49.5\n",
         "t,f\n0,50\n0.5,NaN\n1,\n1.5,#N/A\n2,49.5\n",
     ];
     let expected = read_trace(reference, &TraceOptions::default()).unwrap();
@@ -100,6 +101,7 @@ fn voltages_are_scaled_to_per_unit() {
     assert_eq!(read_last("t,v_pu\n0,0.95\n2,0.5\n", TraceOptions::default()), [0.5; 3]);
     for (contents, expected) in [
         ("t,Voltage (p.u.)\n0,0.69\n2,0.69\n", [0.69; 3]),
+        ("t,Voltage\ns,kV\n0,0.69\n2,0.69\n", [1.0; 3]),
         ("t,Voltage (%)\n0,75\n2,75\n", [0.75; 3]),
         ("t,voltage_kV\n0,1.05\n2,1.05\n", [1.0; 3]),
         ("t,Vc,Va,Vb\n0,1,1,1\n1,1,1,1\n2,0.3,0.1,0.2\n", [0.1, 0.2, 0.3]),
@@ -129,6 +131,7 @@ fn an_ambiguous_or_defective_file_is_rejected_with_its_cause() {
     for (contents, expected) in [
         ("", "no row names a time column"),
         ("0,50\n1,50\n", "line 1 is \"0,50\""),
+        ("t\0,\0f\0", "line 1 contains a NUL byte"),
         ("t,f\n0,50\n", "1 rows below the header"),
         ("t,freq_a,freq_b\n0,50,50\n1,50,50\n", "[\"freq_a\", \"freq_b\"] are ambiguous; set frequency_column"),
         ("t,va,vb\n0,1,1\n1,1,1\n", "set voltage_columns"),
