@@ -123,6 +123,9 @@ __attribute__((visibility("default"))) void quorumloop_get_plausible_range(uint3
 /* Returns false for a channel that is only recorded, so that its age does not count as stale input. */
 __attribute__((visibility("default"))) bool quorumloop_is_channel_used(uint32_t channel_index);
 
+/* Returns how old a used channel's last valid reading may be before the alarm `stale_input`. The default is 1000. */
+__attribute__((visibility("default"))) uint32_t quorumloop_get_age_limit_ms(uint32_t channel_index);
+
 /* Returns true for command values, such as a trip, that never expire: only a later command ends them. */
 __attribute__((visibility("default"))) bool quorumloop_is_latching_command(const float *values);
 

@@ -7,6 +7,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::trial::DEFAULT_TRIAL_STEP_COUNT;
 use crate::{Description, Input, StoredState, UNLIMITED_RANGE};
 
+pub(crate) const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
+
 /// A deterministic control law. `self` holds its parameters and is shared by all loops and threads.
 ///
 /// A replica executes [`step`](Self::step) for several candidate inputs, on any thread, and discards all results but
@@ -42,6 +44,12 @@ pub trait Controller: Send + Sync + 'static {
     /// Returns false for a channel that is only recorded, so that its age does not count as stale input.
     fn is_channel_used(&self, _channel_index: usize) -> bool {
         true
+    }
+
+    /// Returns how old a used channel's last valid reading may be before a deployment raises the alarm `stale_input`.
+    /// It should be the age at which `step` stops trusting the channel.
+    fn get_age_limit_ms(&self, _channel_index: usize) -> u32 {
+        DEFAULT_AGE_LIMIT_MS
     }
 
     /// Returns true for command values, such as a trip, that never expire: only a later command ends them.

@@ -62,6 +62,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn get_parameter_hash(&self) -> u64;
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32>;
     fn is_channel_used(&self, channel_index: usize) -> bool;
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32;
     fn is_latching_command(&self, values: &[f32]) -> bool;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
@@ -94,6 +95,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn is_channel_used(&self, channel_index: usize) -> bool {
         self.0.is_channel_used(channel_index)
+    }
+
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        self.0.get_age_limit_ms(channel_index)
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
@@ -231,6 +236,18 @@ impl Program {
     /// See [`Controller::is_channel_used`].
     pub fn is_channel_used(&self, channel_index: usize) -> bool {
         self.0.controller.is_channel_used(channel_index)
+    }
+
+    /// See [`Controller::get_age_limit_ms`].
+    pub fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        self.0.controller.get_age_limit_ms(channel_index)
+    }
+
+    /// Returns the age of each channel in `state`, as little-endian `u16`.
+    #[inline]
+    pub fn get_channel_ages<'a>(&self, state: &'a [u8]) -> &'a [u8] {
+        let channel_count = self.0.description.channels.len();
+        &state[channel_count * size_of::<f32>()..channel_count * CHANNEL_STATE_SIZE]
     }
 
     /// See [`Controller::is_latching_command`]. It is false unless `values` has one value per declared field.

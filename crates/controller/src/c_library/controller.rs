@@ -9,6 +9,7 @@ use arrayvec::ArrayVec;
 use super::abi::{
     InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
 };
+use crate::controller::DEFAULT_AGE_LIMIT_MS;
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
 use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
@@ -94,6 +95,13 @@ impl ErasedController for LibraryController {
     fn is_channel_used(&self, channel_index: usize) -> bool {
         // SAFETY: the index is that of a declared channel.
         self.optional.is_channel_used.is_none_or(|is_channel_used| unsafe { is_channel_used(channel_index as u32) })
+    }
+
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        // SAFETY: the index is that of a declared channel.
+        self.optional
+            .get_age_limit_ms
+            .map_or(DEFAULT_AGE_LIMIT_MS, |get_limit| unsafe { get_limit(channel_index as u32) })
     }
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
