@@ -17,6 +17,8 @@ pub enum Priority {
     Observed,
     PreparedTwice,
     PreparedByQuorum,
+    /// The value that a new epoch would carry forward.
+    Carried,
     Decided,
 }
 

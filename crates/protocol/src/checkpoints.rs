@@ -1,16 +1,19 @@
 //! Signatures on checkpoints, and the newest certified one.
 
 use crate::quorum::find_matching;
-use crate::{OpenedCertificate, Rejection, allocate_bytes, allocate_vector};
+use crate::vouchers::Vouchers;
+use crate::{Clock, EVIDENCE_PERIODS, OpenedCertificate, Rejection, Timing, allocate_bytes, allocate_vector};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet,
+    Certificate, Checkpoint, CheckpointId, Digest, LoopId, PROOF_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
     WEAK_QUORUM_SIZE,
 };
 
 #[derive(Clone)]
 struct Signature {
     checkpoint: Checkpoint,
+    /// Monotonic.
+    expires_at: Time,
     proof: ArrayVec<u8, PROOF_SIZE_MAX>,
 }
 
@@ -25,13 +28,14 @@ struct Snapshot {
     /// Computed on first use, which is after the slot's output has left.
     digest: Option<Digest>,
     state: Box<[u8]>,
-    /// The replica was voting, so it may sign this.
+    /// The replica had caught up, so it may sign this.
     is_voted: bool,
     needs_signature: bool,
 }
 
 #[derive(Clone)]
 pub struct Checkpoints {
+    timing: Timing,
     /// Before the first certificate: the initial state, in epoch 0.
     pub certified: Checkpoint,
     pub signers: ReplicaSet,
@@ -42,28 +46,34 @@ pub struct Checkpoints {
     pub is_unsaved: bool,
     /// Two replicas signed a state that differs from the snapshot.
     pub has_diverged: bool,
+    pub vouchers: Vouchers,
     initial_state: Box<[u8]>,
     snapshot: Snapshot,
-    /// This replica's last `RESET`, and whether it still needs its signature.
-    reset: Option<(Checkpoint, bool)>,
+    /// This replica's last `RESET`, until it is signed.
+    unsigned_reset: Option<Checkpoint>,
+    /// The state of the last `RESET` for which the replica had it, and its digest.
+    reset_state: (Digest, Box<[u8]>),
     signatures: Signatures,
     resets: Signatures,
 }
 
 impl Checkpoints {
-    pub fn new(loop_id: LoopId, initial_state: &[u8]) -> Self {
+    pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8]) -> Self {
         let (id, size_max) = (CheckpointId::default(), Certificate::get_size_max(initial_state.len()));
         let state = allocate_bytes(initial_state.len());
         let mut checkpoints = Self {
+            timing,
             certified: Checkpoint { loop_id, ..Checkpoint::default() },
             signers: ReplicaSet::EMPTY,
             certified_state: initial_state.into(),
             certificate: allocate_vector(size_max),
             is_unsaved: false,
             has_diverged: false,
+            vouchers: Vouchers::new(timing.period_ns),
             initial_state: initial_state.into(),
             snapshot: Snapshot { id, period: 0, digest: None, state, is_voted: false, needs_signature: false },
-            reset: None,
+            unsigned_reset: None,
+            reset_state: (Digest::compute(&[initial_state]), initial_state.into()),
             signatures: Signatures::default(),
             resets: Signatures::default(),
         };
@@ -81,11 +91,16 @@ impl Checkpoints {
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
     pub fn clear(&mut self) {
-        if Digest::compute(&[&self.certified_state]) != self.certified.state_digest {
-            self.forget_certificate();
+        let is_intact = self.vouchers.get_own_checkpoints().contains(&self.certified)
+            && Digest::compute(&[&self.certified_state]) == self.certified.state_digest;
+        self.vouchers = Vouchers::new(self.timing.period_ns);
+        if is_intact {
+            self.vouchers.store_own_checkpoint(self.certified, self.certified)
+        } else {
+            self.forget_certificate()
         }
         (self.snapshot.id, self.snapshot.is_voted, self.snapshot.needs_signature) = Default::default();
-        (self.has_diverged, self.reset, self.signatures, self.resets) = Default::default();
+        (self.has_diverged, self.unsigned_reset, self.signatures, self.resets) = Default::default();
     }
 
     pub fn find_certificate(&self) -> Option<&[u8]> {
@@ -96,7 +111,12 @@ impl Checkpoints {
         &self.certified_state
     }
 
-    pub fn store_snapshot(&mut self, id: CheckpointId, period: Period, state: &[u8], is_voted: bool) {
+    /// The later of the snapshot and the certified checkpoint.
+    pub fn get_newest_id(&self) -> CheckpointId {
+        self.snapshot.id.max(self.certified.id)
+    }
+
+    pub fn store_snapshot(&mut self, id: CheckpointId, period: Period, state: &[u8], is_voted: bool, clock: Clock) {
         let snapshot = &mut self.snapshot;
         (snapshot.id, snapshot.period, snapshot.digest) = (id, period, None);
         (snapshot.is_voted, snapshot.needs_signature) = (is_voted, is_voted);
@@ -104,16 +124,23 @@ impl Checkpoints {
         if self.certified.id == id {
             self.compare_snapshot(self.certified);
         }
+        self.expire_signatures(clock);
         self.certify_snapshot();
     }
 
     fn get_snapshot_checkpoint(&mut self) -> Checkpoint {
         let snapshot = &mut self.snapshot;
+        let is_new = snapshot.digest.is_none();
         let state_digest = *snapshot.digest.get_or_insert_with(|| Digest::compute(&[&snapshot.state]));
-        Checkpoint { loop_id: self.certified.loop_id, id: snapshot.id, period: snapshot.period, state_digest }
+        let checkpoint =
+            Checkpoint { loop_id: self.certified.loop_id, id: snapshot.id, period: snapshot.period, state_digest };
+        if is_new {
+            self.vouchers.store_own_checkpoint(checkpoint, self.certified);
+        }
+        checkpoint
     }
 
-    /// Returns true if the snapshot is of `checkpoint`, which a correct replica signed.
+    /// Returns true if the snapshot is of `checkpoint`, for which a correct replica vouches.
     fn compare_snapshot(&mut self, checkpoint: Checkpoint) -> bool {
         let is_same_slot = checkpoint.id == self.snapshot.id;
         let is_equal = is_same_slot && checkpoint == self.get_snapshot_checkpoint();
@@ -128,62 +155,71 @@ impl Checkpoints {
         self.snapshot.needs_signature |= is_overdue && self.snapshot.is_voted;
     }
 
-    /// Votes for an epoch that starts in `period`, unless the replica already has. Returns true if it is a new vote.
-    pub fn propose_reset(&mut self, period: Period) -> bool {
-        let is_new = self.reset.is_none_or(|(reset, _)| reset.period < period);
-        if is_new {
-            let id = CheckpointId { epoch: period, slot: 0 };
-            self.reset = Some((Checkpoint { id, period, ..self.certified }, true));
+    /// Votes for the epoch of `reset`. Without its `state`, the replica gets the certificate from a peer.
+    pub fn propose_reset(&mut self, reset: Checkpoint, state: Option<&[u8]>) {
+        self.unsigned_reset = Some(reset);
+        if let Some(state) = state {
+            self.reset_state.0 = reset.state_digest;
+            self.reset_state.1.copy_from_slice(state);
         }
-        is_new
     }
 
     pub fn has_unsigned_checkpoint(&self) -> bool {
-        self.snapshot.needs_signature || self.reset.is_some_and(|(_, needs_signature)| needs_signature)
+        self.snapshot.needs_signature || self.unsigned_reset.is_some()
     }
 
     pub fn take_unsigned_checkpoint(&mut self) -> Option<Checkpoint> {
-        if let Some((reset, needs_signature @ true)) = &mut self.reset {
-            *needs_signature = false;
-            return Some(*reset);
+        (self.unsigned_reset.take())
+            .or_else(|| std::mem::take(&mut self.snapshot.needs_signature).then(|| self.get_snapshot_checkpoint()))
+    }
+
+    fn expire_signatures(&mut self, clock: Clock) {
+        for signature in self.signatures.iter_mut().chain(&mut self.resets) {
+            signature.take_if(|signature| clock.monotonic > signature.expires_at);
         }
-        std::mem::take(&mut self.snapshot.needs_signature).then(|| self.get_snapshot_checkpoint())
     }
 
-    /// True if 2 replicas signed a `RESET` for one period above `period`.
-    pub fn has_reset_pair(&self, period: Period) -> bool {
-        let periods = self.resets.each_ref().map(|reset| reset.as_ref().map(|reset| reset.checkpoint.period));
-        find_matching(&periods.map(|reset| reset.filter(|&reset| reset > period)), WEAK_QUORUM_SIZE).is_some()
-    }
-
-    /// `proof` must have been verified.
-    pub fn store_signature(&mut self, signer: usize, checkpoint: Checkpoint, proof: &[u8]) -> Result<(), Rejection> {
+    /// `proof` must have been verified, and the period of `checkpoint` must not be in the future. Signatures are ordered by
+    /// that period, so a false one cannot displace its signer's later ones.
+    pub fn store_signature(
+        &mut self,
+        signer: usize,
+        checkpoint: Checkpoint,
+        proof: &[u8],
+        clock: Clock,
+    ) -> Result<(), Rejection> {
         let proof = proof.try_into().map_err(|_| Rejection::Malformed)?;
+        self.expire_signatures(clock);
         let entry = if checkpoint.is_reset() { &mut self.resets[signer] } else { &mut self.signatures[signer] };
-        if entry.as_ref().is_some_and(|stored| stored.checkpoint.id >= checkpoint.id) {
+        if entry.as_ref().is_some_and(|stored| stored.checkpoint.period > checkpoint.period) {
             return Ok(());
         }
-        *entry = Some(Signature { checkpoint, proof });
-        if !checkpoint.is_reset() {
-            self.certify_snapshot();
-        } else if checkpoint.state_digest == self.certified.state_digest {
-            self.certify_checkpoint(checkpoint);
+        let expires_at = clock.monotonic + EVIDENCE_PERIODS * self.timing.period_ns;
+        *entry = Some(Signature { checkpoint, expires_at, proof });
+        if checkpoint.is_reset() {
+            self.certify_checkpoint(checkpoint)
+        } else {
+            self.certify_snapshot()
         }
         Ok(())
     }
 
     fn certify_snapshot(&mut self) {
         let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
-        let of_snapshot = signed.map(|checkpoint| checkpoint.filter(|checkpoint| checkpoint.id == self.snapshot.id));
-        if let Some(&checkpoint) = find_matching(&of_snapshot, WEAK_QUORUM_SIZE)
+        let slot = (self.snapshot.id, self.snapshot.period);
+        let of_snapshot =
+            signed.map(|checkpoint| checkpoint.filter(|checkpoint| (checkpoint.id, checkpoint.period) == slot));
+        if self.certified.id == self.snapshot.id {
+            self.certify_checkpoint(self.certified);
+        } else if let Some(&checkpoint) = find_matching(&of_snapshot, WEAK_QUORUM_SIZE)
             && self.compare_snapshot(checkpoint)
         {
             self.certify_checkpoint(checkpoint);
         }
     }
 
-    /// Builds the certificate if `checkpoint` is new and has its quorum. Its state is the snapshot's or, for a
-    /// `RESET`, the certified one.
+    /// Builds the certificate if `checkpoint` has its quorum and the replica holds its state. Later signatures are added,
+    /// so that the certificate stays valid when the key of one signer is replaced.
     fn certify_checkpoint(&mut self, checkpoint: Checkpoint) {
         let signatures = if checkpoint.is_reset() { &self.resets } else { &self.signatures };
         let proofs = signatures.each_ref().map(|signature| {
@@ -193,29 +229,43 @@ impl Checkpoints {
                 .map_or(&[][..], |signed| &signed.proof)
         });
         let signers = ReplicaSet::from_predicate(|replica| !proofs[replica].is_empty());
-        if checkpoint.id <= self.certified.id || signers.len() < checkpoint.get_quorum() {
+        let is_better = (checkpoint.id, signers.len()) > (self.certified.id, self.signers.len());
+        if !is_better || signers.len() < checkpoint.get_quorum() {
             return;
         }
-        if !checkpoint.is_reset() {
-            self.certified_state.copy_from_slice(&self.snapshot.state);
+        if checkpoint.state_digest != self.certified.state_digest {
+            match checkpoint.is_reset() {
+                false => self.certified_state.copy_from_slice(&self.snapshot.state),
+                true if checkpoint.state_digest != self.reset_state.0 => return,
+                true => self.certified_state.copy_from_slice(&self.reset_state.1),
+            }
         }
         self.certificate.clear();
         Certificate::encode(&checkpoint, proofs, &self.certified_state, &mut self.certificate);
-        (self.certified, self.signers, self.is_unsaved) = (checkpoint, signers, true);
+        self.set_certified(checkpoint, signers);
     }
 
-    pub fn store_certificate(&mut self, certificate: OpenedCertificate) -> Result<(), Rejection> {
-        let checkpoint = certificate.checkpoint;
-        if checkpoint.loop_id != self.certified.loop_id || certificate.state.len() != self.initial_state.len() {
-            return Err(Rejection::Malformed);
-        }
-        self.compare_snapshot(checkpoint);
-        if checkpoint.id > self.certified.id {
+    fn set_certified(&mut self, checkpoint: Checkpoint, signers: ReplicaSet) {
+        // A `RESET` that this replica has signed may still replace the checkpoint, so its disk must not confirm a command in it.
+        let is_final = checkpoint.period >= self.vouchers.get_last_reset_period();
+        (self.certified, self.signers, self.is_unsaved) = (checkpoint, signers, is_final);
+        self.vouchers.store_own_checkpoint(checkpoint, checkpoint);
+    }
+
+    pub fn check_certificate(&self, certificate: &OpenedCertificate) -> Result<(), Rejection> {
+        let is_valid = certificate.checkpoint.loop_id == self.certified.loop_id
+            && certificate.state.len() == self.initial_state.len();
+        if is_valid { Ok(()) } else { Err(Rejection::Malformed) }
+    }
+
+    /// `certificate` must have passed [`Self::check_certificate`], and a correct replica must vouch for it.
+    pub fn adopt_certificate(&mut self, certificate: OpenedCertificate) {
+        self.compare_snapshot(certificate.checkpoint);
+        if certificate.checkpoint.id > self.certified.id {
             self.certificate.clear();
             self.certificate.extend_from_slice(certificate.bytes);
             self.certified_state.copy_from_slice(certificate.state);
-            (self.certified, self.signers, self.is_unsaved) = (checkpoint, certificate.signers, true);
+            self.set_certified(certificate.checkpoint, certificate.signers);
         }
-        Ok(())
     }
 }

@@ -43,6 +43,8 @@ pub struct Milestones {
 pub enum Event<'a> {
     /// The state was replaced by that of this encoded certificate.
     Installed(&'a [u8]),
+    /// The replica signs a `RESET` for the state after this undecided slot.
+    Carried(&'a Execution<'a>),
     /// The replica votes again, after installing this checkpoint.
     Rejoined { checkpoint_period: Period, signers: ReplicaSet },
     /// The replica forgot everything but its certified checkpoint.

@@ -103,6 +103,9 @@ struct Candidate {
     result: StepResult,
 }
 
+/// The state after a step, and its setpoints or failure.
+pub type EagerResult<'a> = (&'a [u8], Result<&'a [f32], StepFailure>);
+
 /// What became of the decided value's step.
 pub enum Outcome {
     Pending,
@@ -162,11 +165,8 @@ impl Executor {
         &self.candidates[..self.candidate_count]
     }
 
-    /// The setpoints that the next slot has if it decides `value`, once that step has finished.
-    #[inline]
-    pub fn find_eager_setpoints(&self, value: &Value) -> Option<&[f32]> {
-        let candidate = self.get_candidates().iter().find(|candidate| candidate.value == *value)?;
-        (candidate.progress == Progress::Done).then_some(&*candidate.result.setpoints)
+    pub fn get_candidate_values(&self) -> impl Iterator<Item = &Value> + Clone {
+        self.get_candidates().iter().map(|candidate| &candidate.value)
     }
 
     fn push_candidate(&mut self, value: &Value, priority: Priority) {
@@ -180,7 +180,8 @@ impl Executor {
     /// Drops the candidates that have not started, before they are selected again.
     pub fn drop_queued_candidates(&mut self) {
         for index in (0..self.candidate_count).rev() {
-            if self.candidates[index].progress == Progress::Queued {
+            let Candidate { progress, priority, .. } = *self.candidates[index];
+            if progress == Progress::Queued && priority != Priority::Carried {
                 self.candidate_count -= 1;
                 self.candidates.swap(index, self.candidate_count);
             }
@@ -198,6 +199,29 @@ impl Executor {
             self.push_candidate(value, priority);
         }
         has_room
+    }
+
+    /// Schedules the step of `value` in place of all others, unless it is a candidate. Call only before the decision.
+    pub fn schedule_carried_value(&mut self, value: &Value) {
+        match self.get_candidates().iter().position(|candidate| candidate.value == *value) {
+            Some(index) => self.candidates[index].priority = Priority::Carried,
+            None => {
+                self.candidate_count = 0;
+                self.push_candidate(value, Priority::Carried);
+            }
+        }
+    }
+
+    /// The result that the next slot has if it decides `value`, once that step has finished.
+    #[inline]
+    pub fn find_eager_result(&self, value: &Value) -> Option<EagerResult<'_>> {
+        let Candidate { progress, result, .. } =
+            &**self.get_candidates().iter().find(|candidate| candidate.value == *value)?;
+        match *progress {
+            Progress::Done => Some((&result.state, Ok(&result.setpoints))),
+            Progress::Failed(failure) => Some((&result.state, Err(failure))),
+            _ => None,
+        }
     }
 
     /// Adopts the result for `value`, the decision of the next slot, or schedules its step ahead of all others.

@@ -117,7 +117,7 @@ pub struct LocalFrames([Box<LocalValue>; Self::CAPACITY]);
 
 impl LocalFrames {
     /// Covers [`FRAME_PERIODS`](crate::FRAME_PERIODS) and the next period.
-    const CAPACITY: usize = 8;
+    pub(crate) const CAPACITY: usize = 8;
 
     pub fn new(layout: FrameLayout) -> Self {
         Self::create_for_loops(layout, 1).remove(0)
@@ -176,6 +176,10 @@ impl LocalFrames {
         self.find_local_value(period).map_or(Value::create_empty(period), |local| local.value)
     }
 
+    pub(crate) fn get_values(&self) -> impl Iterator<Item = Value> {
+        self.0.iter().map(|local| local.value)
+    }
+
     /// Returns the local value of `period` if it has a frame of every sensor.
     #[inline]
     pub(crate) fn find_complete_value(&self, period: Period) -> Option<&LocalValue> {
@@ -223,6 +227,23 @@ impl FrameTable {
 
     pub fn clear(&mut self) {
         self.counts = [0; _];
+    }
+
+    /// `is_needed` takes a source and a digest.
+    pub fn retain_frames(&mut self, is_needed: impl Fn(usize, &Digest) -> bool) {
+        for source in 0..SOURCE_COUNT_MAX {
+            let mut kept_count = 0;
+            for row in self.get_rows(source) {
+                if is_needed(source, &self.keys[row][source].1) {
+                    let (range, destination) =
+                        (self.get_byte_range(row, source), self.get_byte_range(kept_count, source));
+                    self.bytes.copy_within(range, destination.start);
+                    self.keys[kept_count][source] = self.keys[row][source];
+                    kept_count += 1;
+                }
+            }
+            self.counts[source] = kept_count as u8;
+        }
     }
 
     #[inline]

@@ -2,11 +2,12 @@
 //!
 //! Nothing here reads a clock, does I/O, runs a control step or checks a signature: the caller passes time and
 //! authenticated input in, and takes messages and jobs out. Memory is allocated at construction only.
-//! Rule letters (D, K, O, C, S, R, V) refer to `docs/protocol.md`.
+//! Rule letters (D, K, O, C, S, R, V, N) refer to `docs/protocol.md`.
 
 mod actuator;
 mod ballots;
 mod candidates;
+mod carry;
 mod certificate;
 mod checkpoints;
 mod choice;
@@ -21,6 +22,7 @@ mod quorum;
 mod readings;
 mod recovery;
 mod replica;
+mod reports;
 mod retransmission;
 mod settings;
 mod short_votes;
@@ -32,10 +34,12 @@ mod timeline;
 mod transfer;
 mod unanimous;
 mod votes;
+mod vouchers;
 mod window;
 
 pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
 pub use candidates::Priority;
+pub use carry::CarryContext;
 pub use certificate::OpenedCertificate;
 pub use effects::{Effects, Event, Execution, Milestones, Rejection, RestartCause};
 pub use executor::{StepFailure, StepJob};

@@ -54,14 +54,10 @@ impl Log {
         &self.entries[self.slots.end as usize % Self::CAPACITY as usize]
     }
 
-    /// The entry that was pushed last, even if it has been truncated.
+    /// The entry that was pushed last.
     #[inline]
     pub fn get_newest_entry(&self) -> &Entry {
         &self.entries[(self.slots.end - 1) as usize % Self::CAPACITY as usize]
-    }
-
-    pub fn truncate_through(&mut self, slot: SlotIndex) {
-        self.slots.start = (slot + 1).clamp(self.slots.start, self.slots.end);
     }
 
     #[inline]

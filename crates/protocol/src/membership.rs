@@ -1,10 +1,8 @@
 //! Who may vote: this replica's fence, and which peers claim to be voting.
 
 use crate::{Clock, STALL_PERIODS, Timing};
-use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
 
-/// One voter short of a quorum. With fewer, only a new epoch restores service.
-pub const DEGRADED_VOTER_COUNT: usize = QUORUM_SIZE - 1;
 /// A correct replica sends a message within this many periods while its peers decide, even if it skips them.
 const RECENT_PERIODS: Period = 2;
 
@@ -14,11 +12,12 @@ pub struct Membership {
     index: usize,
     /// The middle of the fence period on the monotonic clock, so that the fence moves with every clock step.
     fence_at: Time,
+    /// The same for the fence of the restart alone, which a `RESET` does not raise.
+    restart_fence_at: Time,
     /// Per peer: the monotonic time until which it counts as a voter.
     voting_until: [Time; REPLICA_COUNT],
     /// The peers for which that time had not passed at the last [`Self::expire_voters`].
     peer_voters: ReplicaSet,
-    reported_voters: [ReplicaSet; REPLICA_COUNT],
 }
 
 impl Membership {
@@ -28,12 +27,12 @@ impl Membership {
         let mut membership = Self {
             timing,
             index,
-            fence_at: 0,
+            fence_at: Time::MIN,
+            restart_fence_at: Time::MIN,
             voting_until,
             peer_voters: ReplicaSet::ALL.remove_replica(index),
-            reported_voters: [ReplicaSet::ALL; _],
         };
-        membership.set_fence(timing.get_period(clock.now) + 2, clock);
+        membership.raise_restart_fence(timing.get_period(clock.now) + 2, clock);
         membership
     }
 
@@ -43,19 +42,32 @@ impl Membership {
         self.timing.get_period(self.fence_at + clock.get_offset())
     }
 
-    pub fn set_fence(&mut self, fence: Period, clock: Clock) {
-        self.fence_at = self.timing.get_tick(fence) + self.timing.period_ns / 2 - clock.get_offset();
+    fn get_fence_time(&self, fence: Period, clock: Clock) -> Time {
+        self.timing.get_tick(fence) + self.timing.period_ns / 2 - clock.get_offset()
     }
 
-    /// True if [`Self::store_report`] would change the voters or the report of `peer`.
+    pub fn raise_fence(&mut self, fence: Period, clock: Clock) {
+        self.fence_at = self.fence_at.max(self.get_fence_time(fence, clock));
+    }
+
+    /// The replica may have forgotten votes in a slot whose previous period is below this.
+    pub fn get_restart_fence(&self, clock: Clock) -> Period {
+        self.timing.get_period(self.restart_fence_at + clock.get_offset())
+    }
+
+    pub fn raise_restart_fence(&mut self, fence: Period, clock: Clock) {
+        self.raise_fence(fence, clock);
+        self.restart_fence_at = self.restart_fence_at.max(self.get_fence_time(fence, clock));
+    }
+
+    /// True if [`Self::store_report`] would change the voters.
     #[inline]
     pub fn is_report_new(&self, peer: usize, voters: ReplicaSet) -> bool {
-        self.reported_voters[peer] != voters || (voters.contains(peer) && !self.peer_voters.contains(peer))
+        voters.contains(peer) && !self.peer_voters.contains(peer)
     }
 
     #[inline]
     pub fn store_report(&mut self, peer: usize, voters: ReplicaSet, clock: Clock) {
-        self.reported_voters[peer] = voters;
         if voters.contains(peer) {
             self.voting_until[peer] = clock.monotonic + STALL_PERIODS * self.timing.period_ns;
             self.peer_voters = self.peer_voters.add_replica(peer);
@@ -75,13 +87,5 @@ impl Membership {
     pub fn get_recent_voters(&self, clock: Clock) -> ReplicaSet {
         let voting_until_min = clock.monotonic + (STALL_PERIODS - RECENT_PERIODS) * self.timing.period_ns;
         ReplicaSet::from_predicate(|i| i != self.index && self.voting_until[i] > voting_until_min)
-    }
-
-    /// True if the voters are 2 peers that both see only each other voting.
-    #[inline]
-    pub fn is_degraded(&self, voters: ReplicaSet) -> bool {
-        voters.len() == DEGRADED_VOTER_COUNT
-            && !voters.contains(self.index)
-            && voters.iter().all(|i| self.reported_voters[i] == voters)
     }
 }

@@ -6,8 +6,8 @@ use crate::quorum::find_matching;
 use crate::statuses::StatusTable;
 use crate::{Context, Slot};
 use quorumloop_wire::{
-    Ballot, Body, Field, History, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX,
-    STATUS_SIZE_MAX, Status, Value, WEAK_QUORUM_SIZE,
+    Ballot, Body, Field, Input, Period, PreparedTable, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, STATUS_SIZE_MAX,
+    Status, Value, WEAK_QUORUM_SIZE,
 };
 
 /// The recovery state of one slot. The fields that every rule reads come first.
@@ -25,7 +25,7 @@ pub struct Recovery {
     /// Per replica: the ballot of its entry in `prepares`, or 0.
     prepare_ballots: [Ballot; REPLICA_COUNT],
     prepares: [Value; REPLICA_COUNT],
-    prepared: PreparedTable,
+    pub prepared: PreparedTable,
     statuses: StatusTable,
 }
 
@@ -69,6 +69,13 @@ impl Recovery {
         self.prepare_ballots = [0; _];
         self.prepared.clear();
         self.statuses.clear();
+    }
+
+    /// Keeps only what replica `index` has sent.
+    pub fn forget_peer_votes(&mut self, index: usize) {
+        self.prepare_ballots =
+            std::array::from_fn(|replica| if replica == index { self.prepare_ballots[index] } else { 0 });
+        self.statuses.forget_peer_statuses(index);
     }
 
     #[inline]
@@ -160,7 +167,7 @@ impl Recovery {
 
     fn choose_from_vector(&mut self, context: &Context, previous_period: Period, has_timed_out: bool) {
         let Some(vector) = self.build_vector(context, has_timed_out) else { return };
-        self.chosen = choose_value(&vector, previous_period, context.voters);
+        self.chosen = choose_value(&vector, previous_period);
         (self.vector_ballot, self.tried_origins) = (self.ballot, self.chosen.is_none().then_some(ReplicaSet::EMPTY));
     }
 
@@ -194,7 +201,7 @@ impl Recovery {
         let statuses = std::array::from_fn(|origin| self.find_undisputed_status(context.index, origin));
         let origins = ReplicaSet::from_predicate(|origin| statuses[origin].is_some());
         if origins != tried_origins {
-            self.chosen = choose_value(&statuses, previous_period, context.voters);
+            self.chosen = choose_value(&statuses, previous_period);
             self.tried_origins = self.chosen.is_none().then_some(origins);
         }
     }
@@ -237,11 +244,9 @@ impl Recovery {
     }
 }
 
-/// Nothing is gained by waiting for a replica that is known to be faulty, or for the only one that is not a voter. With
-/// fewer voters, the others take part in degraded mode.
+/// Nothing is gained by waiting for a replica that is known to be faulty, or for one that is not a voter.
 fn is_round_complete(senders: ReplicaSet, context: &Context, has_timed_out: bool) -> bool {
-    let participants = if context.voters.has_quorum() { context.voters } else { ReplicaSet::ALL };
-    let awaited = participants.remove_replicas(context.suspects).remove_replicas(senders);
+    let awaited = context.voters.remove_replicas(context.suspects).remove_replicas(senders);
     senders.has_quorum() && (awaited.is_empty() || has_timed_out)
 }
 
@@ -288,19 +293,14 @@ impl Slot {
         pool: &mut RecoveryPool,
         send: &mut impl FnMut(ReplicaSet, Body),
     ) -> bool {
-        let observation =
-            self.votes.find_value(self.votes.tallies.observations[context.index]).filter(|_| !self.is_fenced(context));
-        if observation.is_some_and(|value| value.period > ballot) {
+        let history = self.get_history(context.index);
+        if history.observation.period > ballot {
             return false;
         }
         let Some(recovery) = pool.attach_recovery(&mut self.recovery) else { return false };
-        let status = observation.map_or(Status::UNKNOWN, |&observation| {
-            let commit = self.votes.find_commit(context.index).map(|(ballot, value)| (ballot, *value));
-            let history = History { observation, commit, prepared: recovery.prepared.clone() };
-            pool.status_buffer.clear();
-            history.encode(&mut pool.status_buffer);
-            Status::from_trusted_bytes(&pool.status_buffer)
-        });
+        pool.status_buffer.clear();
+        history.encode(&mut pool.status_buffer);
+        let status = Status::from_trusted_bytes(&pool.status_buffer);
         (recovery.ballot, recovery.chosen, recovery.tried_origins) = (ballot, None, None);
         recovery.statuses.store_status(context.index, context.index, ballot, Some(status));
         send(context.get_peers(), Body::Status(ballot, status));

@@ -11,11 +11,17 @@ pub const FRAME_PERIODS: Period = 4;
 pub const READINGS_PERIODS: u32 = 256;
 /// Periods between checkpoints.
 pub const CHECKPOINT_PERIODS: Period = 16;
-/// Periods of silence after which a peer stops being a voter. Must exceed a long ballot.
+/// Periods without a decision after which a new epoch may start, and of silence after which a peer stops being a voter.
+/// Must exceed a long ballot.
 pub const STALL_PERIODS: Period = 64;
 /// Periods between `RESET`s, so that slow replicas still sign the same one.
 pub const RESET_PERIODS: Period = 8;
-/// Periods without a decision after which a loop raises the stall alarm. A new epoch takes fewer.
+/// Periods after which a peer's stored votes, signatures and offers are dropped, because it may have been repaired since.
+/// A correct peer repeats what is still needed in its replies to `FETCH`.
+pub const EVIDENCE_PERIODS: Period = 32;
+/// Periods for which a `REPORT` counts. Three may be lost in a row.
+pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
+/// Periods without a decision after which a loop raises the stall alarm. A new epoch usually takes fewer.
 pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
 /// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
 /// `COMMIT`s as a decision guarantees.

@@ -33,6 +33,15 @@ impl StatusTable {
         self.bytes.clear();
     }
 
+    /// Keeps only what replica `index` has sent.
+    pub fn forget_peer_statuses(&mut self, index: usize) {
+        for (ballots, locations) in self.ballots.iter_mut().zip(&mut self.locations) {
+            for sender in ReplicaSet::ALL.remove_replica(index).iter() {
+                (ballots[sender], locations[sender]) = Default::default();
+            }
+        }
+    }
+
     #[inline]
     pub fn store_status(&mut self, origin: usize, sender: usize, ballot: Ballot, status: Option<Status>) {
         if self.ballots[origin][sender] < ballot {

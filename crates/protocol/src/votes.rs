@@ -102,6 +102,26 @@ impl Votes {
         }
     }
 
+    /// Keeps only the votes of replica `index`, and those for its decision.
+    pub fn forget_peer_votes(&mut self, index: usize) {
+        let Tallies { observations, commits, decisions, decision, value_count, commit_ballots, .. } = self.tallies;
+        let filter_votes =
+            |tally: Tally| std::array::from_fn(|i| tally[i].filter(|_| i == index || tally[i] == decision));
+        let [observations, commits, decisions] = [observations, commits, decisions].map(filter_votes);
+        self.tallies = Tallies {
+            commits,
+            decisions,
+            decided: decision,
+            decision,
+            value_count,
+            commit_ballots,
+            ..Tallies::default()
+        };
+        for (replica, id) in observations.into_iter().enumerate() {
+            id.inspect(|&id| self.store_observation(replica, id));
+        }
+    }
+
     /// The id stays valid only if a vote for it is stored before the next call.
     #[inline]
     pub fn intern_value(&mut self, value: &Value) -> ValueId {

@@ -1,7 +1,7 @@
 //! The slots for which a replica stores votes: the last decided one, the open one and those after it.
 
 use crate::{FrameLayout, LocalFrames, RecoveryPool, Rejection, SLOT_WINDOW, Slot};
-use quorumloop_wire::{Body, CheckpointId, Message, Period, SlotIndex};
+use quorumloop_wire::{Body, CheckpointId, Message, Period, SlotIndex, Value};
 use std::collections::VecDeque;
 
 /// Recovery messages are stored for the last decided slot, the open one and the next. A replica further behind
@@ -58,11 +58,39 @@ impl Window {
         slot.is_some_and(|slot| slot.is_contested)
     }
 
-    /// Returns how many slots `message` is past the last decided one.
+    /// Each slot takes a period, so no correct replica has opened a later one in `period`, even if its clock is ahead. A vote
+    /// for one would still be stored when its sender is long repaired.
     #[inline]
-    pub fn get_distance(&self, message: &Message) -> Result<usize, Rejection> {
+    fn get_distance_max(&self, period: Period) -> SlotIndex {
+        ((period - self.head_period).max(0) + 2).min(SLOT_WINDOW)
+    }
+
+    /// Keeps the messages of at most as many slots as can have opened in `period`.
+    pub fn drop_unreachable_slots(&mut self, period: Period) {
+        self.truncate_slots(self.get_distance_max(period) as usize);
+    }
+
+    fn truncate_slots(&mut self, slot_count: usize) {
+        while self.slots.len() > slot_count {
+            let slot = self.slots.pop_back();
+            self.release_slot(slot);
+        }
+    }
+
+    /// Drops what the peers of replica `index` have sent, as if it had been lost.
+    pub fn forget_peer_votes<'a>(&mut self, index: usize, candidates: impl Iterator<Item = &'a Value> + Clone) {
+        self.truncate_slots(1);
+        self.previous
+            .iter_mut()
+            .chain(&mut self.slots)
+            .for_each(|slot| slot.forget_peer_votes(index, candidates.clone()));
+    }
+
+    /// Returns how many slots `message`, received in `period`, is past the last decided one.
+    #[inline]
+    pub fn get_distance(&self, message: &Message, period: Period) -> Result<usize, Rejection> {
         let distance = message.slot - self.head.slot;
-        let is_stored = message.epoch == self.head.epoch && (0..=SLOT_WINDOW).contains(&distance);
+        let is_stored = message.epoch == self.head.epoch && (0..=self.get_distance_max(period)).contains(&distance);
         if is_stored { Ok(distance as usize) } else { Err(Rejection::OutOfRange) }
     }
 

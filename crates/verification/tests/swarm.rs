@@ -34,7 +34,7 @@ fn pinned_schedules_pass() {
 fn the_adversary_breaks_the_unsafe_combination() {
     let summary = run_schedules(&get_scenario("unsafe-combination"), 0..500, 1, 1);
     let (_, violation) = summary.violations.first_key_value().expect("some schedule violates safety");
-    assert!(["agreement", "no forged frame", "period order"].contains(&violation.property), "{violation}");
+    assert!(violation.property == "no forged state", "{violation}");
 }
 
 #[test]

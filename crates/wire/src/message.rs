@@ -2,8 +2,8 @@
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    Ballot, CheckpointId, DecodeError, Digest, Epoch, Input, LoopId, REPLICA_COUNT, Reader, ReplicaSet, ShortValue,
-    SlotIndex, Status, Value,
+    Ballot, CheckpointId, DecodeError, Digest, Epoch, Input, LoopId, REPLICA_COUNT, Reader, ReplicaSet, Report,
+    ShortValue, SlotIndex, Status, Value,
 };
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
@@ -48,6 +48,8 @@ pub enum Body<'a> {
     Readings(Input<'a>),
     /// A part of the certified checkpoint that the message's epoch and slot identify.
     Checkpoint(CheckpointPart<'a>),
+    /// The sender has stalled in the message's slot.
+    Report(Report<'a>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +111,7 @@ impl<'a> Body<'a> {
             Self::Checkpoint(_) => 11,
             Self::ShortObservation(_) => 12,
             Self::ShortCommit => 13,
+            Self::Report(_) => 14,
         }
     }
 
@@ -139,6 +142,7 @@ impl<'a> Body<'a> {
                 write_sized_bytes(status.map_or(&[], Status::as_bytes), output);
             }
             Self::Fetch(id) => id.encode(output),
+            Self::Report(report) => report.encode(output),
             Self::Checkpoint(part) => {
                 output.push(part.index);
                 output.extend(part.total_size.to_le_bytes());
@@ -173,6 +177,7 @@ impl<'a> Body<'a> {
                 total_size: reader.read_u16()?,
                 bytes: reader.read_sized_bytes()?,
             }),
+            14 => Self::Report(Report::decode(reader)?),
             _ => return Err(DecodeError::InvalidField { name: "message_type", value: body_type.into() }),
         })
     }

@@ -26,6 +26,8 @@ pub enum Record<'a> {
     Command(Sample<'a>),
     /// A replica executed a decided slot, at the block's time.
     Decision(Decision<'a>),
+    /// A replica signed a `RESET` for the state after this slot, which it has not decided.
+    Carried(Decision<'a>),
     /// An actuator node verified this [`SignedBatch`](quorumloop_wire::SignedBatch) of outputs.
     Votes {
         replica: usize,

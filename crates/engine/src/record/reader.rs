@@ -88,6 +88,7 @@ impl<'a> Block<'a> {
                 payload: reader.read_sized_bytes()?,
             },
             16 => Record::Command(Sample::decode(reader)?),
+            17 => Record::Carried(Self::read_decision(reader, self.clock.now)?),
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         };
         self.reader = remainder;

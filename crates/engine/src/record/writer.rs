@@ -63,6 +63,7 @@ impl BlockWriter {
                 self
             }
             Record::Decision(ref decision) => self.put([2]).put_decision(decision),
+            Record::Carried(ref decision) => self.put([17]).put_decision(decision),
             Record::Votes { replica, payload } => self.put([3, replica as u8]).put_sized(payload),
             Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
                 self.put([4]).put(loop_id.to_le_bytes()).put(epoch.to_le_bytes()).put(period.to_le_bytes());

@@ -45,6 +45,25 @@ impl<'a> VisitEffects<'a> {
     }
 }
 
+/// Encodes the setpoints into `setpoints`.
+#[inline(always)]
+fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> Decision<'a> {
+    setpoints.clear();
+    encode_floats(execution.setpoints, setpoints);
+    Decision {
+        loop_id: execution.loop_id,
+        position: execution.position,
+        period: execution.value.period,
+        frames: execution.value.frames.each_ref().map(truncate_digest),
+        setpoints,
+        state_hash: hash_state(execution.state),
+        is_output: execution.is_output,
+        was_candidate: execution.was_candidate,
+        execution_count: execution.execution_count as u8,
+        milestones: execution.milestones,
+    }
+}
+
 impl Effects for VisitEffects<'_> {
     #[inline]
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
@@ -56,26 +75,13 @@ impl Effects for VisitEffects<'_> {
     fn report_execution(&mut self, execution: &Execution) {
         let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
         self.outputs.set_member(loop_index, execution.is_output);
-        let setpoints = &mut self.outbox.scratch;
-        setpoints.clear();
-        encode_floats(execution.setpoints, setpoints);
-        self.block.push_record(&Record::Decision(Decision {
-            loop_id: execution.loop_id,
-            position: execution.position,
-            period: execution.value.period,
-            frames: execution.value.frames.each_ref().map(truncate_digest),
-            setpoints,
-            state_hash: hash_state(execution.state),
-            is_output: execution.is_output,
-            was_candidate: execution.was_candidate,
-            execution_count: execution.execution_count as u8,
-            milestones: execution.milestones,
-        }));
+        self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
     }
 
     fn report_event(&mut self, loop_id: LoopId, event: Event) {
         self.block.push_record(&match event {
             Event::Installed(certificate) => Record::Installed { certificate },
+            Event::Carried(execution) => Record::Carried(describe_execution(execution, &mut self.outbox.scratch)),
             Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },
             Event::Restarted(cause) => Record::Restarted { loop_id, cause },
             Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },

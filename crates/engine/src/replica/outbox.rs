@@ -47,7 +47,8 @@ impl Outbox {
 
     #[inline]
     pub fn push_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        self.is_urgent |= !matches!(message.body, Body::Decided(_) | Body::Contested | Body::Fetch(_));
+        self.is_urgent |=
+            !matches!(message.body, Body::Decided(_) | Body::Contested | Body::Fetch(_) | Body::Report(_));
         self.scratch.clear();
         message.encode(&mut self.scratch);
         match self.contents {

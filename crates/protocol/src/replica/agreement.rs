@@ -39,7 +39,6 @@ impl Replica {
             sends_short_votes: self.sends_short_votes,
             may_retry: self.may_retry,
             suspects: self.suspicion.suspects,
-            is_degraded: self.membership.is_degraded(voters),
             can_propose: self.can_propose(),
             local_frames: &self.local_frames,
         };
@@ -111,6 +110,7 @@ impl Replica {
             0
         };
         self.window.advance_head(period, earliest_period);
+        self.window.drop_unreachable_slots(self.period);
 
         let (is_voted, milestones) = (self.is_voting(), self.take_milestones());
         let slot = self.window.previous.as_ref().expect("the decided slot stays in the window");
@@ -131,6 +131,6 @@ impl Replica {
     pub(super) fn note_decision(&mut self, period: Period) {
         (self.has_voted_early, self.was_observation_discarded) = (false, false);
         self.retransmission.note_decision(period, self.clock);
-        self.postpone_alarm(self.period - period);
+        self.note_progress(self.period - period);
     }
 }

@@ -1,6 +1,7 @@
 //! Creates replicas, with all the memory that they will use.
 
 use super::Replica;
+use super::epoch_change::EpochChange;
 use super::fast_path::FastPath;
 use super::timers::get_period_interval;
 use crate::checkpoints::Checkpoints;
@@ -14,7 +15,7 @@ use crate::suspicion::Suspicion;
 use crate::transfer::Transfer;
 use crate::window::Window;
 use crate::{Clock, LocalFrames, Milestones, Settings};
-use quorumloop_wire::{Certificate, LoopId, Period};
+use quorumloop_wire::{Certificate, LoopId, Period, Time};
 use std::ops::Range;
 
 impl Replica {
@@ -46,7 +47,7 @@ impl Replica {
         let (size_max, mut state) = (Certificate::get_size_max(settings.state_size), vec![0; settings.state_size]);
         let create_checkpoints = |loop_id| {
             write_initial_state(loop_id, &mut state);
-            Box::new(Checkpoints::new(loop_id, &state))
+            Box::new(Checkpoints::new(settings.timing, loop_id, &state))
         };
         let checkpoints: Vec<_> = loops.clone().map(create_checkpoints).collect();
         let local_frames = LocalFrames::create_for_loops(settings.frame_layout, loops.len());
@@ -95,6 +96,9 @@ impl Replica {
                 origin: Default::default(),
                 has_rejoined: false,
                 alarm_at: 0,
+                stalled_since: Time::MIN,
+                head_moved_at: 0,
+                epoch_change: Box::new(EpochChange::new()),
             };
             replica.forget_volatile_state();
             replica

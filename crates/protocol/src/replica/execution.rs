@@ -4,7 +4,7 @@ use super::Replica;
 use crate::candidates::select_candidates;
 use crate::executor::Outcome;
 use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
-use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SlotIndex};
+use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +102,7 @@ impl Replica {
         if !self.is_voting() || self.executor.position != head || !self.is_timely(value.period) {
             return None;
         }
-        let setpoints = self.executor.find_eager_setpoints(value)?;
+        let setpoints = self.executor.find_eager_result(value)?.1.ok()?;
         Some(Output { epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
     }
 
@@ -141,8 +141,10 @@ impl Replica {
                 milestones: entry.milestones,
             });
             let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
-            if get_interval(period) > get_interval(previous_period) && !self.is_unreplicated() {
-                self.checkpoints.store_snapshot(position, period, state, is_voted);
+            // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
+            let has_command = !entry.value.frames[SOURCE_COUNT_MAX - 1].is_absent();
+            if (get_interval(period) > get_interval(previous_period) || has_command) && !self.is_unreplicated() {
+                self.checkpoints.store_snapshot(position, period, state, is_voted, self.clock);
                 (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }
         }

@@ -67,6 +67,7 @@ impl Replica {
         match &message.body {
             Body::Fetch(certified) => {
                 let request = Request { open_slot: position, certified: *certified };
+                self.checkpoints.vouchers.note_certified_id(sender, *certified);
                 self.retransmission.store_request(sender, request, self.clock);
                 self.has_new_background_work = true;
                 return Ok(());
@@ -76,6 +77,13 @@ impl Replica {
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
+            Body::Report(_) if !self.is_stalled() => return Ok(()),
+            Body::Report(report) => {
+                let (reports, now) = (&mut self.epoch_change.reports, self.clock.monotonic);
+                reports.expire_reports(self.settings.timing, now);
+                reports.store_report(sender, position, message.voters.contains(sender), report, now);
+                return Ok(());
+            }
             // A reply that came too late must not end the fast path. If the slot becomes contested, `DECIDED` follows.
             Body::Logged(_) if position == self.window.head && !self.window.is_contested(message.slot) => return Ok(()),
             // The local value may be gone by the time that the slot opens.
@@ -90,7 +98,7 @@ impl Replica {
             body if body.get_ballot() > Some(self.period + 1) => return Err(Rejection::OutOfRange),
             _ => {}
         }
-        let distance = self.window.get_distance(message)?;
+        let distance = self.window.get_distance(message, self.period)?;
         self.leave_fast_path();
         self.needs_agreement |= self.window.store_message(self.index, sender, distance, &message.body);
         self.needs_execution |= self.window.get_open_slot().has_new_prepare;

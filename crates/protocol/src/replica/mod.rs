@@ -2,6 +2,7 @@
 
 mod agreement;
 mod construction;
+mod epoch_change;
 mod execution;
 mod fast_path;
 mod input;
@@ -22,6 +23,7 @@ use crate::suspicion::Suspicion;
 use crate::transfer::Transfer;
 use crate::window::Window;
 use crate::{Clock, Effects, ExecutionMode, LocalFrames, Milestones, Settings};
+use epoch_change::EpochChange;
 use fast_path::FastPath;
 use quorumloop_wire::{Body, CheckpointId, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
 use std::ops::Range;
@@ -87,6 +89,11 @@ pub struct Replica {
     has_rejoined: bool,
     /// Monotonic time at which the stall alarm is raised.
     alarm_at: Time,
+    /// Monotonic time of the last decided period, moved on by the time for which the process was stopped.
+    stalled_since: Time,
+    /// Monotonic time at which the open slot opened.
+    head_moved_at: Time,
+    epoch_change: Box<EpochChange>,
 }
 
 impl Replica {

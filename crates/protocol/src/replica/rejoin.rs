@@ -1,39 +1,60 @@
-//! Catching up and helping peers to: checkpoints, restarts, new epochs and replies to `FETCH`.
+//! Catching up and helping peers to: checkpoints, restarts and replies to `FETCH`.
 
 use super::Replica;
-use crate::membership::{DEGRADED_VOTER_COUNT, Membership};
+use crate::membership::Membership;
 use crate::retransmission::Retransmission;
 use crate::transfer::split_certificate;
-use crate::{ALARM_PERIODS, Effects, Event, OpenedCertificate, RESET_PERIODS, Rejection, RestartCause, SLOT_WINDOW};
-use quorumloop_wire::{Body, Checkpoint, Message, Period, ReplicaSet, SlotIndex};
+use crate::{ALARM_PERIODS, Effects, Event, OpenedCertificate, Rejection, RestartCause, SLOT_WINDOW};
+use quorumloop_wire::{Body, Checkpoint, Message, Period, ReplicaSet, SlotIndex, WEAK_QUORUM_SIZE};
 use std::ops::Range;
 
 /// After a larger backward step, the ballots that the replica has promised would block the slot for too long.
 const CLOCK_REGRESSION_PERIODS_MAX: Period = 16;
+/// A peer that lacks fewer slots before a certified checkpoint gets them beside the certificate.
+const LOG_REPLY_SLOT_COUNT: SlotIndex = 4;
 
 impl Replica {
     /// Stores `signer`'s verified proof of `checkpoint`. The signer may be this replica.
     pub fn store_signature(&mut self, signer: usize, checkpoint: Checkpoint, proof: &[u8]) -> Result<(), Rejection> {
-        if checkpoint.is_reset() && (checkpoint.period > self.period + 1 || checkpoint.period != checkpoint.id.epoch) {
+        if checkpoint.period > self.period + 1 || (checkpoint.is_reset() && checkpoint.period != checkpoint.id.epoch) {
             return Err(Rejection::OutOfRange);
         }
         self.needs_rejoin_rules = true;
-        self.checkpoints.store_signature(signer, checkpoint, proof)
+        self.checkpoints.store_signature(signer, checkpoint, proof, self.clock)
     }
 
     /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
     pub fn stop_voting(&mut self) {
-        self.set_fence(self.period + Period::from(i32::MAX));
+        self.raise_voting_fence(self.period + Period::from(i32::MAX));
     }
 
-    /// Stores a certificate from peer `_sender`, or from this replica's disk if there is no sender.
+    /// Stores a certificate from this replica's disk if there is no `sender`. One from a peer is adopted only if a second
+    /// replica vouches for it.
     pub fn store_certificate(
         &mut self,
-        _sender: Option<usize>,
+        sender: Option<usize>,
         certificate: OpenedCertificate,
     ) -> Result<(), Rejection> {
-        self.needs_rejoin_rules = true;
-        self.checkpoints.store_certificate(certificate)
+        self.checkpoints.check_certificate(&certificate)?;
+        if sender.is_none_or(|sender| self.store_offer(sender, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE) {
+            self.needs_rejoin_rules = true;
+            self.checkpoints.adopt_certificate(certificate);
+        }
+        Ok(())
+    }
+
+    /// Returns the replicas that vouch for `checkpoint`.
+    fn store_offer(&mut self, sender: usize, checkpoint: Checkpoint) -> ReplicaSet {
+        let (vouchers, reports, now) =
+            (&mut self.checkpoints.vouchers, &mut self.epoch_change.reports, self.clock.monotonic);
+        vouchers.store_offer(sender, checkpoint, now);
+        vouchers.forget_resets(self.window.head_period);
+        reports.expire_reports(self.settings.timing, now);
+        vouchers
+            .find_vouchers(self.index, &checkpoint, now)
+            .iter()
+            .chain(reports.find_vouchers(&checkpoint).iter())
+            .collect()
     }
 
     pub fn has_unsigned_checkpoint(&self) -> bool {
@@ -79,7 +100,10 @@ impl Replica {
         }
         if request.open_slot.epoch == self.window.head.epoch {
             let slots = request.open_slot.slot..request.open_slot.slot + SLOT_WINDOW;
-            for (slot, entry) in slots.clone().filter_map(|slot| Some((slot, self.log.find_entry(slot)?))) {
+            // The certificate replaces the slots up to it, but only if another peer offers the same one.
+            let is_replaced = certified.slot - slots.start >= LOG_REPLY_SLOT_COUNT && !self.is_stalled();
+            let logged_slots = if is_replaced { certified.slot + 1..slots.end } else { slots.clone() };
+            for (slot, entry) in logged_slots.filter_map(|slot| Some((slot, self.log.find_entry(slot)?))) {
                 effects.send_message(recipient, &self.create_message(slot, Body::Logged(entry.input.get_input())));
             }
             self.resend_votes(peer, slots, effects);
@@ -106,14 +130,12 @@ impl Replica {
         }
         // Until its period has ended, the replica must still be able to sign that period's output.
         let certified = self.checkpoints.certified;
-        if certified.is_reset() || certified.period < self.period {
-            if certified.id > self.executor.position {
-                self.install_checkpoint(effects);
-            } else if certified.id.epoch == self.window.head.epoch {
-                self.log.truncate_through(certified.id.slot);
-            }
+        if (certified.is_reset() || certified.period < self.period) && certified.id > self.executor.position {
+            self.install_checkpoint(effects);
         }
-        self.apply_reset_rules();
+        if !self.is_unreplicated() {
+            self.apply_epoch_rules(effects);
+        }
         let has_background_work = self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
         self.has_new_background_work |= has_background_work;
         self.has_deferred_rejoin_rule = has_background_work || certified.period >= self.period;
@@ -126,40 +148,26 @@ impl Replica {
         self.executor.install_state(id, period, self.checkpoints.get_certified_state());
         if id > self.window.head {
             self.window.move_head(id, period);
+            self.window.drop_unreachable_slots(self.period);
             self.log.clear(id.slot);
+            self.head_moved_at = self.clock.monotonic;
             (self.milestones, self.has_voted_early) = Default::default();
         }
-        self.log.truncate_through(id.slot);
         (self.origin, self.has_rejoined, self.has_output) = ((period, self.checkpoints.signers), false, false);
         if let Some(certificate) = self.checkpoints.find_certificate() {
             effects.report_event(self.loop_id, Event::Installed(certificate));
         }
     }
 
-    /// With fewer than 2 voters no fenced slot can be decided, so the replicas start a new epoch.
-    #[inline]
-    fn apply_reset_rules(&mut self) {
-        if self.get_voters().len() >= DEGRADED_VOTER_COUNT || self.is_unreplicated() {
-            return;
-        }
-        let head_period = self.window.head_period;
-        if self.is_voting() {
-            if self.checkpoints.has_reset_pair(head_period) {
-                self.set_fence(self.period.max(head_period) + 1);
-            }
-        } else if self.period % RESET_PERIODS == 0
-            && self.period >= self.fence.max(head_period + 1)
-            && self.checkpoints.propose_reset(self.period)
-        {
-            // The replica must not vote in the old epoch for a period that the new one may decide.
-            self.set_fence(self.period);
-        }
+    /// True if the replica may have voted in the open slot before a restart.
+    pub fn has_forgotten_votes(&self) -> bool {
+        self.window.head_period < self.membership.get_restart_fence(self.clock)
     }
 
-    pub(super) fn set_fence(&mut self, fence: Period) {
+    pub(super) fn raise_voting_fence(&mut self, fence: Period) {
         self.leave_fast_path();
-        self.membership.set_fence(fence, self.clock);
-        self.fence = fence;
+        self.membership.raise_fence(fence, self.clock);
+        self.fence = self.membership.get_fence(self.clock);
     }
 
     #[inline]
@@ -186,15 +194,18 @@ impl Replica {
         self.log.clear(0);
         self.executor.install_state(self.window.head, 0, self.checkpoints.get_certified_state());
         (self.milestones, self.has_rejoined, self.has_output) = Default::default();
-        self.postpone_alarm(0);
+        self.epoch_change.clear();
+        self.note_progress(0);
     }
 
-    /// Counts from `age` periods ago. Otherwise a faulty replica could stall the loop and suppress the alarm, by
-    /// letting a slot for an old period be decided now and then.
+    /// Notes a decision for the period `age` periods ago. A stall counts from that period. Otherwise a faulty replica could
+    /// suppress the alarm and the new epoch, by letting a slot for an old period be decided now and then.
     #[inline]
-    pub(super) fn postpone_alarm(&mut self, age: Period) {
-        let period_count = ALARM_PERIODS - age.clamp(0, ALARM_PERIODS);
-        self.alarm_at = self.alarm_at.max(self.clock.monotonic + period_count * self.settings.timing.period_ns);
+    pub(super) fn note_progress(&mut self, age: Period) {
+        let (now, period_ns) = (self.clock.monotonic, self.settings.timing.period_ns);
+        self.head_moved_at = now;
+        self.stalled_since = self.stalled_since.max(now - age.clamp(0, ALARM_PERIODS) * period_ns);
+        self.alarm_at = self.alarm_at.max(self.stalled_since + ALARM_PERIODS * period_ns);
     }
 
     #[inline]
@@ -206,7 +217,7 @@ impl Replica {
         }
         self.has_rejoined = is_voting;
         if self.clock.monotonic >= self.alarm_at {
-            self.postpone_alarm(0);
+            self.alarm_at = self.clock.monotonic + ALARM_PERIODS * self.settings.timing.period_ns;
             let (last_period, voters) = (self.window.head_period, self.get_voters());
             effects.report_event(self.loop_id, Event::Stalled { last_period, voters });
         }

@@ -12,6 +12,7 @@ impl Replica {
     /// Sets the fence as a start in the current period would. The caller repeats this in every period while the
     /// clock may be behind that of the process before a restart.
     pub fn renew_fence(&mut self) {
-        self.set_fence(self.fence.max(self.period + 2));
+        self.membership.raise_restart_fence(self.period + 2, self.clock);
+        self.raise_voting_fence(self.period + 2);
     }
 }

@@ -3,10 +3,12 @@
 use super::Replica;
 use crate::ballots::find_ballot_timer;
 use crate::late_joins::{LateJoinBudget, OBSERVATION_HOP_COUNT};
-use crate::membership::DEGRADED_VOTER_COUNT;
-use crate::{Clock, Effects, RestartCause, Timing};
-use quorumloop_wire::Time;
+use crate::{Clock, EVIDENCE_PERIODS, Effects, RESET_PERIODS, RestartCause, Timing};
+use quorumloop_wire::{Period, Time};
 use std::ops::Range;
+
+/// A replica whose last decided period is older than this needs the rules of a stall.
+const LAG_PERIODS: Period = 4;
 
 impl Replica {
     #[inline(always)]
@@ -29,7 +31,8 @@ impl Replica {
     fn enter_interval(&mut self, last_clock: Clock, effects: &mut impl Effects) {
         let (timing, clock) = (self.settings.timing, self.clock);
         // Time during which this process was stopped says nothing about the loop.
-        self.alarm_at += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
+        let stopped_duration = (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
+        (self.alarm_at, self.stalled_since) = (self.alarm_at + stopped_duration, self.stalled_since + stopped_duration);
         self.interval = get_period_interval(timing, clock.now);
         if clock.get_offset() != last_clock.get_offset() {
             self.leave_fast_path();
@@ -38,14 +41,30 @@ impl Replica {
         self.membership.expire_voters(clock);
         self.needs_agreement = true;
         let period = timing.get_period(clock.now);
-        if std::mem::replace(&mut self.period, period) != period {
-            self.needs_rejoin_rules |= self.has_deferred_rejoin_rule || self.get_voters().len() < DEGRADED_VOTER_COUNT;
+        let last_period = std::mem::replace(&mut self.period, period);
+        if last_period != period {
+            if period - self.window.head_period > LAG_PERIODS {
+                self.needs_rejoin_rules = true;
+                self.expire_votes(last_period);
+            }
+            self.needs_rejoin_rules |= self.has_deferred_rejoin_rule;
             self.update_evidence();
             self.suspicion.update_suspects(period, self.window.head_period);
             self.readings_policy.update_recipients(self.window.previous.as_deref(), self.index);
         }
         if self.has_clock_stepped_back() {
             self.restart(RestartCause::ClockSteppedBack, effects);
+        }
+    }
+
+    /// A slot that stays open keeps its votes, and those of a repaired peer could combine with those of the next faulty one.
+    /// They are dropped once per [`EVIDENCE_PERIODS`], between the end of one long ballot and the start of the next.
+    #[cold]
+    fn expire_votes(&mut self, last_period: Period) {
+        let get_interval = |period| (period + RESET_PERIODS) / EVIDENCE_PERIODS;
+        if get_interval(self.period) != get_interval(last_period) {
+            self.leave_fast_path();
+            self.window.forget_peer_votes(self.index, self.executor.get_candidate_values());
         }
     }
 

@@ -21,8 +21,6 @@ pub struct Context<'a> {
     pub sends_short_votes: bool,
     /// See [`Replica::set_retries_allowed`](crate::Replica::set_retries_allowed).
     pub may_retry: bool,
-    /// `voters` is exactly 2 peers, and both report the same set.
-    pub is_degraded: bool,
     /// False while execution lags.
     pub can_propose: bool,
     pub local_frames: &'a LocalFrames,

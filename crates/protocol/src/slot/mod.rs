@@ -12,7 +12,7 @@ use crate::readings::SentObservation;
 use crate::recovery::{Recovery, RecoveryPool};
 use crate::short_votes::PendingVotes;
 use crate::votes::Votes;
-use quorumloop_wire::{Ballot, Period, REPLICA_COUNT, ReplicaSet, Value};
+use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, ReplicaSet, Value};
 
 /// The fields are in order of use, so that an uncontested slot touches few cache lines.
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub struct Slot {
     pub(crate) pending_votes: PendingVotes,
     pub(crate) votes: Votes,
     pub(crate) frames: FrameTable,
+    /// The last value that rule N chose, whose readings are needed.
+    pub(crate) carried_value: Option<Value>,
 }
 
 impl Slot {
@@ -49,6 +51,7 @@ impl Slot {
             pending_votes: PendingVotes::default(),
             votes: Votes::default(),
             frames: FrameTable::new(layout),
+            carried_value: None,
         }
     }
 
@@ -59,6 +62,7 @@ impl Slot {
         self.pending_votes.clear();
         pool.release_recovery(self.recovery.take());
         self.frames.clear();
+        self.carried_value = None;
     }
 
     /// Makes this the open slot. Skipping a period contests it, because peers that decided earlier may not skip.
@@ -79,6 +83,16 @@ impl Slot {
         self.votes.find_value(self.votes.tallies.observations[index])
     }
 
+    /// The votes of replica `index`. Its observation is of period 0 if it has none.
+    #[inline]
+    pub fn get_history(&self, index: usize) -> History {
+        History {
+            observation: self.find_observation(index).copied().unwrap_or_default(),
+            commit: self.votes.find_commit(index).map(|(ballot, value)| (ballot, *value)),
+            prepared: self.recovery.as_ref().map(|recovery| recovery.prepared.clone()).unwrap_or_default(),
+        }
+    }
+
     /// True if each of `replicas` has observed a value of `period`.
     pub(crate) fn has_observations(&self, replicas: ReplicaSet, period: Period) -> bool {
         replicas.iter().all(|replica| self.find_observation(replica).is_some_and(|value| value.period == period))
@@ -90,7 +104,7 @@ impl Slot {
         self.votes.find_commit(index).filter(|&(ballot, _)| ballot == 0).map(|(_, value)| value)
     }
 
-    /// The replica may have voted in this slot before a restart.
+    /// The replica may have voted in this slot before a restart, or has signed a `RESET` that replaces it.
     #[inline]
     pub(crate) fn is_fenced(&self, context: &Context) -> bool {
         self.previous_period < context.fence
@@ -127,6 +141,6 @@ impl Slot {
     /// True if no message has been stored or is due.
     #[inline]
     pub(crate) fn is_unused(&self) -> bool {
-        self.is_empty && !self.is_contested
+        self.is_empty && !self.is_contested && self.carried_value.is_none()
     }
 }

@@ -10,9 +10,7 @@ impl Slot {
     /// Rule D. Returns true once a value is decided and its readings are here.
     #[inline]
     pub fn decide_value(&mut self, context: &Context) -> bool {
-        let tallies = &self.votes.tallies;
-        let find_single = || context.voters.iter().find_map(|voter| tallies.decisions[voter]);
-        let decided = tallies.decided.or_else(|| self.is_degraded(context).then(find_single)?);
+        let decided = self.votes.tallies.decided;
         self.votes.tallies.decision =
             decided.filter(|&id| self.frames.complete_value(self.votes.get_value(id), context.local_frames));
         self.votes.tallies.decision.is_some()
@@ -24,11 +22,6 @@ impl Slot {
         self.votes.tallies.decision.is_some()
     }
 
-    #[inline]
-    fn is_degraded(&self, context: &Context) -> bool {
-        context.is_degraded && self.is_fenced(context)
-    }
-
     /// Applies the first enabled rule after D, in the order K, O, C, S, R, V. Returns false if none is enabled.
     #[inline]
     pub fn apply_next_rule(
@@ -37,15 +30,13 @@ impl Slot {
         pool: &mut RecoveryPool,
         send: &mut impl FnMut(ReplicaSet, Body),
     ) -> bool {
-        let (is_fenced, is_degraded) = (self.is_fenced(context), self.is_degraded(context));
-        self.is_contested |= is_degraded;
         if self.announce_contest(context, send) {
             return true;
         }
-        if is_fenced && !is_degraded {
+        if self.is_fenced(context) {
             return false;
         }
-        if !is_fenced && self.votes.tallies.observations[context.index].is_none() {
+        if self.votes.tallies.observations[context.index].is_none() {
             return self.send_observation(context, send);
         }
         self.send_commit(context, send)
@@ -152,7 +143,7 @@ impl Slot {
             Some(recovery) if ballot > 0 => {
                 recovery.find_prepared_value(QUORUM_SIZE).map(|value| self.votes.intern_value(value))
             }
-            _ => self.votes.tallies.observed_by_quorum.filter(|_| !self.is_fenced(context)),
+            _ => self.votes.tallies.observed_by_quorum,
         };
         let Some(id) = id else { return false };
         self.votes.store_commit(context.index, ballot, id);

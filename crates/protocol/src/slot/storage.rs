@@ -4,7 +4,7 @@ use super::Slot;
 use crate::recovery::RecoveryPool;
 use crate::unanimous::UnanimousVotes;
 use crate::votes::{Tallies, ValueId};
-use quorumloop_wire::{Body, Digest, Input, Value};
+use quorumloop_wire::{Body, Digest, Field, History, Input, Value};
 
 impl Slot {
     /// Stores a vote whose frames fit the layout. Recovery messages are dropped if `pool` is empty.
@@ -45,8 +45,31 @@ impl Slot {
                     recovery.store_message(sender, body);
                 }
             }
-            Body::Commit(..) | Body::Fetch(_) | Body::Checkpoint(_) => {}
+            Body::Commit(..) | Body::Fetch(_) | Body::Checkpoint(_) | Body::Report(_) => {}
         }
+    }
+
+    /// Drops what the peers of replica `index` have sent, as if it had been lost, except their votes for its decision. The
+    /// readings of `candidates` stay.
+    #[cold]
+    pub(crate) fn forget_peer_votes<'a>(&mut self, index: usize, candidates: impl Iterator<Item = &'a Value> + Clone) {
+        self.votes.forget_peer_votes(index);
+        self.pending_votes.clear();
+        self.recovery.iter_mut().for_each(|recovery| recovery.forget_peer_votes(index));
+        let History { observation, commit, prepared } = self.get_history(index);
+        let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen);
+        let needed = [
+            Some(observation),
+            commit.map(|(_, value)| value),
+            self.find_decision().copied(),
+            chosen,
+            self.carried_value,
+        ];
+        self.frames.retain_frames(|source, &content| {
+            needed.iter().flatten().any(|value| value.frames[source] == content)
+                || candidates.clone().any(|value| value.frames[source] == content)
+                || prepared.find_ballot(&Field { index: 1 + source as u8, content }).is_some()
+        });
     }
 
     /// False if `body`, which has just been stored in a slot that was already contested, cannot have enabled a rule of
@@ -96,8 +119,8 @@ impl Slot {
         self.is_contested |= self.votes.tallies.has_conflict;
     }
 
-    /// Keeps only frames that a stored observation or `DECIDED`, a commit quorum or this replica's next prepare names,
-    /// so that a peer cannot fill the table.
+    /// Keeps only frames that a stored observation or `DECIDED`, a commit quorum, this replica's next prepare or
+    /// its carried value names, so that a peer cannot fill the table.
     fn store_needed_frames(&mut self, input: &Input) {
         let Tallies { observations, decisions, decided, .. } = self.votes.tallies;
         let chosen = self.recovery.as_ref().and_then(|recovery| recovery.chosen.as_ref());
@@ -106,7 +129,8 @@ impl Slot {
             .chain(decisions)
             .chain([decided])
             .filter_map(|id| self.votes.find_value(id))
-            .chain(chosen);
+            .chain(chosen)
+            .chain(&self.carried_value);
         for (source, readings) in input.frames.iter().enumerate().filter(|(_, readings)| !readings.is_empty()) {
             if self.frames.get_frames(source).any(|frame| (frame.0, frame.2) == (input.period, *readings)) {
                 continue;

@@ -215,6 +215,24 @@ impl EpochLog {
         }
     }
 
+    /// Checks the frames of a slot that is not in the log, and executes it on a copy of the state before it. Returns `None` if
+    /// the records do not show that state or those frames.
+    pub fn compute_state_hash(
+        &self,
+        slot: SlotIndex,
+        outcome: &Outcome,
+        frames: &FrameStore,
+        context: &mut Context,
+    ) -> Option<u64> {
+        let mut command = CommandFrame::new();
+        let readings = find_input(outcome, frames, &mut command, context)?;
+        let mut state = self.executed.state.clone().filter(|_| self.executed.slot + 1 == slot)?;
+        let step = create_step_context(slot, outcome.period, self.executed.period, context);
+        let mut setpoints = vec![0.0; context.cluster.settings.setpoint_count];
+        _ = context.cluster.program.execute_step(&step, &readings, &mut state, &mut setpoints);
+        Some(hash_state(&state))
+    }
+
     fn execute_slot(&mut self, position: usize, frames: &mut FrameStore, context: &mut Context) {
         let Slot { index, outcome, .. } = self.slots[position];
         let (period, previous_period) = (outcome.period, self.executed.period);
@@ -227,9 +245,8 @@ impl EpochLog {
         let readings = find_input(&outcome, frames, &mut command, context);
         let mut reexecution = Reexecution::Skipped;
         if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
-            let (program, period_ns) = (&context.cluster.program, context.cluster.settings.timing.period_ns);
-            let step =
-                StepContext { loop_id: context.loop_id, period, previous_period, period_ns, is_state_lost: index == 1 };
+            let (program, step) =
+                (&context.cluster.program, create_step_context(index, period, previous_period, context));
             self.setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
             if program.execute_step(&step, &readings, state, &mut self.setpoints).is_err() {
                 self.setpoints.clear();
@@ -263,6 +280,11 @@ impl EpochLog {
         }
         frames.note_decided_period(period);
     }
+}
+
+fn create_step_context(slot: SlotIndex, period: Period, previous_period: Period, context: &Context) -> StepContext {
+    let period_ns = context.cluster.settings.timing.period_ns;
+    StepContext { loop_id: context.loop_id, period, previous_period, period_ns, is_state_lost: slot == 1 }
 }
 
 /// Returns the readings of each source, if the sensors recorded all the decided frames and the operator issued the

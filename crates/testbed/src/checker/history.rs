@@ -38,6 +38,8 @@ pub struct History {
     pub positions: [CheckpointId; REPLICA_COUNT],
     /// Hash and period of the states in recent certificates. One from a disk can be older than any slot in `epochs`.
     certified_states: VecDeque<(u64, Period)>,
+    /// The undecided slots that replicas last proposed to carry into a new epoch.
+    carried_slots: VecDeque<(CheckpointId, Outcome)>,
     /// Applications that were recorded before a correct replica's decision.
     unmatched: VecDeque<Application>,
     initial_state: Vec<u8>,
@@ -58,6 +60,7 @@ impl History {
             epochs: VecDeque::new(),
             positions: Default::default(),
             certified_states: VecDeque::new(),
+            carried_slots: VecDeque::new(),
             unmatched: VecDeque::new(),
             initial_state,
             decided_periods: None,
@@ -192,6 +195,25 @@ impl History {
         self.certified_states.push_front(certified_state);
     }
 
+    pub fn store_carried_slot(&mut self, position: CheckpointId, outcome: Outcome) {
+        if !self.carried_slots.contains(&(position, outcome)) {
+            self.carried_slots.truncate(CERTIFIED_STATE_COUNT_MAX - 1);
+            self.carried_slots.push_front((position, outcome));
+        }
+    }
+
+    /// Returns the hash and period of the carried state with `state_hash`, unless re-execution contradicts it.
+    fn find_carried_state(&mut self, state_hash: u64, context: &mut Context) -> Option<(u64, Period)> {
+        let mut slots = self.carried_slots.iter().filter(|(_, outcome)| outcome.state_hash == state_hash);
+        let (_, outcome) = slots.find(|(position, outcome)| {
+            let log = self.epochs.iter().rfind(|log| log.epoch == position.epoch);
+            let computed = log.and_then(|log| log.compute_state_hash(position.slot, outcome, &self.frames, context));
+            computed.is_none().then(|| context.count_unverified());
+            computed.is_none_or(|computed| computed == state_hash)
+        })?;
+        Some((state_hash, outcome.period))
+    }
+
     /// Checks that an epoch starts from a state that the loop had. It is called late, when all signers' records are in.
     #[cold]
     fn check_origin(&mut self, index: usize, context: &mut Context) {
@@ -200,14 +222,16 @@ impl History {
         if std::mem::replace(&mut log.is_origin_checked, true) {
             return;
         }
-        let Some(start_hash) = start_hash else { return context.count_unverified() };
+        let Some(start_hash) = start_hash else {
+            return context.report_absence(Check::EpochOrigin, epoch, format_args!("no replica started this epoch"));
+        };
         let earlier_slots = self.epochs.range(..index).flat_map(EpochLog::get_slots);
         let mut states = earlier_slots.map(|slot| (slot.outcome.state_hash, slot.outcome.period)).rev().peekable();
         let last_period = states.peek().map(|&(_, period)| period);
         let initial_state = (hash_state(&self.initial_state), self.decided_periods.map_or(0, |(first, _)| first - 1));
         let certified_states = self.certified_states.iter().copied().filter(|&(_, period)| epoch > period);
         let origin = states.chain(certified_states).chain([initial_state]).find(|&(hash, _)| hash == start_hash);
-        let Some(origin @ (_, origin_period)) = origin else {
+        let Some(origin @ (_, origin_period)) = origin.or_else(|| self.find_carried_state(start_hash, context)) else {
             let detail = format_args!("a new epoch starts from a state that the loop never had");
             return context.report_absence(Check::EpochOrigin, epoch, detail);
         };

@@ -4,7 +4,7 @@ use crate::fixture::*;
 use quorumloop_engine::Record;
 use quorumloop_testbed::report::MissCause;
 use quorumloop_testbed::scenario::{get_node_name, get_replica_node};
-use quorumloop_wire::Period;
+use quorumloop_wire::{LoopId, Period};
 
 /// The loops must stop no earlier than period 10, and recover in time from a fault that ends at `end_ms`.
 #[track_caller]
@@ -12,6 +12,14 @@ fn simulate_outage(faults: &[impl AsRef<str>], end_ms: Period, cause: MissCause)
     let recovered_period = end_ms / 2 + RECOVERY_PERIODS_MAX;
     let keys = format!("duration_ms = {}; loop_count = 2; shard_count = 1", 2 * recovered_period + 40);
     Run::simulate(&keys, faults).expect_misses(cause, 10..recovered_period)
+}
+
+/// Each of `loops` must have started one epoch, from a state with every slot that it had decided.
+#[track_caller]
+fn expect_lossless_epoch(run: &Run, loops: &[LoopId]) {
+    let mut epochs = Vec::from_iter(run.report.discontinuities.iter().map(|epoch| (epoch.loop_id, epoch.lost_periods)));
+    epochs.sort_unstable();
+    assert_eq!(epochs, Vec::from_iter(loops.iter().map(|&loop_id| (loop_id, 0))), "{run}");
 }
 
 #[test]
@@ -30,7 +38,7 @@ fn two_against_two_recover_however_long_the_partition_lasts() {
 fn two_restarts_lose_no_state() {
     let faults =
         [1, 2].map(|replica| format!("kind = 'restart', node = 'replica{replica}', disk = 'empty', at_ms = 20"));
-    assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 0);
+    expect_lossless_epoch(&simulate_outage(&faults, 20, MissCause::Recovery), &[0, 1]);
 }
 
 #[test]
@@ -45,7 +53,7 @@ fn three_or_four_restarts_start_a_new_epoch() {
 fn a_restart_recovers_while_another_replica_is_down_for_good() {
     let faults =
         ["kind = 'crash', node = 'replica0'", "kind = 'restart', node = 'replica3', disk = 'empty', at_ms = 20"];
-    assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 0);
+    expect_lossless_epoch(&simulate_outage(&faults, 20, MissCause::Recovery), &[0, 1]);
 }
 
 #[test]
@@ -79,20 +87,6 @@ fn a_restart_beside_a_liar_that_still_votes_recovers() {
     ];
     let run = simulate_outage(&faults, 40, MissCause::FaultLimit);
     run.expect_rejoin(1, 10..20);
-}
-
-#[test]
-fn a_liar_that_stalls_a_loop_after_a_restart_raises_an_alarm_that_names_the_loop() {
-    let faults = [
-        "kind = 'equivocate', node = 'replica0', loops = [1], duration_ms = 800",
-        "kind = 'restart', node = 'replica1', at_ms = 20",
-    ];
-    let run = simulate_outage(&faults, 800, MissCause::LiarAndRestart);
-    assert_eq!(run.report.alarms.stalled_loops, [1]);
-    assert_eq!(run.get_setpoints(0).range(..670).count(), 670, "the other loop was affected");
-    let alarms =
-        run.get_records(get_replica_node(2)).filter(|(_, record)| matches!(record, Record::Stalled { loop_id: 1, .. }));
-    assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
 }
 
 #[test]

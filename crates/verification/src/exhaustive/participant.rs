@@ -62,7 +62,6 @@ fn create_context(index: usize, now: Time, local_frames: &LocalFrames) -> Contex
         sends_short_votes: false,
         may_retry: true,
         suspects: ReplicaSet::EMPTY,
-        is_degraded: false,
         can_propose: true,
         local_frames,
     }

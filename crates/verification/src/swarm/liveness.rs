@@ -34,8 +34,11 @@ pub struct LivenessChecker<'a> {
     advanced_at: [Time; REPLICA_COUNT],
     /// The remaining fields count from the end of the faults.
     has_alarm: bool,
-    /// The period in which the Byzantine replica was removed, after it had stalled the loop and caused the alarm.
-    pub removed_in: Option<Period>,
+    /// An unverifiable commit has caused the alarm, so the faulty replica is restarted.
+    pub is_repair_due: bool,
+    /// The periods with an unverifiable commit, and the last of them.
+    stalled_count: i64,
+    stalled_until: Period,
     miss_count: i64,
     healthy_count: i64,
 }
@@ -49,7 +52,9 @@ impl<'a> LivenessChecker<'a> {
             rejoining_since: [None; _],
             advanced_at: [schedule.started_at; _],
             has_alarm: false,
-            removed_in: None,
+            is_repair_due: false,
+            stalled_count: 0,
+            stalled_until: 0,
             miss_count: 0,
             healthy_count: 0,
         }
@@ -92,13 +97,14 @@ impl<'a> LivenessChecker<'a> {
 
     /// Judges a period that has ended on every correct clock, and returns how the run ends if it does.
     ///
-    /// `running` holds the correct replicas that have not crashed. `are_all_voting` is about those.
+    /// `running` holds the correct replicas that have not crashed. `are_all_voting` is about those. With `may_stall`, they
+    /// hold a commit that they cannot verify.
     pub fn check_period(
         &mut self,
         now: Time,
         period: Period,
         running: ReplicaSet,
-        are_all_voting: bool,
+        (are_all_voting, may_stall): (bool, bool),
         safety: &SafetyChecker,
     ) -> Result<Option<Ending>, Violation> {
         let (schedule, record) = (self.schedule, self.periods.remove(&period).unwrap_or_default());
@@ -126,11 +132,18 @@ impl<'a> LivenessChecker<'a> {
                 Ok((elapsed >= last_period).then_some(Ending::Completed))
             }
             _ if elapsed <= 0 => Ok(None),
-            Expectation::SafetyOnly | Expectation::Unsafe => Ok((elapsed >= 4).then_some(Ending::Completed)),
-            Expectation::Recovers(_) | Expectation::RecoversOrAlarms => {
+            Expectation::SafetyOnly => Ok((elapsed >= 4).then_some(Ending::Completed)),
+            Expectation::Unsafe => Ok((elapsed >= RECOVERY_PERIODS_MAX).then_some(Ending::Completed)),
+            Expectation::Recovers(_) if may_stall && !self.is_repair_due => self.check_alarm(elapsed),
+            Expectation::Recovers(miss_count_max) => {
                 let is_served = record.applied_at.is_some() && has_timely_frames(schedule, period, running, safety);
                 let is_current = |replica: usize| now - self.advanced_at[replica] < 6 * schedule.get_period_ns();
-                self.check_recovery(elapsed, is_served, are_all_voting && running.iter().all(is_current))
+                self.check_recovery(
+                    elapsed,
+                    miss_count_max,
+                    is_served,
+                    are_all_voting && running.iter().all(is_current),
+                )
             }
         }
     }
@@ -174,28 +187,33 @@ impl<'a> LivenessChecker<'a> {
         Ok(())
     }
 
+    /// The replicas may still resolve the commit with the help of a third. Otherwise they must raise the alarm.
+    fn check_alarm(&mut self, elapsed: Period) -> Result<Option<Ending>, Violation> {
+        (self.stalled_count, self.stalled_until, self.miss_count) = (self.stalled_count + 1, elapsed, 0);
+        if self.stalled_count > RECOVERY_PERIODS_MAX {
+            check_property!(self.has_alarm, "stall alarm", "stalled_count={}", self.stalled_count);
+            self.is_repair_due = true;
+        }
+        Ok(None)
+    }
+
     fn check_recovery(
         &mut self,
         elapsed: Period,
+        miss_count_max: Period,
         is_served: bool,
         is_redundant: bool,
     ) -> Result<Option<Ending>, Violation> {
         self.miss_count += i64::from(!is_served);
         self.healthy_count = if is_served && is_redundant { self.healthy_count + 1 } else { 0 };
-        let (miss_count, recovery_periods) =
-            (self.miss_count, elapsed - self.healthy_count - self.removed_in.unwrap_or(0));
-        if let Expectation::Recovers(miss_count_max) = self.schedule.scenario.expectation {
-            check_property!(miss_count <= miss_count_max, "bounded misses", "miss_count={miss_count}");
-        } else if self.has_alarm && self.removed_in.is_none() && recovery_periods > RECOVERY_PERIODS_MAX {
-            self.removed_in = Some(elapsed);
-            return Ok(None);
-        }
+        let (miss_count, recovery_periods) = (self.miss_count, elapsed - self.healthy_count - self.stalled_until);
+        check_property!(miss_count <= miss_count_max, "bounded misses", "miss_count={miss_count}");
         check_property!(recovery_periods <= RECOVERY_PERIODS_MAX, "recovery", "miss_count={miss_count}");
         if self.healthy_count < HEALTHY_PERIODS {
             return Ok(None);
         }
-        if self.removed_in.is_some() {
-            self.maxima.record_value("recovery_periods_after_removal", recovery_periods);
+        if self.is_repair_due {
+            self.maxima.record_value("recovery_periods_after_repair", recovery_periods);
             return Ok(Some(Ending::Alarmed));
         }
         self.maxima.record_value("missed_periods", miss_count);

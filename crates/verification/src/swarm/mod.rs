@@ -4,6 +4,7 @@
 
 mod adversary;
 mod early_votes;
+mod epochs;
 mod liveness;
 mod network;
 mod packet;
@@ -39,11 +40,9 @@ impl Maxima {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ending {
     Completed,
-    /// A Byzantine replica stalled the loop after another's restart, a correct replica raised the alarm, and the loop
-    /// recovered once the Byzantine replica was removed.
+    /// A commit that no second replica could verify stalled the loop, a correct replica raised the alarm, and the loop
+    /// recovered once the faulty replica was restarted.
     Alarmed,
-    /// The faults reached unsafe combination 2, for which nothing is promised.
-    Excluded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use crate::proposal::Proposal;
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, ClockMessage, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader,
-    ReplicaSet, Sample, Value,
+    ReplicaSet, Report, Sample, Value,
 };
 use std::fmt;
 use std::rc::Rc;
@@ -24,6 +24,7 @@ pub enum Class {
     Contested,
     Status,
     Relay,
+    /// Also `REPORT`.
     Fetch,
     Readings,
     Certificate,
@@ -46,7 +47,7 @@ impl Class {
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
             Body::Relay { .. } => Self::Relay,
-            Body::Fetch(_) => Self::Fetch,
+            Body::Fetch(_) | Body::Report(_) => Self::Fetch,
             Body::Readings(_) => Self::Readings,
             Body::Checkpoint(_) => Self::Certificate,
         }
@@ -132,6 +133,12 @@ impl fmt::Debug for Packet {
             Body::ShortObservation(value) => write!(formatter, "Short({:?})", Proposal::from_short_value(value)),
             Body::Decided(value) => write!(formatter, "Decided({:?})", Proposal::from_value(value)),
             Body::Checkpoint(part) => write!(formatter, "Checkpoint(part={})", part.index),
+            Body::Report(Report { status, certified, proposal, .. }) => {
+                let commit = status
+                    .decode_history()
+                    .map(|x| x.commit.map(|(ballot, value)| (ballot, Proposal::from_value(&value))));
+                write!(formatter, "Report(commit={commit:?}, {certified:?}, {proposal:?})")
+            }
             _ => body.fmt(formatter),
         }
     }

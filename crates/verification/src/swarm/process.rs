@@ -7,7 +7,8 @@ use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, OpenedCertificate, READINGS_PERIODS, Replica, RestartCause, StepFailure, StepJob,
+    Clock, Effects, Event, Execution, OpenedCertificate, Priority, READINGS_PERIODS, Replica, RestartCause,
+    StepFailure, StepJob,
 };
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
@@ -45,7 +46,9 @@ pub enum Effect {
     Start(Time, Job),
     Claimed(Proposal),
     Executed(Executed),
-    Installed,
+    Carried(Executed),
+    /// With the hash of the state.
+    Installed(Checkpoint, u64),
     Restarted(RestartCause),
     Stalled,
 }
@@ -53,6 +56,10 @@ pub enum Effect {
 /// The state is a hash of the previous state and of everything that a controller sees, repeated to fill its size.
 pub fn create_state(state_hash: u64, size: usize) -> Vec<u8> {
     state_hash.to_le_bytes().repeat(size / 8)
+}
+
+fn read_state_hash(state: &[u8]) -> u64 {
+    u64::from_le_bytes(*state.first_chunk().expect("the state has 8 bytes"))
 }
 
 pub fn compute_setpoints(state_hash: u64) -> [f32; 2] {
@@ -86,6 +93,21 @@ pub struct Outbox {
     has_output: bool,
 }
 
+impl Outbox {
+    fn describe_execution(&self, execution: &Execution) -> Executed {
+        Executed {
+            position: execution.position,
+            proposal: Proposal::from_value(execution.value),
+            state_hash: read_state_hash(execution.state),
+            is_output: execution.is_output,
+            has_failed: execution.failure.is_some(),
+            decided_at: execution.milestones.decided_at,
+            step_count: self.claimed.len(),
+            is_corrupt: self.corrupts_steps,
+        }
+    }
+}
+
 impl Effects for Outbox {
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
         self.effects.push(Effect::Send(recipients, Packet::from_message(self.index, message)));
@@ -93,23 +115,19 @@ impl Effects for Outbox {
 
     fn report_execution(&mut self, execution: &Execution) {
         self.has_output |= execution.is_output;
-        self.effects.push(Effect::Executed(Executed {
-            position: execution.position,
-            proposal: Proposal::from_value(execution.value),
-            state_hash: u64::from_le_bytes(*execution.state.first_chunk().expect("the state has 8 bytes")),
-            is_output: execution.is_output,
-            has_failed: execution.failure.is_some(),
-            decided_at: execution.milestones.decided_at,
-            step_count: self.claimed.drain(..).len(),
-            is_corrupt: self.corrupts_steps,
-        }));
+        self.effects.push(Effect::Executed(self.describe_execution(execution)));
+        self.claimed.clear();
     }
 
     fn report_event(&mut self, _: LoopId, event: Event) {
         let effect = match event {
             Event::Rejoined { .. } => return,
             Event::Stalled { .. } => return self.effects.push(Effect::Stalled),
-            Event::Installed(_) => Effect::Installed,
+            Event::Carried(execution) => return self.effects.push(Effect::Carried(self.describe_execution(execution))),
+            Event::Installed(bytes) => {
+                let certificate = open_certificate(bytes);
+                Effect::Installed(certificate.checkpoint, read_state_hash(certificate.state))
+            }
             Event::Restarted(cause) => Effect::Restarted(cause),
         };
         self.claimed.clear();
@@ -316,6 +334,10 @@ impl<'a> Process<'a> {
             let mut job = Box::new(StepJob::new(&schedule.settings));
             assert!(self.replica.claim_step(&mut job), "a step with a priority can be claimed");
             let proposal = Proposal::from_input(&job.get_arguments().0);
+            if job.priority == Priority::Carried {
+                // It replaces the candidates.
+                self.outbox.claimed.clear();
+            }
             if !self.outbox.claimed.contains(&proposal) {
                 self.outbox.claimed.push(proposal);
             }

@@ -1,8 +1,9 @@
 //! The properties that hold in every schedule, checked on what replicas send, execute and sign.
 
+use super::epochs::EpochChecker;
 use super::packet::Packet;
 use super::process::{Executed, compute_setpoints, get_first_checkpoint};
-use super::scenario::{Expectation, NodeFault, Scenario};
+use super::scenario::{NodeFault, Scenario};
 use super::schedule::{ACTUATOR, Schedule};
 use super::sensors::PeriodFrames;
 use crate::Violation;
@@ -15,6 +16,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 pub struct SafetyChecker<'a> {
     schedule: &'a Schedule<'a>,
+    pub epochs: EpochChecker<'a>,
+    /// The replicas that are or have been Byzantine.
+    pub liars: ReplicaSet,
     pub frames: BTreeMap<Period, PeriodFrames>,
     decisions: BTreeMap<CheckpointId, Proposal>,
     pub results: BTreeMap<Period, Executed>,
@@ -35,6 +39,8 @@ impl<'a> SafetyChecker<'a> {
         let checkpoint = get_first_checkpoint(schedule);
         Self {
             schedule,
+            epochs: EpochChecker::new(schedule, checkpoint.id),
+            liars: schedule.find_byzantine_replica().into_iter().collect(),
             frames: BTreeMap::new(),
             decisions: BTreeMap::new(),
             results: BTreeMap::new(),
@@ -56,12 +62,11 @@ impl<'a> SafetyChecker<'a> {
         self.signatures.insert((signer, checkpoint));
     }
 
-    /// The Byzantine replica can sign anything, but only in its own name.
+    /// A Byzantine replica can sign anything, but only in its own name.
     pub fn verify_certificate(&self, bytes: &[u8]) -> bool {
         Certificate::parse(bytes).is_ok_and(|certificate| {
             certificate.get_signers().iter().all(|signer| {
-                Some(signer) == self.schedule.find_byzantine_replica()
-                    || self.signatures.contains(&(signer, certificate.checkpoint))
+                self.liars.contains(signer) || self.signatures.contains(&(signer, certificate.checkpoint))
             })
         })
     }
@@ -71,6 +76,7 @@ impl<'a> SafetyChecker<'a> {
     }
 
     pub fn record_restart(&mut self, replica: usize) {
+        self.epochs.record_restart(replica);
         self.forgotten_slots[replica].extend(std::mem::take(&mut self.observations[replica]).into_keys());
     }
 
@@ -95,9 +101,8 @@ impl<'a> SafetyChecker<'a> {
     }
 
     pub fn check_suspects(&self, replica: usize, suspects: ReplicaSet) -> Result<(), Violation> {
-        let is_justified = suspects.iter().all(|suspect| Some(suspect) == self.schedule.find_byzantine_replica());
-        let is_exempt = self.get_scenario().expectation == Expectation::Unsafe;
-        check_property!(is_justified || is_exempt, "no correct suspect", "replica={replica}, suspects={suspects:?}");
+        let is_justified = suspects.remove_replicas(self.liars).is_empty();
+        check_property!(is_justified, "no correct suspect", "replica={replica}, suspects={suspects:?}");
         Ok(())
     }
 
@@ -117,6 +122,7 @@ impl<'a> SafetyChecker<'a> {
         let decision = *self.decisions.entry(position).or_insert(proposal);
         check_property!(decision == proposal, "agreement", "replica={replica}, {executed:?}, expected={decision:?}");
         self.check_frames(proposal)?;
+        self.epochs.check_execution(replica, executed)?;
 
         let previous = self.decisions.get(&CheckpointId { slot: position.slot - 1, ..position });
         let period_min = previous.map_or(position.epoch, |previous| previous.period) + 1;

@@ -1,5 +1,6 @@
 //! The families of fault schedules, and what each promises.
 
+use quorumloop_protocol::STALL_PERIODS;
 use quorumloop_wire::Period;
 
 /// The fault that lasts to the end of the run.
@@ -56,6 +57,28 @@ pub enum NodeFault {
     Actuator,
     /// The Byzantine replica restarts as a correct one. Then another crashes, while peers still store the lies.
     Repair,
+    /// The Byzantine replica restarts as a correct one. At least this many periods later another turns Byzantine, and so on.
+    MovingLiar(Period),
+    /// The same, and then this many replicas restart together, unless they are Byzantine.
+    MovingLiarAndRestarts(usize),
+}
+
+impl NodeFault {
+    /// True if a correct replica restarts, or restarts itself.
+    fn loses_votes(self) -> bool {
+        use NodeFault::*;
+        matches!(
+            self,
+            Restarts(..)
+                | ClockStep
+                | ClockStepAndRestart
+                | Corruption
+                | FailedSteps
+                | Repair
+                | MovingLiar(_)
+                | MovingLiarAndRestarts(_)
+        )
+    }
 }
 
 /// What must hold besides safety.
@@ -63,10 +86,9 @@ pub enum NodeFault {
 pub enum Expectation {
     /// No miss, the hop bounds in every period, and rejoin within 50 periods.
     Masked,
-    /// After the faults: at most this many misses, and recovery within 250 periods.
+    /// After the faults: at most this many misses, and recovery within 250 periods. Only a commit that no second replica can
+    /// verify may stall the loop instead. That requires the alarm, and recovery once the faulty replica is restarted.
     Recovers(Period),
-    /// Recovery within 250 periods; or the stall alarm, and that recovery once the Byzantine replica is removed.
-    RecoversOrAlarms,
     SafetyOnly,
     /// The faults are an unsafe combination. Some schedule must violate safety, or the adversary is too weak.
     Unsafe,
@@ -84,6 +106,8 @@ pub struct Scenario {
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
     pub has_late_commits: bool,
+    /// The Byzantine replica sends false reports, such as that it has restarted.
+    pub has_false_reports: bool,
     /// Faults start within at most this many periods.
     pub onset_periods: Period,
     /// Network faults, pauses and clock steps continue for this many periods after the onset.
@@ -96,13 +120,31 @@ impl Scenario {
         self.permanent_fault == PermanentFault::Byzantine
     }
 
-    /// True if a Byzantine replica meets a non-voting one, which is 2 of the 3 faults of unsafe combination 2.
+    /// True if a Byzantine replica meets one that has lost its votes.
     pub fn has_voter_attacks(&self) -> bool {
-        matches!(self.expectation, Expectation::RecoversOrAlarms | Expectation::Unsafe)
+        self.is_byzantine()
+            && matches!(self.node_fault, NodeFault::Restarts(..) | NodeFault::ClockStep | NodeFault::FailedSteps)
     }
 
+    pub fn has_moving_fault(&self) -> bool {
+        matches!(self.node_fault, NodeFault::MovingLiar(_) | NodeFault::MovingLiarAndRestarts(_))
+    }
+
+    /// A new epoch takes a stall of [`STALL_PERIODS`], and a replica that cannot vote or pretends so.
     pub fn allows_new_epoch(&self) -> bool {
-        matches!(self.node_fault, NodeFault::Restarts(2.., _)) || self.expectation == Expectation::Unsafe
+        let may_stall = match self.expectation {
+            Expectation::Masked | Expectation::SafetyOnly => false,
+            Expectation::Recovers(miss_count) => {
+                self.onset_periods + self.sustained_periods + miss_count > STALL_PERIODS
+            }
+            Expectation::Unsafe => true,
+        };
+        may_stall && (self.has_false_reports || self.node_fault.loses_votes())
+    }
+
+    /// True if the faults can keep a replica from receiving the frames that its peers commit.
+    pub fn may_withhold_frames(&self) -> bool {
+        self.network_fault != NetworkFault::None || !self.has_consistent_sources
     }
 
     /// Scenarios of thousands of periods run a tenth of the schedules.
@@ -139,11 +181,21 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("restart-many-long", Crash(50), Net::Asynchrony, Node::Restarts(2, 4), 250, 0, Recovers(150)),
         ("restart-many-links", Crash(20), Net::LinkFailures, Node::Restarts(2, 4), 150, 150, Recovers(150)),
         ("restart-many-overload", Crash(50), Net::Overload, Node::Restarts(2, 4), 30, 300, Recovers(150)),
-        ("restart-byzantine", Byzantine, Net::Asynchrony, Node::Restarts(1, 1), 6, 0, RecoversOrAlarms),
-        ("restart-byzantine-sync", Byzantine, Net::None, Node::Restarts(1, 1), 12, 110, RecoversOrAlarms),
-        ("restart-byzantine-long", Byzantine, Net::Asynchrony, Node::Restarts(1, 1), 12, 110, RecoversOrAlarms),
-        ("restart-byzantine-links", Byzantine, Net::LinkFailures, Node::Restarts(1, 1), 100, 200, RecoversOrAlarms),
-        ("unsafe-combination", Byzantine, Net::MutedSurvivor, Node::Restarts(1, 1), 12, 110, Unsafe),
+        ("restart-byzantine", Byzantine, Net::Asynchrony, Node::Restarts(1, 1), 6, 0, Recovers(250)),
+        ("restart-byzantine-sync", Byzantine, Net::None, Node::Restarts(1, 1), 12, 110, Recovers(250)),
+        ("restart-byzantine-long", Byzantine, Net::Asynchrony, Node::Restarts(1, 1), 12, 110, Recovers(250)),
+        ("restart-byzantine-links", Byzantine, Net::LinkFailures, Node::Restarts(1, 1), 100, 200, Recovers(250)),
+        ("restart-byzantine-muted", Byzantine, Net::MutedSurvivor, Node::Restarts(1, 1), 12, 110, Recovers(250)),
+        ("restart-byzantine-consistent", Byzantine, Net::None, Node::Restarts(1, 1), 40, 0, Recovers(150)),
+        ("restart-byzantine-two", Byzantine, Net::None, Node::Restarts(2, 2), 40, 0, Recovers(250)),
+        ("restart-byzantine-all", Byzantine, Net::None, Node::Restarts(3, 3), 40, 0, Recovers(250)),
+        ("restart-down-consistent", Crash(100), Net::None, Node::Restarts(1, 1), 30, 0, Recovers(150)),
+        ("moving-consistent", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
+        ("moving", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
+        ("moving-partition", Byzantine, Net::Partition(1), Node::MovingLiar(150), 20, 0, Recovers(250)),
+        ("moving-links", Byzantine, Net::LinkFailures, Node::MovingLiar(150), 20, 0, Recovers(250)),
+        ("moving-restart-consistent", Byzantine, Net::None, Node::MovingLiarAndRestarts(1), 20, 0, Recovers(150)),
+        ("unsafe-combination", Byzantine, Net::None, Node::MovingLiarAndRestarts(4), 20, 0, Unsafe),
         ("overload", Crash(50), Net::Overload, Node::None, 200, 200, Recovers(30)),
         ("overload-byzantine", Byzantine, Net::Overload, Node::None, 200, 200, Recovers(30)),
         ("overload-2000", Byzantine, Net::Overload, Node::None, 200, 2000, Recovers(30)),
@@ -153,12 +205,12 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("clock", CORRECT, Net::None, Node::ClockStepAndRestart, 100, 0, Masked),
         ("clock-async", CORRECT, Net::Asynchrony, Node::ClockStepAndRestart, 30, 0, Recovers(30)),
         ("clock-down", Crash(100), Net::None, Node::ClockStepAndRestart, 100, 0, Recovers(150)),
-        ("clock-byzantine", Byzantine, Net::Asynchrony, Node::ClockStep, 30, 0, RecoversOrAlarms),
-        ("clock-byzantine-long", Byzantine, Net::Asynchrony, Node::ClockStep, 100, 100, RecoversOrAlarms),
+        ("clock-byzantine", Byzantine, Net::Asynchrony, Node::ClockStep, 30, 0, Recovers(250)),
+        ("clock-byzantine-long", Byzantine, Net::Asynchrony, Node::ClockStep, 100, 100, Recovers(250)),
         ("corruption", CORRECT, Net::None, Node::Corruption, 20, 0, Masked),
         ("corruption-down", Crash(100), Net::Asynchrony, Node::Corruption, 30, 0, Recovers(150)),
         ("failed-steps", CORRECT, Net::None, Node::FailedSteps, 20, 0, Masked),
-        ("failed-steps-byzantine", Byzantine, Net::Asynchrony, Node::FailedSteps, 12, 0, RecoversOrAlarms),
+        ("failed-steps-byzantine", Byzantine, Net::Asynchrony, Node::FailedSteps, 12, 0, Recovers(250)),
         ("failing-inputs", Crash(50), Net::None, Node::FailingInputs, 60, 0, Recovers(0)),
         ("failing-inputs-byzantine", Byzantine, Net::Asynchrony, Node::FailingInputs, 12, 0, Recovers(11)),
         ("slow-steps", Byzantine, Net::None, Node::SlowSteps, 200, 0, Recovers(30)),
@@ -185,11 +237,17 @@ pub fn get_scenarios() -> Vec<Scenario> {
             rows.push((name, Byzantine, network_fault, node_fault, 16, periods, Recovers(30)));
         }
     }
+    // A liar that pretends to have restarted can draw a correct replica into a change of epoch, which must then finish.
+    for name in ["async-long", "links", "overload-byzantine", "pause-one-150-byzantine", "partition-one-150-byzantine", "partition-two-150-byzantine"] {
+        let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
+        rows.push((format!("pretender-{name}"), row.1, row.2, row.3, row.4, row.5, Recovers(70)));
+    }
     let scenarios = rows.into_iter().map(|row| {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
             has_late_commits: name.ends_with("-late-commits"),
+            has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
             has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,
         }

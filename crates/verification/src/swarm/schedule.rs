@@ -33,8 +33,10 @@ pub enum Fault {
     CorruptSteps(usize),
     FailSteps(usize),
     RestartActuator,
-    /// A new, correct process replaces the Byzantine replica.
+    /// A new, correct process replaces the Byzantine or crashed replica.
     RepairByzantine,
+    /// The adversary, with all that it has learned and signed, replaces this replica's process.
+    TurnByzantine(usize),
     /// The replica's fault has ended, so its time to rejoin starts.
     ExpectRejoin(usize),
 }
@@ -142,7 +144,8 @@ impl<'a> Schedule<'a> {
     /// True if the Byzantine replica is `replica`, and no correct process of it can receive a frame of `period`.
     pub fn is_byzantine_in(&self, replica: usize, period: Period) -> bool {
         let repaired_in = self.settings.timing.get_period(self.onset_ends_at);
-        let is_repaired = self.scenario.node_fault == NodeFault::Repair && period >= repaired_in - 1;
+        let is_repaired = (self.scenario.node_fault == NodeFault::Repair || self.scenario.has_moving_fault())
+            && period >= repaired_in - 1;
         Some(replica) == self.find_byzantine_replica() && !is_repaired
     }
 
@@ -220,6 +223,13 @@ impl<'a> Schedule<'a> {
                 self.faults
                     .extend([(self.onset_ends_at, Fault::RepairByzantine), (crashed_at, Fault::Crash(affected))]);
             }
+            NodeFault::MovingLiar(gap_periods_min) => self.draw_moves(gap_periods_min, random),
+            NodeFault::MovingLiarAndRestarts(count) => {
+                self.draw_moves(REJOIN_PERIODS_MAX, random);
+                self.faults_end_at += random.draw_number(0..=8 * self.get_period_ns());
+                let replicas = self.select_replicas(count).iter();
+                self.faults.extend(replicas.map(|replica| (self.faults_end_at, Fault::Restart(replica))));
+            }
             NodeFault::Actuator => {
                 // A process that starts with a wrong clock has nothing to compare it with.
                 let stepped_at = self.draw_clock_step(ACTUATOR, random);
@@ -231,6 +241,18 @@ impl<'a> Schedule<'a> {
         }
         if self.scenario.network_fault == NetworkFault::Asynchrony {
             self.draw_short_pauses(random);
+        }
+    }
+
+    /// The fault visits the survivors too, so that it holds 3 signatures in the end. The last move is the last fault.
+    fn draw_moves(&mut self, gap_periods_min: Period, random: &mut Random) {
+        let (period_ns, mut repaired_at) = (self.get_period_ns(), self.onset_ends_at);
+        for replica in self.get_survivors().into_iter().take(1 + random.draw_index(2)) {
+            let gap_periods = gap_periods_min + random.draw_item(&[0, 0, 8, 30, 100]);
+            let turned_at = repaired_at + gap_periods * period_ns + random.draw_number(0..=period_ns);
+            self.faults.extend([(repaired_at, Fault::RepairByzantine), (turned_at, Fault::TurnByzantine(replica))]);
+            self.exemptions.push((turned_at, replica));
+            (self.faults_end_at, repaired_at) = (turned_at, turned_at + random.draw_number(1..=40 * period_ns));
         }
     }
 

@@ -7,7 +7,7 @@ use super::network::Network;
 use super::packet::{Class, LOOP_ID, Packet, find_observation};
 use super::process::{Effect, Job, Process};
 use super::safety::SafetyChecker;
-use super::scenario::{Expectation, NodeFault};
+use super::scenario::NodeFault;
 use super::schedule::{ACTUATOR, Fault, HOP, NODE_COUNT, SENSOR, Schedule};
 use super::sensors::Sensors;
 use super::{Ending, Outcome};
@@ -15,7 +15,7 @@ use crate::Violation;
 use crate::proposal::{ABSENT, get_readings};
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, Clock, RestartCause, TimelineOwner};
+use quorumloop_protocol::{Action, Actuator, Clock, Replica, RestartCause, TimelineOwner};
 use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -60,6 +60,8 @@ pub struct Simulation<'a> {
     network: Network<'a>,
     early_traffic: EarlyVoteTraffic,
     adversary: Option<Adversary<'a>>,
+    /// The adversary while it controls no replica.
+    evicted_adversary: Option<Adversary<'a>>,
     safety: SafetyChecker<'a>,
     liveness: LivenessChecker<'a>,
     ending: Option<Ending>,
@@ -94,6 +96,7 @@ impl<'a> Simulation<'a> {
             network: Network::new(schedule, random.fork()),
             early_traffic: EarlyVoteTraffic::new(schedule),
             adversary: byzantine.map(|index| Adversary::new(schedule, index, random.fork())),
+            evicted_adversary: None,
             safety: SafetyChecker::new(schedule),
             liveness: LivenessChecker::new(schedule),
             ending: None,
@@ -190,9 +193,19 @@ impl<'a> Simulation<'a> {
         let running = ReplicaSet::from_predicate(|replica| self.processes[replica].is_some());
         let is_healthy = |process: &Process| process.replica.is_voting() && !process.outbox.corrupts_steps;
         let are_all_voting = self.processes.iter().flatten().all(is_healthy);
-        self.ending = self.liveness.check_period(self.now, period - 2, running, are_all_voting, &self.safety)?;
-        self.adversary.take_if(|_| self.liveness.removed_in.is_some());
+        let (health, was_repaired) = ((are_all_voting, self.may_stall()), self.liveness.is_repair_due);
+        self.ending = self.liveness.check_period(self.now, period - 2, running, health, &self.safety)?;
+        if self.liveness.is_repair_due && !was_repaired {
+            self.inject_fault(Fault::RepairByzantine);
+        }
         Ok(())
+    }
+
+    fn may_stall(&self) -> bool {
+        let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
+        let restarted = ReplicaSet::from_predicate(|i| replicas[i].is_some_and(Replica::has_forgotten_votes));
+        let heads = replicas.map(|replica| replica.map(|replica| replica.get_head().0));
+        self.schedule.scenario.may_withhold_frames() && self.safety.epochs.has_unverifiable_commit(heads, restarted)
     }
 
     fn inject_fault(&mut self, fault: Fault) {
@@ -218,11 +231,20 @@ impl<'a> Simulation<'a> {
                 (self.timeline, self.actuator) = (TimelineOwner::new(settings, clock), Actuator::new(settings, clock));
             }
             Fault::RepairByzantine => {
-                let (replica, random) = (self.schedule.roles[0], self.random.fork());
+                let Some(replica) = self.processes.iter().position(Option::is_none) else { return };
+                let random = self.random.fork();
                 let process =
                     Process::start_from_first_checkpoint(self.schedule, replica, self.get_clock(replica), random);
-                (self.adversary, self.processes[replica]) = (None, Some(process));
+                (self.evicted_adversary, self.processes[replica]) = (self.adversary.take(), Some(process));
                 self.disrupted = self.disrupted.add_replica(replica);
+                self.safety.record_restart(replica);
+            }
+            // A replica counts as faulty until it has caught up.
+            Fault::TurnByzantine(_) if self.processes.iter().flatten().any(|x| x.replica.has_forgotten_votes()) => {}
+            Fault::TurnByzantine(replica) => {
+                self.adversary = self.evicted_adversary.take().map(|adversary| adversary.move_to(replica));
+                (self.processes[replica], self.safety.liars) = (None, self.safety.liars.add_replica(replica));
+                self.events.retain(|_, event| !matches!(event, Event::Completion(owner, _) if *owner == replica));
             }
             Fault::ExpectRejoin(replica) => self.liveness.expect_rejoin(self.now, replica),
         }
@@ -265,14 +287,7 @@ impl<'a> Simulation<'a> {
         check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
         let (early_vote, suspects) = (process.take_early_vote(), process.replica.get_suspects());
-        let (voters, survivors) = (process.replica.get_voters(), self.schedule.get_survivors());
-        if self.schedule.scenario.expectation == Expectation::RecoversOrAlarms
-            && survivors.contains(&replica)
-            && survivors.iter().any(|&survivor| survivor != replica && !voters.contains(survivor))
-        {
-            self.ending = Some(Ending::Excluded);
-            return Ok(());
-        }
+        let voters = process.replica.get_voters();
         let may_stop_voting = self.disrupted.contains(replica) || self.schedule.scenario.allows_new_epoch();
         check_property!(voters.contains(replica) || may_stop_voting, "keeps voting", "replica={replica}");
         self.safety.check_head(replica, head, head_period)?;
@@ -293,7 +308,7 @@ impl<'a> Simulation<'a> {
     fn send_early_vote(&mut self, vote: Packet) {
         self.hash_packet(ACTUATOR, &vote);
         trace!(self, "send to=actuator {vote:?}");
-        let byzantine = self.schedule.find_byzantine_replica().filter(|_| self.adversary.is_some());
+        let byzantine = self.adversary.as_ref().map(|adversary| adversary.index);
         for (delay, packet) in self.early_traffic.draw_arrivals(vote, byzantine) {
             self.push_event(self.now + delay, Event::Arrival(ACTUATOR, packet));
         }
@@ -337,8 +352,14 @@ impl<'a> Simulation<'a> {
                 self.safety.check_execution(self.now, replica, executed)?;
                 self.liveness.record_execution(self.now, replica, executed);
             }
-            Effect::Installed => {
-                trace!(self, "install replica={replica}");
+            Effect::Carried(executed) => {
+                trace!(self, "carry replica={replica} {executed:?}");
+                self.safety.check_frames(executed.proposal)?;
+                self.safety.epochs.record_carried_step(executed);
+            }
+            Effect::Installed(checkpoint, state_hash) => {
+                trace!(self, "install replica={replica} {checkpoint:?}");
+                self.safety.epochs.check_installation(checkpoint, state_hash)?;
                 self.liveness.record_advance(self.now, replica);
             }
             Effect::Restarted(cause) => {
@@ -358,6 +379,11 @@ impl<'a> Simulation<'a> {
 
     fn inspect_packet(&mut self, packet: &Packet) -> Result<(), Violation> {
         let sender = packet.sender;
+        if packet.kind == Kind::Messages
+            && matches!(packet.class, Some(Class::Observation | Class::Prepare | Class::Commit))
+        {
+            self.safety.epochs.record_message(sender, &packet.decode_message());
+        }
         match packet.class {
             Some(Class::Signature) => self.safety.record_signature(sender, packet.decode_checkpoint()),
             Some(Class::Observation) => {

@@ -20,6 +20,10 @@ impl ShardChecker {
     ) -> Result<()> {
         match *record {
             Record::Decision(ref decision) => self.check_decision(visit, decision, statistics)?,
+            Record::Carried(ref decision) => {
+                let index = self.get_loop_index(decision.loop_id)?;
+                self.loops[index].history.store_carried_slot(decision.position, Outcome::new(decision));
+            }
             // A scenario lists its commands, which is better evidence than a replica's word.
             Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
             Record::Command(sample) | Record::Frame { sample, .. } => {

@@ -4,7 +4,7 @@ use super::SystemView;
 use super::knowledge::Knowledge;
 use crate::proposal::{FORGED, Proposal};
 use crate::random::Random;
-use crate::swarm::packet::{Class, LOOP_ID, Packet};
+use crate::swarm::packet::{Class, LOOP_ID, Packet, encode_certificate};
 use crate::swarm::process::get_first_checkpoint;
 use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::RESET_PERIODS;
@@ -192,9 +192,13 @@ impl Forger<'_> {
             2 => checkpoint.id.slot = NUMBER_MAX,
             _ => {}
         }
-        let bytes = signed.encode_certificate(&checkpoint);
         // The label in the message is not signed.
         self.slot = self.random.draw_item(&[checkpoint.id, CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }]);
+        self.split_certificate(&checkpoint, signed.signers, &signed.state)
+    }
+
+    pub fn split_certificate(&self, checkpoint: &Checkpoint, signers: ReplicaSet, state: &[u8]) -> Vec<Packet> {
+        let bytes = encode_certificate(checkpoint, signers, state);
         let total_size = bytes.len() as u16;
         let parts = (0..).zip(bytes.chunks(CHECKPOINT_PART_SIZE));
         parts

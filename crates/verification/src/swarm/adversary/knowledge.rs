@@ -2,7 +2,6 @@
 
 use super::SystemView;
 use crate::proposal::Proposal;
-use crate::swarm::packet::encode_certificate;
 use crate::swarm::process::create_state;
 use quorumloop_wire::{Ballot, Body, Checkpoint, CheckpointId, Message, REPLICA_COUNT, ReplicaSet};
 use std::collections::BTreeMap;
@@ -21,12 +20,6 @@ pub struct SignedCheckpoint {
     pub checkpoint: Checkpoint,
     pub signers: ReplicaSet,
     pub state: Vec<u8>,
-}
-
-impl SignedCheckpoint {
-    pub fn encode_certificate(&self, checkpoint: &Checkpoint) -> Vec<u8> {
-        encode_certificate(checkpoint, self.signers, &self.state)
-    }
 }
 
 #[derive(Default)]

@@ -1,15 +1,19 @@
 //! The Byzantine replica. It sees every frame, vote and clock at once, and its packets arrive when it chooses.
 
+mod epoch_attacks;
 mod forgery;
 mod knowledge;
+mod leftovers;
 mod strategy;
 
 use super::packet::{Class, LOOP_ID, Packet};
 use super::safety::SafetyChecker;
 use super::schedule::{ACTUATOR, HOP, Schedule};
 use crate::random::Random;
+use epoch_attacks::EpochAttack;
 use forgery::Forger;
 use knowledge::Knowledge;
+use leftovers::Leftovers;
 use quorumloop_protocol::Replica;
 use quorumloop_wire::{Body, CheckpointId, Kind, OutputStatement, REPLICA_COUNT, ReplicaSet, Status, Time};
 use strategy::Strategy;
@@ -31,11 +35,13 @@ impl SystemView<'_> {
 
 pub struct Adversary<'a> {
     schedule: &'a Schedule<'a>,
-    index: usize,
+    pub index: usize,
     peers: [usize; 3],
     random: Random,
     strategy: Strategy,
     knowledge: Knowledge,
+    epoch_attack: EpochAttack,
+    leftovers: Leftovers,
     /// Arrival time, recipient and packet.
     pub outbox: Vec<(Time, usize, Packet)>,
 }
@@ -44,11 +50,22 @@ impl<'a> Adversary<'a> {
     pub fn new(schedule: &'a Schedule, index: usize, mut random: Random) -> Self {
         let peers = [1, 2, 3].map(|distance| (index + distance) % REPLICA_COUNT);
         let strategy = Strategy::draw(schedule, peers, &mut random);
-        Self { schedule, index, peers, random, strategy, knowledge: Knowledge::default(), outbox: Vec::new() }
+        let epoch_attack = EpochAttack::new(Random::new(schedule.seed.rotate_left(32)));
+        let (knowledge, leftovers) = (Knowledge::default(), Leftovers::new(schedule, index));
+        Self { schedule, index, peers, random, strategy, knowledge, epoch_attack, leftovers, outbox: Vec::new() }
+    }
+
+    /// Takes over replica `index` with a new strategy, and with all that has been learned and signed.
+    pub fn move_to(mut self, index: usize) -> Self {
+        self.leftovers.signers = self.leftovers.signers.add_replica(index);
+        Self { knowledge: self.knowledge, leftovers: self.leftovers, ..Self::new(self.schedule, index, self.random) }
     }
 
     /// Sends the periodic forgeries that are due within the next hop, and some noise.
     pub fn poll_timers(&mut self, view: &SystemView) {
+        if self.schedule.scenario.has_moving_fault() {
+            self.plant_leftovers(view);
+        }
         for forgery_index in 0..self.strategy.periodic_forgeries.len() {
             let forgery = self.strategy.periodic_forgeries[forgery_index];
             let time = self.get_next_phase_time(view.now, forgery.recipient, forgery.phase);
@@ -76,12 +93,11 @@ impl<'a> Adversary<'a> {
         let mut is_broadcast = recipients.len() > 1;
         if class == Class::Signature {
             let signers = ReplicaSet::from_replica(packet.sender).add_replica(self.index);
-            self.knowledge.record_signature(
-                view,
-                signers,
-                packet.decode_checkpoint(),
-                self.schedule.settings.state_size,
-            );
+            let checkpoint = packet.decode_checkpoint();
+            self.knowledge.record_signature(view, signers, checkpoint, self.schedule.settings.state_size);
+            if checkpoint.is_reset() {
+                self.run_epoch_attack(|adversary| adversary.answer_reset(view, packet.sender, checkpoint));
+            }
         } else {
             let message = packet.decode_message();
             slot = CheckpointId { epoch: message.epoch, slot: message.slot };
@@ -89,8 +105,11 @@ impl<'a> Adversary<'a> {
             let votes = self.knowledge.find_votes(slot, packet.sender);
             is_broadcast |= class == Class::Observation && votes.is_none_or(|votes| votes.observation.is_none());
             self.knowledge.record_message(packet.sender, &message);
-            if self.strategy.resumes_in_degraded_mode && matches!(message.body, Body::Status(_, Status::UNKNOWN)) {
-                self.strategy.omitted_recipients = ReplicaSet::EMPTY;
+            if let Body::Report(report) = message.body {
+                if self.strategy.resumes_for_new_epoch && report.proposal.is_some() {
+                    self.strategy.omitted_recipients = ReplicaSet::EMPTY;
+                }
+                return self.run_epoch_attack(|adversary| adversary.answer_report(view, packet.sender, slot, report));
             }
         }
         if !is_broadcast {
@@ -166,7 +185,7 @@ impl<'a> Adversary<'a> {
         now + 1 + (phase - local_time - 1).rem_euclid(self.schedule.get_period_ns())
     }
 
-    /// Usually confirms the recipient's own list of voters, which degraded mode requires.
+    /// Usually confirms the recipient's own list of voters.
     fn draw_voters(&mut self, view: &SystemView, recipient: usize) -> ReplicaSet {
         let voters = view.replicas[recipient].map(Replica::get_voters).filter(|_| self.random.draw_chance(90));
         let voters = voters.unwrap_or_else(|| ReplicaSet::from_bits(self.random.draw_seed() as u8));

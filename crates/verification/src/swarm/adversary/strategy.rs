@@ -39,8 +39,8 @@ pub struct Strategy {
     /// These replicas receive nothing during `omission_interval`.
     pub omitted_recipients: ReplicaSet,
     pub omission_interval: Range<Time>,
-    /// The omission ends as soon as a restarted replica enters degraded mode.
-    pub resumes_in_degraded_mode: bool,
+    /// The omission ends as soon as a replica proposes a new epoch.
+    pub resumes_for_new_epoch: bool,
     /// How often the actuator gets a true vote.
     pub true_vote_percent: u32,
 }
@@ -69,7 +69,7 @@ impl Strategy {
             voting_percents: [100; _],
             omitted_recipients: ReplicaSet::EMPTY,
             omission_interval: 0..0,
-            resumes_in_degraded_mode: false,
+            resumes_for_new_epoch: false,
             true_vote_percent: random.draw_item(&[0, 0, 50, 100]),
         };
         for _ in 0..random.draw_item(&[0, 1, 2, 3, 4, 6, 12]) {
@@ -139,6 +139,6 @@ impl Strategy {
         let period_ns = schedule.get_period_ns();
         let start = schedule.started_at + random.draw_number(0..=16 * period_ns);
         self.omission_interval = start..start + STALL_PERIODS * period_ns + random.draw_number(0..=60 * period_ns);
-        self.resumes_in_degraded_mode = random.draw_chance(60);
+        self.resumes_for_new_epoch = random.draw_chance(60);
     }
 }

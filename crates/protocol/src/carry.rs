@@ -1,0 +1,62 @@
+//! Rule N: the value of the open slot that a new epoch carries forward, because some replica may have decided it.
+//!
+//! Any 3 signers of a `RESET` include a correct replica that committed the decided value. Such a replica gives up its
+//! own commit only on evidence that it was not decided.
+
+use crate::Slot;
+use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
+
+/// A `DECIDED` outranks the commits of every ballot.
+const DECIDED_RANK: Ballot = Ballot::MAX;
+
+/// What a stalled replica knows about its open slot from the reports.
+pub struct CarryContext<'a> {
+    /// This replica's index.
+    pub index: usize,
+    pub period: Period,
+    /// The votes of each replica that has this slot open, this one included, unless it has restarted.
+    pub histories: [Option<&'a History>; REPLICA_COUNT],
+    /// The replicas that claim to have restarted, this one included.
+    pub restarted: ReplicaSet,
+    /// The peers whose commits count in this attempt.
+    pub claimants: ReplicaSet,
+    /// This replica's local values from the time when the slot opened.
+    pub local_values: &'a [Value],
+}
+
+impl CarryContext<'_> {
+    fn has_received_frames(&self, value: &Value) -> bool {
+        let local = self.local_values.iter().find(|local| local.period == value.period);
+        let mut frames = value.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent());
+        frames.all(|(source, frame)| local.is_some_and(|local| local.frames[source] == *frame))
+    }
+}
+
+impl Slot {
+    /// Returns the highest commit that is this replica's own or is credible, if there is one.
+    pub fn choose_carried_value(&self, context: &CarryContext) -> Option<Value> {
+        let find_decided = |replica: usize| self.votes.find_value(self.votes.tallies.decisions[replica]);
+        let find_commit = |replica: usize| context.histories[replica]?.commit;
+        let own_commit = find_commit(context.index);
+        let ballot_min = own_commit.map_or(0, |(ballot, _)| ballot + 1);
+        let is_supported = |ballot, value: &Value| {
+            let supporters = ReplicaSet::from_predicate(|replica| {
+                find_decided(replica) == Some(value)
+                    || context.histories[replica].is_some_and(|history| history.supports_commit(ballot, value))
+            });
+            supporters.len() >= WEAK_QUORUM_SIZE
+        };
+        let find_credible_claim = |peer: usize| {
+            let (rank, value) = find_decided(peer).map(|&value| (DECIDED_RANK, value)).or(find_commit(peer))?;
+            // If another replica only pretends to have restarted, `peer` is correct. If it has restarted, losing the slot
+            // is allowed, but a forged frame is not.
+            let is_trusted = !context.restarted.remove_replica(peer).is_empty()
+                && (context.has_received_frames(&value) || is_supported(0, &value));
+            let is_credible = rank >= ballot_min
+                && (self.previous_period + 1..=context.period).contains(&value.period)
+                && (is_supported(ballot_min, &value) || is_trusted);
+            is_credible.then_some((rank, value))
+        };
+        context.claimants.iter().filter_map(find_credible_claim).chain(own_commit).max().map(|(_, value)| value)
+    }
+}

@@ -1,0 +1,92 @@
+//! Who vouches for a checkpoint now.
+//!
+//! Signatures outlive the fault of their signer, so replicas that are faulty one after the other could assemble a false
+//! certificate. A certificate therefore counts only while 2 replicas stand behind it. See `journal/expiring-evidence.md`.
+
+use crate::EVIDENCE_PERIODS;
+use arrayvec::ArrayVec;
+use quorumloop_wire::{
+    Checkpoint, CheckpointId, Digest, Period, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet, Time,
+};
+use std::ops::RangeInclusive;
+
+/// Distinct states that a replica remembers having signed a `RESET` for. Each is a value that one of 4 replicas committed.
+const RESET_STATE_COUNT_MAX: usize = 8;
+
+#[derive(Clone)]
+pub struct Vouchers {
+    period_ns: Time,
+    /// Per peer: the last valid certificate that it sent, and the monotonic time of that.
+    offers: [Option<(Checkpoint, Time)>; REPLICA_COUNT],
+    /// The last checkpoints that this replica computed or adopted, the newest last.
+    own_checkpoints: ArrayVec<Checkpoint, REPORT_CHECKPOINT_COUNT_MAX>,
+    /// The states and periods of the `RESET`s that this replica has signed and that may still take effect.
+    reset_states: ArrayVec<Digest, RESET_STATE_COUNT_MAX>,
+    reset_periods: RangeInclusive<Period>,
+}
+
+/// Makes room by removing the oldest item other than `kept`.
+fn push_distinct<T: PartialEq, const CAPACITY: usize>(items: &mut ArrayVec<T, CAPACITY>, item: T, kept: T) {
+    if !items.contains(&item) {
+        if items.is_full() {
+            items.remove(usize::from(items[0] == kept));
+        }
+        items.push(item);
+    }
+}
+
+impl Vouchers {
+    pub fn new(period_ns: Time) -> Self {
+        let (own_checkpoints, reset_states) = Default::default();
+        Self { period_ns, offers: [None; _], own_checkpoints, reset_states, reset_periods: 0..=0 }
+    }
+
+    pub fn store_offer(&mut self, peer: usize, checkpoint: Checkpoint, now: Time) {
+        self.offers[peer] = Some((checkpoint, now));
+    }
+
+    /// `peer` has named its newest certified checkpoint. That withdraws its offer of a later one, as after a repair.
+    pub fn note_certified_id(&mut self, peer: usize, certified: CheckpointId) {
+        self.offers[peer].take_if(|(checkpoint, _)| checkpoint.id > certified);
+    }
+
+    pub fn find_offer(&self, peer: usize, now: Time) -> Option<Checkpoint> {
+        let (checkpoint, received_at) = self.offers[peer]?;
+        (now - received_at <= EVIDENCE_PERIODS * self.period_ns).then_some(checkpoint)
+    }
+
+    pub fn store_own_checkpoint(&mut self, checkpoint: Checkpoint, certified: Checkpoint) {
+        push_distinct(&mut self.own_checkpoints, checkpoint, certified);
+    }
+
+    pub fn get_own_checkpoints(&self) -> &[Checkpoint] {
+        &self.own_checkpoints
+    }
+
+    /// `state_digest` is `None` for a state that the replica does not vouch for.
+    pub fn store_own_reset(&mut self, period: Period, state_digest: Option<Digest>) {
+        let first_period = if self.reset_states.is_empty() { period } else { *self.reset_periods.start() };
+        self.reset_periods = first_period..=period;
+        state_digest.inspect(|&digest| push_distinct(&mut self.reset_states, digest, digest));
+    }
+
+    pub fn get_last_reset_period(&self) -> Period {
+        *self.reset_periods.end()
+    }
+
+    /// A log that has reached `head_period` shows that no `RESET` up to it is still to take effect.
+    pub fn forget_resets(&mut self, head_period: Period) {
+        if head_period >= *self.reset_periods.end() {
+            self.reset_states.clear();
+        }
+    }
+
+    /// The replicas that offer `checkpoint`, and replica `index` if it has computed or signed it.
+    pub fn find_vouchers(&self, index: usize, checkpoint: &Checkpoint, now: Time) -> ReplicaSet {
+        let is_own_reset = checkpoint.is_reset()
+            && self.reset_periods.contains(&checkpoint.period)
+            && self.reset_states.contains(&checkpoint.state_digest);
+        let is_own = is_own_reset || self.own_checkpoints.contains(checkpoint);
+        ReplicaSet::from_predicate(|i| if i == index { is_own } else { self.find_offer(i, now) == Some(*checkpoint) })
+    }
+}

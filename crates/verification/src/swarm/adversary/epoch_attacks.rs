@@ -1,0 +1,116 @@
+//! Lies that steer a change of epoch: false reports, and `RESET` certificates that only some replicas get, late.
+
+use super::{Adversary, SystemView};
+use crate::random::Random;
+use crate::swarm::packet::{Class, LOOP_ID, Packet};
+use quorumloop_protocol::RESET_PERIODS;
+use quorumloop_wire::{
+    Body, Checkpoint, CheckpointId, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report, Status,
+};
+use std::collections::HashMap;
+
+#[derive(Clone, Copy)]
+enum Claim {
+    Silence,
+    Restart,
+    /// The recipient's own votes.
+    Echo,
+    /// Any commit, with or without a `DECIDED`.
+    Forgery,
+    /// The votes of a replica that has signed a `RESET`.
+    Fenced,
+}
+
+pub struct EpochAttack {
+    /// Separate, so that the other attacks run alike with and without a stall.
+    random: Random,
+    /// By recipient.
+    claims: [Claim; REPLICA_COUNT],
+    /// How often a report has another claim than the usual one.
+    change_percent: u32,
+    /// How often the adversary signs a recipient's `RESET`, and how often it later sends a certificate.
+    signature_percent: u32,
+    certificate_percent: u32,
+    reset_signers: HashMap<Checkpoint, ReplicaSet>,
+}
+
+const CLAIMS: [Claim; 5] = [Claim::Silence, Claim::Restart, Claim::Echo, Claim::Forgery, Claim::Fenced];
+
+impl EpochAttack {
+    pub fn new(mut random: Random) -> Self {
+        let (usual_claim, is_uniform) = (random.draw_item(&CLAIMS), random.draw_chance(60));
+        Self {
+            claims: [(); _].map(|()| if is_uniform { usual_claim } else { random.draw_item(&CLAIMS) }),
+            change_percent: random.draw_item(&[0, 0, 10, 100]),
+            signature_percent: random.draw_item(&[0, 0, 30, 100]),
+            certificate_percent: random.draw_item(&[0, 30, 100]),
+            reset_signers: HashMap::new(),
+            random,
+        }
+    }
+}
+
+impl Adversary<'_> {
+    /// Runs `attack` with the random numbers of the epoch attack.
+    pub(super) fn run_epoch_attack(&mut self, attack: impl FnOnce(&mut Self)) {
+        std::mem::swap(&mut self.random, &mut self.epoch_attack.random);
+        attack(self);
+        std::mem::swap(&mut self.random, &mut self.epoch_attack.random);
+    }
+
+    /// Mostly seconds the sender's own proposal, which is what makes it sign.
+    pub(super) fn answer_report(&mut self, view: &SystemView, sender: usize, slot: CheckpointId, report: Report) {
+        if !self.schedule.scenario.has_false_reports {
+            return;
+        }
+        let is_changed = self.random.draw_chance(self.epoch_attack.change_percent);
+        let claim = if is_changed { self.random.draw_item(&CLAIMS) } else { self.epoch_attack.claims[sender] };
+        let (false_checkpoint, index) = (self.leftovers.get_false_checkpoint(), self.index);
+        self.send_forgery(view, view.now + 1, sender, slot, |forger| {
+            let status = match claim {
+                Claim::Silence => return Vec::new(),
+                Claim::Restart => Status::UNKNOWN.as_bytes().to_vec(),
+                Claim::Echo | Claim::Fenced => report.status.as_bytes().to_vec(),
+                Claim::Forgery => forger.draw_status(),
+            };
+            let is_voting = matches!(claim, Claim::Echo | Claim::Forgery);
+            let voters = if is_voting { ReplicaSet::ALL } else { ReplicaSet::ALL.remove_replica(index) };
+            let far_id = CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX };
+            let false_proposal = Some(EpochProposal { base: far_id, state_digest: false_checkpoint.state_digest });
+            let mut checkpoints = Vec::new();
+            false_checkpoint.encode(&mut checkpoints);
+            let body = Body::Report(Report {
+                status: Status::from_trusted_bytes(&status),
+                certified: forger.random.draw_item(&[report.certified, far_id]),
+                proposal: forger.random.draw_item(&[report.proposal, report.proposal, report.proposal, false_proposal]),
+                checkpoints: forger.random.draw_item(&[report.checkpoints, &checkpoints]),
+            });
+            let message = Message { loop_id: LOOP_ID, voters, epoch: slot.epoch, slot: slot.slot, body };
+            let mut packets = vec![Packet::from_message(index, &message)];
+            if matches!(claim, Claim::Forgery) && forger.random.draw_chance(10) {
+                packets.extend(forger.forge_packets(Class::Decided));
+            }
+            packets
+        });
+    }
+
+    /// Once 2 correct replicas have signed, the adversary alone decides who starts the epoch, and when.
+    pub(super) fn answer_reset(&mut self, view: &SystemView, signer: usize, reset: Checkpoint) {
+        if self.random.draw_chance(self.epoch_attack.signature_percent) {
+            self.outbox.push((view.now + 1, signer, Packet::from_signature(self.index, &reset)));
+        }
+        let signers = self.epoch_attack.reset_signers.entry(reset).or_default();
+        *signers = signers.add_replica(signer).add_replica(self.index);
+        let signers = *signers;
+        if signers.has_quorum()
+            && self.random.draw_chance(self.epoch_attack.certificate_percent)
+            && let Some(state) = view.history.epochs.find_state(reset.state_digest)
+        {
+            let delay = self.random.draw_number(1..=3 * RESET_PERIODS * self.schedule.get_period_ns());
+            let recipient = self.random.draw_item(&self.peers);
+            self.send_forgery(view, view.now + delay, recipient, reset.id, |forger| {
+                forger.split_certificate(&reset, signers, &state)
+            });
+        }
+    }
+}

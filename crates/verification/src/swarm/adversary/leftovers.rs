@@ -1,0 +1,93 @@
+//! A fault that moves between replicas. Each liar leaves false votes and signatures behind, and the next one seconds them.
+
+use super::{Adversary, SystemView};
+use crate::proposal::{ABSENT, FORGED, Proposal};
+use crate::swarm::packet::{LOOP_ID, Packet};
+use crate::swarm::process::create_state;
+use crate::swarm::schedule::Schedule;
+use quorumloop_protocol::{CHECKPOINT_PERIODS, SLOT_WINDOW};
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX, Period, ReplicaSet};
+use std::collections::BTreeMap;
+
+/// No step computes this state.
+const FALSE_STATE_HASH: u64 = 2;
+
+pub struct Leftovers {
+    /// The replicas that have been Byzantine. Each has signed every false checkpoint that will be needed.
+    pub signers: ReplicaSet,
+    false_state: Vec<u8>,
+    /// The false value that the first liar gave each slot.
+    proposals: BTreeMap<CheckpointId, Proposal>,
+    /// The false checkpoint that was signed last.
+    checkpoint: Checkpoint,
+    attacked_period: Period,
+}
+
+impl Leftovers {
+    pub fn new(schedule: &Schedule, index: usize) -> Self {
+        let false_state = create_state(FALSE_STATE_HASH, schedule.settings.state_size);
+        let checkpoint =
+            Checkpoint { loop_id: LOOP_ID, state_digest: Digest::compute(&[&false_state]), ..Checkpoint::default() };
+        Self {
+            signers: ReplicaSet::from_replica(index),
+            false_state,
+            proposals: BTreeMap::new(),
+            checkpoint,
+            attacked_period: 0,
+        }
+    }
+
+    pub fn get_false_checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+}
+
+impl Adversary<'_> {
+    /// Acts once per period.
+    pub(super) fn plant_leftovers(&mut self, view: &SystemView) {
+        let period = self.schedule.settings.timing.get_period(view.now);
+        let last_period = std::mem::replace(&mut self.leftovers.attacked_period, period);
+        for recipient in self.peers.into_iter().filter(|_| period != last_period) {
+            let Some((head, head_period)) = view.replicas[recipient].map(|replica| replica.get_head()) else {
+                continue;
+            };
+            self.send_false_decisions(view, recipient, head, head_period);
+            // A new liar first repeats what the last one signed.
+            if period == last_period + 1 && self.random.draw_chance(30) {
+                self.leftovers.checkpoint = self.draw_false_checkpoint(head, head_period, period);
+            }
+            let Leftovers { signers, ref false_state, checkpoint, .. } = self.leftovers;
+            let state = false_state.clone();
+            self.outbox.push((view.now + 1, recipient, Packet::from_signature(self.index, &checkpoint)));
+            self.send_forgery(view, view.now + 1, recipient, checkpoint.id, |forger| {
+                forger.split_certificate(&checkpoint, signers, &state)
+            });
+        }
+    }
+
+    fn send_false_decisions(&mut self, view: &SystemView, recipient: usize, head: CheckpointId, head_period: Period) {
+        for distance in [1, 2, self.random.draw_number(3..=SLOT_WINDOW)] {
+            let slot = CheckpointId { slot: head.slot + distance, ..head };
+            let forged = Proposal { period: head_period + distance, variants: [FORGED, ABSENT, ABSENT] };
+            let proposal = *self.leftovers.proposals.entry(slot).or_insert(forged);
+            self.send_forgery(view, view.now + 1, recipient, slot, |forger| {
+                vec![forger.create_packet(Body::Logged(proposal.to_input()))]
+            });
+        }
+    }
+
+    /// For a later epoch, for a slot that will never come, or for the recipient's last or next checkpoint.
+    fn draw_false_checkpoint(&mut self, head: CheckpointId, head_period: Period, period: Period) -> Checkpoint {
+        let last_distance = -(head_period + self.schedule.checkpoint_phase) % CHECKPOINT_PERIODS;
+        let shift_head = |distance| (CheckpointId { slot: head.slot + distance, ..head }, head_period + distance);
+        let (id, period) = self.random.draw_item(&[
+            (CheckpointId { epoch: period - 1, slot: 1 }, period),
+            (CheckpointId { epoch: period, slot: 0 }, period),
+            (CheckpointId { slot: NUMBER_MAX, ..head }, period),
+            (CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }, NUMBER_MAX),
+            shift_head(last_distance.max(1 - head.slot)),
+            shift_head(last_distance + CHECKPOINT_PERIODS),
+        ]);
+        Checkpoint { id, period, ..self.leftovers.checkpoint }
+    }
+}
