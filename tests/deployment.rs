@@ -1,5 +1,7 @@
 //! Deployed nodes as real processes on loopback. These tests assert safety and recovery, not deadlines.
 
+#[path = "deployment/commands.rs"]
+mod commands;
 #[path = "deployment/hosts.rs"]
 mod hosts;
 

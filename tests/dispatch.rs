@@ -92,6 +92,8 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
         (format!("{name}={value} --activation-period 1 --duration-ms 100"), 1, "expired"),
         (format!("{name}={value} --activation-period 1"), 1, "late"),
         (format!("{name}={value} --delay-ms 100000"), 1, "at most 60 s ahead"),
+        (format!("{name}={value} --site absent"), 2, "the site \"absent\" is not in"),
+        (format!("{name}={value} --loop site0/2"), 2, "there is no loop \"site0/2\""),
         ("speed=1".into(), 2, "the field \"speed\" is unknown"),
         (format!("{name}={value} --key-file keys/replica0.key"), 2, "is not the key of operator"),
     ] {
@@ -108,7 +110,17 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
     let (cluster, other_key) = (&*configuration.cluster, draw_secret_key().unwrap());
     let (signed, mut other_cluster) = (sign(cluster, &key), cluster.clone());
     other_cluster.id = [0; 16];
+    let revise_cluster = |old: &str, new: &str| {
+        assert!(configuration.text.contains(old), "{old}");
+        let path = directory.join("revised.toml");
+        std::fs::write(&path, configuration.text.replace(old, new)).unwrap();
+        Configuration::read_file(&path, &Registry::default()).unwrap().cluster
+    };
+    let other_period = revise_cluster("period_us = 20000", "period_us = 40000");
+    let other_site = revise_cluster("name = \"site0\"", "name = \"site1\"");
     for (invalid, expected) in [
+        (sign(&other_period, &key), "does not verify"),
+        (sign(&other_site, &key), "does not verify"),
         (SignedCommand { signature: Vec::new(), ..signed.clone() }, "unsigned"),
         (sign(cluster, &other_key), "does not verify"),
         (sign(&other_cluster, &key), "does not verify"),

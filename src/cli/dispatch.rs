@@ -6,8 +6,7 @@ use clap::Args;
 use quorumloop_controller::{Command, CommandField, CommandValues, Description, Registry};
 use quorumloop_engine::Timing;
 use quorumloop_operations::Configuration;
-use quorumloop_operations::alarm::format_loops;
-use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, dispatch_commands};
+use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, describe_loops, dispatch_commands};
 use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::cmp::Reverse;
@@ -25,9 +24,9 @@ type Assignment = (String, f32);
 #[derive(Args)]
 #[group(required = true, multiple = true)]
 struct Targets {
-    /// The loops to command
+    /// The loops to command, each as SITE/INDEX or as its number
     #[arg(long = "loop", value_name = "LOOP,...", value_delimiter = ',')]
-    loops: Vec<LoopId>,
+    loops: Vec<String>,
     /// Command every loop of these sites
     #[arg(long = "site", value_name = "NAME,...", value_delimiter = ',')]
     sites: Vec<String>,
@@ -87,9 +86,9 @@ impl DispatchArguments {
     /// Returns the addressed loops in ascending order.
     fn select_loops(&self, configuration: &Configuration) -> Result<Vec<LoopId>> {
         let Targets { loops, sites, all } = &self.targets;
-        let mut selected: BTreeSet<_> = loops.iter().copied().collect();
+        let mut selected = loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
         for name in sites {
-            let site = configuration.sites.iter().find(|site| site.name == *name);
+            let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
             let site = site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))?;
             selected.extend(site.loops.clone());
         }
@@ -150,8 +149,7 @@ fn read_loop_times(clocks: &LoopClocks, loops: &[LoopId]) -> Vec<Result<Time, Ve
 }
 
 /// Prints one line for the `loops` that have the same command and outcome, and the replicas' replies.
-fn print_outcome(sequence: u64, outcome: &Outcome, loops: &[LoopId]) {
-    let loops = format_loops(loops);
+fn print_outcome(sequence: u64, outcome: &Outcome, loops: &str) {
     let (summary, replies) = match outcome {
         Outcome::InEffect { period } => {
             return println!("Command {sequence} took effect on {loops} in period {period}.");
@@ -185,14 +183,16 @@ pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result
         }
     }
     for (replies, loops) in &unreachable {
-        print_failure(&format!("No command was sent for {}.", format_loops(loops)), replies);
+        print_failure(&format!("No command was sent for {}.", describe_loops(&configuration, loops)), replies);
     }
     let signed = SignedCommand::sign_all(cluster, commands.iter().map(|(loop_id, command)| (*loop_id, command)), &key)?;
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for ((loop_id, command), outcome) in commands.iter().zip(dispatch_commands(&clocks, signed)?) {
         groups.entry((outcome, command.sequence)).or_default().push(*loop_id);
     }
-    groups.iter().for_each(|((outcome, sequence), loops)| print_outcome(*sequence, outcome, loops));
+    for ((outcome, sequence), loops) in &groups {
+        print_outcome(*sequence, outcome, &describe_loops(&configuration, loops));
+    }
     let is_saved = unreachable.is_empty() && groups.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));
     Ok(if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -2,6 +2,7 @@
 
 use crate::alarm::{Alarm, AlarmKind};
 use crate::configuration::settings::NodeSettings;
+use crate::dispatch::CommandReport;
 use crate::management::Request;
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
@@ -38,6 +39,8 @@ pub struct NodeReport {
     pub deadlines: Option<Deadlines>,
     pub stalled_loops: Vec<LoopId>,
     pub alarms: Vec<Alarm>,
+    /// The loops that have a command in force. `None` in a report of version 0.1.0.
+    pub commands: Option<BTreeMap<LoopId, CommandReport>>,
 }
 
 /// What must be equal on all nodes.

@@ -18,12 +18,13 @@ pub(crate) use scheduling::plan_workers;
 
 use crate::alarm::AlarmKind;
 use crate::configuration::settings::SettingsFile;
+use crate::dispatch::list_commands_in_force;
 use crate::keys::{get_key_path, read_key_file};
 use crate::management::Handlers;
 use crate::metrics::{format_metrics, serve_metrics};
 use crate::preflight::probe::{get_probe_address, start_responder};
 use crate::recording::list_version_1_layouts;
-use crate::report::ReportRequest;
+use crate::report::{NodeReport, ReportRequest};
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
@@ -232,8 +233,10 @@ impl Daemon {
         };
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 
-        let observer = telemetry.observer.clone();
-        handlers.add_handler(move |ReportRequest| Ok(observer.create_report()));
+        let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
+        handlers.add_handler(move |ReportRequest| {
+            Ok(NodeReport { commands: Some(list_commands_in_force(&engine_node)), ..observer.create_report() })
+        });
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);

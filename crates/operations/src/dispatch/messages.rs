@@ -8,7 +8,7 @@ use quorumloop_wire::{Keyring, LoopId, Period, SecretKey, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 1";
+const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 2";
 /// The most commands in one request, which keeps it below the size limit of the management channel.
 pub(super) const BATCH_SIZE_MAX: usize = 512;
 
@@ -46,7 +46,8 @@ impl SignedCommand {
     pub(super) fn get_signed_bytes(&self, cluster: &Cluster) -> Result<Vec<u8>> {
         let (loop_id, loop_count) = (self.loop_id, cluster.get_loop_count());
         ensure!(loop_id < loop_count, "loop {loop_id} is not in the configuration: expected below {loop_count}");
-        Ok([SIGNATURE_CONTEXT, &cluster.id, &loop_id.to_le_bytes(), &self.frame].concat())
+        let binding = cluster.get_loop_binding(loop_id).to_le_bytes();
+        Ok([SIGNATURE_CONTEXT, &cluster.id, &loop_id.to_le_bytes(), &binding, &self.frame].concat())
     }
 }
 

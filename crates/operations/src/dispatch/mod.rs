@@ -7,13 +7,17 @@ mod client;
 mod clock;
 mod messages;
 mod outcome;
+mod report;
 mod service;
+mod targets;
 
 pub use client::{dispatch_command, dispatch_commands};
 pub use clock::{LoopClocks, read_period};
 pub use messages::SignedCommand;
 pub use outcome::Outcome;
+pub use report::{CommandInForce, CommandReport, list_commands_in_force};
 pub use service::add_handlers;
+pub use targets::describe_loops;
 
 use quorumloop_wire::Time;
 use std::time::Duration;

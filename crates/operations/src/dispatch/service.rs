@@ -36,7 +36,7 @@ fn read_loop_time(node: &Node, loop_id: LoopId) -> Time {
 }
 
 /// Returns the current period of one of the node's loops.
-fn read_loop_period(node: &Node, loop_id: LoopId) -> Period {
+pub(super) fn read_loop_period(node: &Node, loop_id: LoopId) -> Period {
     node.cluster.settings.timing.get_period(read_loop_time(node, loop_id))
 }
 
@@ -68,7 +68,7 @@ impl Service {
         let signature = signed.signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
         ensure!(
             key.verify_signature(&signed.get_signed_bytes(cluster)?, signature),
-            "the signature does not verify with operator_public_key for this cluster and loop"
+            "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
         );
         let command = Command::decode(&signed.frame).context("the frame does not have the size of a command")?;
         command.validate(&cluster.program.get_description().command_fields)?;

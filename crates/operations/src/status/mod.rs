@@ -1,10 +1,12 @@
 //! The state of the whole fleet, from the reports of all its nodes.
 
 mod alarms;
+mod commands;
 mod stop_hazard;
 mod table;
 mod verdict;
 
+pub use commands::{CommandGroup, CommandState};
 pub(crate) use table::write_table;
 pub use verdict::State;
 
@@ -32,6 +34,8 @@ pub struct FleetStatus {
     /// By node id.
     pub nodes: Vec<NodeStatus>,
     pub sites: Vec<SiteStatus>,
+    /// Empty if the controller takes no commands.
+    pub commands: Vec<CommandGroup>,
     /// Loops for which 2 or more replicas have raised the stall alarm.
     pub stalled_loops: Vec<LoopId>,
 }
@@ -99,7 +103,8 @@ impl FleetStatus {
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
         let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty());
-        Self { is_healthy, nodes, sites, stalled_loops: find_stalled_loops(&reports) }
+        let commands = commands::group_commands(configuration, &reports);
+        Self { is_healthy, nodes, sites, commands, stalled_loops: find_stalled_loops(&reports) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The fleet's status as text.
 
-use super::{FleetStatus, NodeStatus, SiteStatus, State};
+use super::{CommandGroup, FleetStatus, NodeStatus, SiteStatus, State};
 use crate::NodeKind;
 use crate::observer::RECENT_DURATION_S;
 use std::fmt::{self, Display, Formatter};
@@ -64,6 +64,10 @@ impl Display for FleetStatus {
         let [missed, margin] = ["MISSED", "MARGIN"].map(|name| format!("{name} ({RECENT_DURATION_S} s)"));
         let header = ["SITE", "LOOPS", "APPLIED", "MISSED", &missed, &margin];
         write_table(formatter, header, self.sites.iter().map(format_site))?;
+        if !self.commands.is_empty() {
+            writeln!(formatter)?;
+            write_table(formatter, CommandGroup::HEADER, self.commands.iter().map(CommandGroup::format_row))?;
+        }
         if self.sites.iter().any(|site| !site.alarms.is_empty()) {
             writeln!(formatter)?;
             let rows = self
@@ -114,7 +118,8 @@ mod tests {
             alarms: Vec::new(),
         };
         let sites = recent_missed_counts.iter().map(create_site).collect();
-        let status = FleetStatus { is_healthy: true, nodes: Vec::new(), sites, stalled_loops: Vec::new() };
+        let status =
+            FleetStatus { is_healthy: true, nodes: Vec::new(), sites, commands: Vec::new(), stalled_loops: Vec::new() };
         status.to_string().lines().last().unwrap().into()
     }
 

@@ -1,0 +1,117 @@
+//! The command in force on each loop, from the replicas' reports.
+
+use crate::Configuration;
+use crate::dispatch::{CommandReport, describe_loops};
+use crate::report::NodeReport;
+use quorumloop_engine::Shard;
+use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// Loops that have the same command in force.
+#[derive(Debug, Serialize)]
+pub struct CommandGroup {
+    /// Ascending.
+    pub loops: Vec<LoopId>,
+    #[serde(skip)]
+    label: String,
+    #[serde(flatten)]
+    pub state: CommandState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum CommandState {
+    /// No 2 replicas report the same.
+    Unknown,
+    None,
+    InForce {
+        sequence: u64,
+        effect_period: Period,
+        /// The name and the value of each command field.
+        values: Vec<(String, f32)>,
+        expiry_period: Option<Period>,
+        remaining_s: Option<i64>,
+        /// At least 3 replicas report it on their disks.
+        is_saved: bool,
+    },
+}
+
+/// `reports` is indexed by node id. The result is empty if the controller takes no commands.
+pub(super) fn group_commands(configuration: &Configuration, reports: &[Option<&NodeReport>]) -> Vec<CommandGroup> {
+    let fields = &configuration.cluster.program.get_description().command_fields;
+    let names: Vec<_> = fields.iter().map(|field| field.name.clone()).collect();
+    let mut groups = BTreeMap::new();
+    for shard in configuration.cluster.shards.iter().filter(|_| !fields.is_empty()) {
+        for loop_id in shard.loops.clone() {
+            let state = find_agreed_state(shard, loop_id, reports, &names);
+            groups.entry(state.format_identity()).or_insert((Vec::new(), state)).0.push(loop_id);
+        }
+    }
+    let create_group =
+        |(loops, state): (Vec<_>, _)| CommandGroup { label: describe_loops(configuration, &loops), loops, state };
+    let mut groups: Vec<_> = groups.into_values().map(create_group).collect();
+    groups.sort_by_key(|group| group.loops[0]);
+    groups
+}
+
+fn find_agreed_state(
+    shard: &Shard,
+    loop_id: LoopId,
+    reports: &[Option<&NodeReport>],
+    names: &[String],
+) -> CommandState {
+    let commands = shard.replicas.iter().filter_map(|&node_id| reports[usize::from(node_id)]?.commands.as_ref());
+    let claims: Vec<_> = commands.map(|commands| commands.get(&loop_id)).collect();
+    let list_matching = |claim: &CommandReport| -> Vec<_> {
+        claims.iter().flatten().copied().filter(|other| other.command == claim.command).collect()
+    };
+    // Of two commands with 2 reports each, the older one is from replicas that lag.
+    let agreed =
+        claims.iter().flatten().map(|claim| list_matching(claim)).filter(|same| same.len() >= WEAK_QUORUM_SIZE);
+    let Some(matching) = agreed.max_by_key(|matching| matching[0].command.effect_period) else {
+        let absent_count = claims.iter().filter(|claim| claim.is_none()).count();
+        return if absent_count >= WEAK_QUORUM_SIZE { CommandState::None } else { CommandState::Unknown };
+    };
+    let command = &matching[0].command;
+    let mut remaining_ms: Vec<_> = matching.iter().map(|claim| claim.remaining_ms).collect();
+    remaining_ms.sort_unstable();
+    CommandState::InForce {
+        sequence: command.sequence,
+        effect_period: command.effect_period,
+        values: names.iter().cloned().zip(command.values.iter().copied()).collect(),
+        expiry_period: command.expiry_period,
+        remaining_s: remaining_ms[1].map(|remaining_ms| remaining_ms / 1000),
+        is_saved: matching.iter().filter(|claim| claim.is_saved).count() >= QUORUM_SIZE,
+    }
+}
+
+impl CommandState {
+    /// Equal for the loops of one group. The remaining time is left out, since each loop's is read at another moment.
+    fn format_identity(&self) -> String {
+        let mut state = self.clone();
+        if let Self::InForce { remaining_s, .. } = &mut state {
+            *remaining_s = None;
+        }
+        format!("{state:?}")
+    }
+}
+
+impl CommandGroup {
+    pub(super) const HEADER: [&str; 5] = ["LOOPS", "COMMAND IN FORCE", "SEQUENCE", "EXPIRES", "SAVED"];
+
+    pub(super) fn format_row(&self) -> [String; 5] {
+        let loops = self.label.clone();
+        let CommandState::InForce { sequence, values, remaining_s, is_saved, .. } = &self.state else {
+            let text = if self.state == CommandState::None { "none" } else { "unknown" };
+            return [loops, text.into(), "-".into(), "-".into(), "-".into()];
+        };
+        [
+            loops,
+            values.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join(" "),
+            sequence.to_string(),
+            remaining_s.map_or("never".into(), |remaining_s| format!("in {remaining_s} s")),
+            if *is_saved { "yes" } else { "NO" }.into(),
+        ]
+    }
+}

@@ -1,0 +1,107 @@
+//! Operator commands on real processes: what exit status 0 promises, and how several commands combine.
+
+use super::{NODE_NAMES, Site, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::fs;
+use std::process::Stdio;
+
+const RUN: u32 = 1;
+const TRIP: u32 = 3;
+
+fn format_dispatch(options: &str, power_kw: i32, mode: u32) -> String {
+    format!("dispatch {options} active_power_kw={power_kw} reactive_power_kvar=0 mode={mode}")
+}
+
+/// Returns the number at the end of a successful `dispatch`'s output.
+fn parse_effect_period(output: &str) -> i64 {
+    output.trim_end().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+impl Site {
+    /// Signals all replicas before it waits for any.
+    fn stop_replicas(&mut self, signal: Signal) {
+        let mut processes = NODE_NAMES[2..].iter().filter_map(|name| self.processes.remove(name)).collect::<Vec<_>>();
+        processes.iter().for_each(|process| kill_process(Pid::from_child(process), signal).unwrap());
+        processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
+    }
+
+    fn start_replicas(&mut self) {
+        NODE_NAMES[2..].iter().for_each(|name| self.start_node(name));
+    }
+
+    fn fetch_commands(&self) -> Value {
+        let output = self.create_command("status --json").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["commands"].take()
+    }
+
+    /// Returns the applications of loop 0 in the actuator node's recording.
+    fn read_applications(&self) -> Vec<Value> {
+        let text = self.run_command("export data/actuator0 --loops 0", 0);
+        let lines = text.lines().filter(|line| line.contains(r#""type":"applied""#));
+        lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Waits for the first application in an epoch after `period`, and returns its mode.
+    fn wait_for_new_epoch(&self, period: i64) -> f64 {
+        let mut first = None;
+        wait_until("an application in a new epoch", || {
+            first = self.read_applications().into_iter().rfind(|line| line["epoch"].as_i64() > Some(period));
+            first.is_some()
+        });
+        first.unwrap()["setpoints"][2].as_f64().unwrap()
+    }
+}
+
+#[test]
+fn a_confirmed_command_survives_the_loss_of_all_replicas_and_of_one_disk() {
+    let mut site = Site::new(3);
+    site.start_nodes();
+    assert_eq!(site.fetch_commands()[0]["state"], "none");
+    let output = site.run_command(&format_dispatch("--site site0", 300, RUN), 0);
+    site.stop_replicas(Signal::KILL);
+    assert!(output.contains("took effect on loops 0 to 2 in period"), "{output}");
+    fs::remove_dir_all(site.get_path("data/replica1")).unwrap();
+    site.start_replicas();
+
+    // Without a command the inverter would stand by.
+    let effect_period = parse_effect_period(&output);
+    wait_until("run mode in a new epoch", || site.wait_for_new_epoch(effect_period) == f64::from(RUN));
+    wait_until("the command is saved", || site.fetch_commands()[0]["is_saved"] == true);
+    let status = site.run_command("status --wait-s 60", 0);
+    assert!(status.contains("loops 0 to 2  active_power_kw=300 reactive_power_kvar=0 mode=1"), "{status}");
+}
+
+#[test]
+fn a_command_that_is_in_force_but_not_saved_says_so() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    // A directory in the way of the temporary file makes each write fail.
+    let obstacles = ["replica0", "replica1"].map(|name| site.get_path(&format!("data/{name}/checkpoints.new")));
+    obstacles.iter().for_each(|path| wait_until("no write is in progress", || fs::create_dir(path).is_ok()));
+    let output = site.run_command(&format_dispatch("--loop 0", 300, RUN), 1);
+    assert!(output.contains("is in force since period") && output.contains("but is not saved"), "{output}");
+    assert!(output.contains("replica1 has not saved it") && !output.contains("replica2"), "{output}");
+    let command = site.fetch_commands()[0].take();
+    assert!(command["state"] == "in_force" && command["is_saved"] == false, "{command}");
+
+    fs::remove_dir(&obstacles[0]).unwrap();
+    wait_until("the command is saved", || site.fetch_commands()[0]["is_saved"] == true);
+}
+
+#[test]
+fn neither_a_high_sequence_number_nor_a_later_command_keeps_a_command_from_its_effect() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.run_command(&format_dispatch(&format!("--all --sequence {}", u64::MAX), 100, RUN), 0);
+    let trip = site.create_command(&format_dispatch("--all --delay-ms 3000", 0, TRIP)).stdout(Stdio::piped()).spawn();
+    let count_acceptances = || fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count();
+    wait_until("the trip is pending", || count_acceptances() == 2);
+    let run_period = parse_effect_period(&site.run_command(&format_dispatch("--all", 200, RUN), 0));
+
+    let trip = trip.unwrap().wait_with_output().unwrap();
+    assert!(trip.status.success());
+    assert!(parse_effect_period(&String::from_utf8_lossy(&trip.stdout)) > run_period);
+    assert_eq!(site.fetch_commands()[0]["values"][2][1], f64::from(TRIP));
+    wait_until("the trip is applied", || site.read_applications().last().unwrap()["setpoints"][2] == f64::from(TRIP));
+}
