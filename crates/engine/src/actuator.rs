@@ -3,7 +3,7 @@
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::schedule::{Service, WorkerContext, create_workers};
-use crate::simulation_guard::get_feedback_kind;
+use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, OwnedTimeline, select_roles};
 use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
 use crate::{
@@ -81,7 +81,7 @@ pub fn create_actuator_workers(
         Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset: clock.get_offset() })
     };
     let lanes = node.get_shards().map(create_lane).collect();
-    let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard)).collect();
+    let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard, clock)).collect();
     create_workers(node, lanes, |node| ActuatorService {
         shared: shared.clone(),
         verifier: VoteVerifier::new(),
@@ -89,7 +89,7 @@ pub fn create_actuator_workers(
         last_link_index: 0,
         surplus_links: vec![0; shared.len()],
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
-        feedback_kind: get_feedback_kind(node.is_simulated),
+        feedback_kind: node.device_kind.get_feedback_kind(),
         clock_outbox: ClockOutbox::new(),
         setpoint_bytes: allocate_vector(FRAME_SIZE_MAX),
     })
@@ -156,7 +156,7 @@ impl ActuatorService {
             self.record_surplus_votes(lane, inbox, block);
         }
         let period = node.cluster.settings.timing.get_period(clock.now);
-        let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period);
+        let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
         let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
         for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
             if let Err(reason) = store_votes(lane, loops, datagram, visit) {
@@ -199,7 +199,7 @@ impl ActuatorService {
             }
             let link = &lane.links[datagram.link_index];
             if (datagram.kind, link.role) == (Kind::Simulated, Role::Sensor) {
-                if !pool.node.is_simulated {
+                if pool.node.device_kind != DeviceKind::Simulated {
                     let guard = &self.shared[lane_index].simulation_guard;
                     lane.count_drops(link, guard.store_announcement(datagram.payload, period), 1);
                 }
@@ -300,7 +300,7 @@ fn is_witness_period(node: &Node, clock: Clock) -> bool {
 /// The first and the latest clock reading, the record block and host of one visit, while it holds the lane's lock.
 struct Visit<'a> {
     lane: &'a Lane<ActuatorShard>,
-    /// A sensor node of the shard is simulated, and this node is real.
+    /// A sensor node of the shard is or may be simulated, and this node is real.
     is_refusing: bool,
     /// A period has ended without a quorum.
     has_miss: bool,

@@ -1,5 +1,6 @@
 //! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
 
+use crate::simulation_guard::DeviceKind;
 use crate::{CommandMailbox, EarlierLayouts, PublishedTimeline, Sites};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Program, Retention, RideThrough};
@@ -265,8 +266,7 @@ pub struct Node {
     pub is_stopping: Arc<AtomicBool>,
     /// By shard id. Only the entries of this node's shards change.
     pub timelines: Arc<[Arc<PublishedTimeline>]>,
-    /// A deployed sensor or actuator node runs the simulated plant, so it refuses the nodes that do not.
-    pub is_simulated: bool,
+    pub device_kind: DeviceKind,
 }
 
 impl Node {
@@ -284,14 +284,14 @@ impl Node {
         let keyring = Arc::new(Keyring::new(cluster.id, node_id, secret_key, public_keys)?);
         let command_mailbox = Arc::new(CommandMailbox::new(&cluster, node_id));
         let timelines = cluster.shards.iter().map(|_| Arc::default()).collect();
-        let (is_simulated, is_stopping) = (false, Arc::default());
+        let (device_kind, is_stopping) = (DeviceKind::default(), Arc::default());
         Ok(Self {
             cluster,
             keyring,
             timelines,
             worker_count,
             nonce_seed,
-            is_simulated,
+            device_kind,
             is_stopping,
             earlier_layouts: Arc::default(),
             command_mailbox,

@@ -39,4 +39,5 @@ pub use quorumloop_protocol::{
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
 pub use replica::{LoopSet, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
+pub use simulation_guard::DeviceKind;
 pub use timeline::PublishedTimeline;

@@ -4,7 +4,7 @@ use crate::feedback::FeedbackAge;
 use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
-use crate::simulation_guard::{get_feedback_kind, push_announcement};
+use crate::simulation_guard::{DeviceKind, push_announcement};
 use crate::timeline::{ClockOutbox, follow_timeline};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
@@ -113,7 +113,7 @@ pub fn create_sensor_workers(
             sampling_plan,
             // The process before a restart may have sent other readings for the current period.
             sampled_period: timing.get_period(started_at),
-            feedback_kind: get_feedback_kind(node.is_simulated),
+            feedback_kind: node.device_kind.get_feedback_kind(),
         };
         Lane::new(&node, shard, state)
     };
@@ -161,8 +161,8 @@ impl SensorShard {
             if !has_feedback {
                 node.cluster.program.write_safe_setpoints(applied);
             }
-            state.has_readings =
-                state.device.read_channels(period, applied, channels) && (has_feedback || !node.is_simulated);
+            state.has_readings = state.device.read_channels(period, applied, channels)
+                && (has_feedback || node.device_kind != DeviceKind::Simulated);
             for &(channel, setpoint) in &self.sampling_plan.feedback_channels {
                 channels[channel] = if has_feedback { applied[setpoint] } else { f32::NAN };
             }
@@ -238,7 +238,7 @@ impl Service for SensorService {
         lane.record_block(block, host);
         drop(state);
         sender.send_buffer(node, lane, &mut self.frames, timing.get_tick(period), host, |role| role != Role::Actuator);
-        if node.is_simulated && is_new_period {
+        if node.device_kind == DeviceKind::Simulated && is_new_period {
             push_announcement(&mut self.frames, period);
             sender.send_buffer(node, lane, &mut self.frames, clock.now, host, |role| role == Role::Actuator);
         }

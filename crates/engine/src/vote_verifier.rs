@@ -7,7 +7,7 @@ use crate::link::Datagram;
 use crate::roots::RootCache;
 use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
-use crate::{DropReason, Host, Node, Role, Settings, Shard, Work};
+use crate::{Clock, DropReason, Host, Node, Role, Settings, Shard, Work};
 use quorumloop_wire::{Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, SignedBatch, Time};
 
 /// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
@@ -57,12 +57,12 @@ pub struct SharedLane {
 }
 
 impl SharedLane {
-    pub fn new(node: &Node, shard: &Shard) -> Self {
+    pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
         let (loop_count, period_ns) = (shard.loops.len(), node.cluster.settings.timing.period_ns);
         let create_budgets = |rate, burst| std::array::from_fn(|_| VoteBudget::new(rate, burst, loop_count, period_ns));
         Self {
             demand: VoteDemand::new(loop_count),
-            simulation_guard: SimulationGuard::default(),
+            simulation_guard: SimulationGuard::new(node, clock),
             final_budgets: create_budgets(ROOT_RATE, ROOT_BURST),
             early_budgets: create_budgets(EARLY_ROOT_RATE, EARLY_ROOT_BURST),
         }

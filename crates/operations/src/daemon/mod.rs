@@ -35,7 +35,7 @@ use failure::{classify_startup_error, classify_system_error};
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
-    ActuatorDevice, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
+    ActuatorDevice, DeviceKind, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
     create_sensor_workers,
 };
 use quorumloop_node::{
@@ -148,7 +148,8 @@ impl Daemon {
     }
 
     fn create_device_node(&self) -> Node {
-        Node { is_simulated: self.is_simulated, ..self.get_engine_node().clone() }
+        let device_kind = if self.is_simulated { DeviceKind::Simulated } else { DeviceKind::Real };
+        Node { device_kind, ..self.get_engine_node().clone() }
     }
 
     /// The node's loops, in the order in which their devices are created.
