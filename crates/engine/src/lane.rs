@@ -5,7 +5,7 @@ use crate::timeline::PublishedTimeline;
 use crate::vote_verifier::get_vote_datagram_rate;
 use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::{Clock, Rejection};
+use quorumloop_protocol::{Clock, FRAME_PERIODS, Rejection};
 use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub struct Link {
     pub paused_until: AtomicI64,
     /// In verifications of checkpoint signatures.
     pub verify_budget: Budget,
+    /// In a sensor node's frames or a replica's checkpoint statements. It is charged before they are hashed.
+    pub hash_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
@@ -64,6 +66,14 @@ pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
     24 + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX
 }
 
+/// A loop has one frame per source, or at most one checkpoint, in a period. A worker may repeat them, and after a stall
+/// those of [`FRAME_PERIODS`] are still valid.
+fn create_hash_budget(shard: &Shard, peer: NodeId, period_ns: Time) -> Budget {
+    let source_count = shard.sources.iter().filter(|&&node_id| node_id == peer).count();
+    let usual_count = shard.loops.len() * source_count.max(1);
+    Budget::new(3 * usual_count, period_ns, 3 * FRAME_PERIODS as usize * usual_count)
+}
+
 impl<State> Lane<State> {
     pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
         let (settings, period_ns) = (&node.cluster.settings, node.cluster.settings.timing.period_ns);
@@ -76,6 +86,7 @@ impl<State> Lane<State> {
             discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
             paused_until: AtomicI64::new(Time::MIN),
             verify_budget: Budget::new(2, period_ns, 16),
+            hash_budget: create_hash_budget(shard, peer, period_ns),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         });

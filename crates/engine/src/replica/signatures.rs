@@ -124,9 +124,18 @@ impl Verifier {
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
+        let (now, statement_count) = (host.read_clock().monotonic, batch.get_statements().len());
+        let is_new_root = !self.opener.roots.has_signature(link.peer, batch.proof.signature);
+        let can_verify = *root_count < VISIT_ROOT_COUNT_MAX && now >= link.verify_budget.get_ready_time();
+        if (is_new_root && !can_verify) || now < link.hash_budget.get_ready_time() {
+            return Err(DropReason::OverBudget);
+        }
+        link.hash_budget.spend_tokens(statement_count.max(1), now);
+        host.note_work(Work::Hashes(statement_count));
         let root = batch.compute_root(&mut self.opener.tree)?;
         if !self.opener.roots.has_root(link.peer, &root) {
-            if *root_count == VISIT_ROOT_COUNT_MAX {
+            // Another digest under a verified signature is as costly to reject as a new root.
+            if !can_verify {
                 return Err(DropReason::OverBudget);
             }
             *root_count += 1;

@@ -1,4 +1,4 @@
-//! What a sensor node and an actuator node do with old or excessive input.
+//! What a node does with old or excessive input.
 
 use crate::cluster::{ACTUATOR, SENSORS, TIMING};
 use quorumloop_controller::Registry;
@@ -37,6 +37,7 @@ struct QueueHost {
     queues: HashMap<NodeId, VecDeque<Vec<u8>>>,
     hash_count: usize,
     verification_count: usize,
+    over_budget_count: usize,
 }
 
 impl QueueHost {
@@ -73,7 +74,13 @@ impl Host for QueueHost {
 
     fn send_datagrams(&mut self, _: ShardId, _: NodeId, _: &[u8]) {}
 
-    fn record_block(&mut self, _: ShardId, _: &[u8]) {}
+    fn record_block(&mut self, _: ShardId, block: &[u8]) {
+        for record in Block::parse(block).unwrap() {
+            if let Record::Dropped { reason: DropReason::OverBudget, count, .. } = record.unwrap() {
+                self.over_budget_count += count as usize;
+            }
+        }
+    }
 
     fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
         true
@@ -185,4 +192,47 @@ fn an_actuator_hashes_only_what_the_budget_of_a_faulty_replica_allows() {
         assert!((LOOP_COUNT..5 * LOOP_COUNT).contains(&hash_count), "signer={signer}, hash_count={hash_count}");
         assert!(verification_count <= 6, "signer={signer}, verification_count={verification_count}");
     }
+}
+
+/// Gives replica 0 of 50 loops, in each of 20 periods, the datagrams that `sender` writes in 10 calls of `fill_buffer`.
+fn flood_replica(sender: NodeId, fill_buffer: impl Fn(&Node, Period, &mut DatagramBuffer)) -> QueueHost {
+    let cluster = create_cluster(50);
+    let (sender, mut host) = (create_node(&cluster, sender), QueueHost::new(&cluster, 0));
+    let worker = &mut *create_replica_workers(create_node(&cluster, 0), &mut host, |_| None).remove(0);
+    for period in FIRST_PERIOD..FIRST_PERIOD + 20 {
+        for _ in 0..10 {
+            let mut buffer = DatagramBuffer::new(40);
+            fill_buffer(&sender, period, &mut buffer);
+            host.push_datagrams(sender.get_id(), &seal_buffer(buffer, &sender, 0));
+        }
+        host.poll_until_idle(worker, TIMING.get_tick(period));
+    }
+    host
+}
+
+#[test]
+fn a_replica_hashes_only_3_checkpoints_per_loop_and_period_of_a_peer() {
+    let host = flood_replica(3, |sender, period, buffer| {
+        let mut batch = BatchBuilder::default();
+        (0..50).for_each(|loop_id| {
+            batch.add_statement(|bytes| Checkpoint { loop_id, period, ..Default::default() }.encode(bytes))
+        });
+        batch.sign_batch(Kind::Checkpoints, &sender.keyring, buffer);
+    });
+    // The burst is that of 4 periods.
+    assert!((50 * 20..=3 * 50 * 24).contains(&host.hash_count), "hash_count={}", host.hash_count);
+}
+
+#[test]
+fn a_replica_hashes_only_3_frames_per_source_and_period() {
+    let host = flood_replica(SENSORS, |sender, period, buffer| {
+        for (source, declared) in sender.cluster.program.get_description().sources.iter().enumerate() {
+            for key in (0..50).map(|loop_id| (loop_id, period, source)) {
+                Sample::encode_in_buffer(buffer, Kind::Frames, key, declared.channel_indexes.len(), |_| ());
+            }
+        }
+    });
+    let usual_count = 50 * create_cluster(1).shards[0].sources.len();
+    let hashed_count = 10 * 20 * usual_count - host.over_budget_count;
+    assert!((20 * usual_count..=3 * 24 * usual_count).contains(&hashed_count), "hashed_count={hashed_count}");
 }

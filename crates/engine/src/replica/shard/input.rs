@@ -110,7 +110,7 @@ impl ReplicaShard {
                     let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
                     frame.period += shift;
                     // Most of a backlog is too old, and not worth hashing.
-                    if frame.period < first_period {
+                    if !(first_period..=first_period + FRAME_PERIODS).contains(&frame.period) {
                         return Err(DropReason::OutOfRange);
                     }
                     if shift != 0 {
@@ -205,6 +205,10 @@ impl ReplicaShard {
         clock: Clock,
         effects: &mut VisitEffects,
     ) {
+        if clock.monotonic < link.hash_budget.get_ready_time() {
+            return lane.count_drops(link, DropReason::OverBudget, frames.drain(..).len() as u32);
+        }
+        link.hash_budget.spend_tokens(frames.len(), clock.monotonic);
         let digests = &mut [Digest::ABSENT; FRAME_GROUP_SIZE][..frames.len()];
         Digest::compute_for_frames(frames, digests);
         for (Sample { loop_id, period, source, values }, digest) in frames.drain(..).zip(digests) {
