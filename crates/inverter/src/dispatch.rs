@@ -49,14 +49,27 @@ impl Dispatch {
         has_timed_out || matches!(permission, Permission::Stopped | Permission::Disconnected)
     }
 
-    /// Skips the part of a ramp towards 0 that the site has already made: it is at `actual`, and would otherwise first
-    /// move away from `command`. With `command` equal to `actual`, the ramp starts anew from there.
-    pub fn skip_ramp(&mut self, actual: Power, command: Power) {
-        let skip = |dispatch, actual, command| {
-            Limits::new_between(0.0, dispatch).clamp(Limits::new_between(actual, command).clamp(dispatch))
+    /// Starts the ramp anew from `actual`, or from the dispatch if that is closer to 0.
+    pub fn restart_ramp(&mut self, actual: Power) {
+        self.power.active_pu = Limits::new_between(0.0, self.power.active_pu).clamp(actual.active_pu);
+        self.power.reactive_pu = Limits::new_between(0.0, self.power.reactive_pu).clamp(actual.reactive_pu);
+    }
+
+    /// Skips the part of a ramp towards 0 that an interruption or a limit has already taken the site through: from
+    /// `actual`, it would otherwise first move away from `command`. `response_pu` is the frequency response, which
+    /// `actual` may or may not include.
+    pub fn skip_ramp(&mut self, actual: Power, response_pu: f64, command: Power, tolerance_pu: f64) {
+        let skip = |dispatch: &mut f64, reached: Limits| {
+            let skipped = Limits::new_between(0.0, *dispatch).clamp(reached.clamp(*dispatch));
+            if (skipped - *dispatch).abs() > tolerance_pu {
+                *dispatch = skipped;
+            }
         };
-        self.power.active_pu = skip(self.power.active_pu, actual.active_pu, command.active_pu);
-        self.power.reactive_pu = skip(self.power.reactive_pu, actual.reactive_pu, command.reactive_pu);
+        if self.power != command {
+            let active = Limits::new_between(actual.active_pu, command.active_pu);
+            skip(&mut self.power.active_pu, active.include(actual.active_pu - response_pu));
+            skip(&mut self.power.reactive_pu, Limits::new_between(actual.reactive_pu, command.reactive_pu));
+        }
     }
 
     /// Advances the ramps by `elapsed_s` of delivery. `is_frozen` holds the active power.

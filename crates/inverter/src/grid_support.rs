@@ -12,6 +12,9 @@ use crate::signal::{Limits, apply_response_time, interpolate, read_channel};
 use crate::site::{RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel};
 use crate::tracking::Delivery;
 
+/// Above what the MPC's lead and a correction can put between a ramping reference and its setpoint.
+const TRACKING_ERROR_MAX_PU: f64 = 0.01;
+
 /// The power that the site should deliver, and the limits that the setpoints must keep while they track it.
 pub(crate) struct Reference {
     pub power: Power,
@@ -48,13 +51,13 @@ impl GridSupport {
         command: Power,
     ) {
         let is_delivering = permission == Permission::Granted && delivery.is_running;
-        let mut actual = if is_delivering { delivery.setpoints } else { Power::default() };
+        let actual = if is_delivering { delivery.setpoints } else { Power::default() };
         if self.dispatch.track_interruption(settings, interval, permission, is_delivering) {
             (self.frequency_response_pu, self.volt_var_pu) = (0.0, 0.0);
-            self.dispatch.skip_ramp(actual, actual);
-        } else if !(is_delivering && delivery.is_continuous) {
-            actual.active_pu -= self.frequency_response_pu;
-            self.dispatch.skip_ramp(actual, command);
+            self.dispatch.restart_ramp(actual);
+        } else {
+            let tolerance_pu = if is_delivering { TRACKING_ERROR_MAX_PU } else { 0.0 };
+            self.dispatch.skip_ramp(actual, self.frequency_response_pu, command, tolerance_pu);
         }
     }
 
@@ -87,19 +90,13 @@ impl GridSupport {
             let limit_pu = volt_watt.advance_filter(&mut self.volt_watt_limit_pu, voltage_pu, elapsed_s);
             active_limits.upper = active_limits.clamp(limit_pu);
         }
-        let base = Power {
-            active_pu: active_limits.clamp(self.dispatch.power.active_pu),
-            reactive_pu: reactive_limits.clamp(self.dispatch.power.reactive_pu),
-        };
-        if base != self.dispatch.power {
-            self.dispatch.skip_ramp(base, command);
-        }
 
         // Limiting the target, not only the sum, keeps the filter from winding up beyond the rating.
-        let target_pu = Power::ACTIVE_RATING.clamp(base.active_pu + response_target_pu) - base.active_pu;
+        let base_pu = active_limits.clamp(self.dispatch.power.active_pu);
+        let target_pu = Power::ACTIVE_RATING.clamp(base_pu + response_target_pu) - base_pu;
         self.frequency_response_pu =
             apply_response_time(self.frequency_response_pu, target_pu, elapsed_s, response.response_time_s);
-        let active_pu = active_limits.clamp(base.active_pu + self.frequency_response_pu);
+        let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
         Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits }
     }
 }

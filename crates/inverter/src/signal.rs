@@ -34,6 +34,10 @@ impl Limits {
         Self { lower: math::min(first, second), upper: math::max(first, second) }
     }
 
+    pub(crate) fn include(self, value: f64) -> Self {
+        Self { lower: math::min(self.lower, value), upper: math::max(self.upper, value) }
+    }
+
     pub(crate) fn clamp(self, value: f64) -> f64 {
         math::clamp(value, self.lower, self.upper)
     }

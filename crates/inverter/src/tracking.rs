@@ -25,8 +25,6 @@ pub(crate) struct Delivery {
     pub setpoints: Power,
     /// Whether the actuator is in run mode.
     pub is_running: bool,
-    /// Whether it applies the controller's recent outputs, with no period skipped.
-    pub is_continuous: bool,
 }
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -67,7 +65,7 @@ impl Tracker {
         let elapsed_ns = f64::from(interval.period_count) * input.period_ns as f64;
         let time_constant_count = elapsed_ns * (1e-9 / INVERTER_TIME_CONSTANT_S);
         self.modelled_power_pu = apply_lag(self.modelled_power_pu, setpoints.active_pu, time_constant_count);
-        Delivery { setpoints, is_running, is_continuous }
+        Delivery { setpoints, is_running }
     }
 
     /// Returns the next power setpoints in kW and kvar, which are at most one step of the ramp from `previous`.

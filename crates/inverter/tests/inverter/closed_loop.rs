@@ -6,8 +6,6 @@ use quorumloop_inverter::{GridModel, Settings, get_demonstration_dispatch_kw};
 
 use crate::fixture::*;
 
-const CONTROLLER_NAMES: [&str; 4] = ["inverter", "droop", "inverter-50hz", "droop-50hz"];
-
 #[test]
 fn loops_start_in_service_and_setpoints_vary_every_period() {
     for name in CONTROLLER_NAMES {

@@ -2,11 +2,16 @@
 
 use std::ops::Range;
 
-use quorumloop_controller::{ClosedLoop, Controller, PlantSettings, Program, Registry};
+use quorumloop_controller::{ClosedLoop, Controller, PlantSettings, Program, Registry, math};
 use quorumloop_inverter::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, setpoint};
 use quorumloop_inverter::{GridModel, InverterController, InverterPlant, Settings, register_controllers};
 
+pub const CONTROLLER_NAMES: [&str; 4] = ["inverter", "droop", "inverter-50hz", "droop-50hz"];
+/// One controller for each kind of tracking.
+pub const TRACKING_NAMES: [&str; 2] = ["inverter", "droop"];
 pub const PERIOD_NS: i64 = 2_000_000;
+/// For tests that last minutes.
+pub const LONG_PERIOD_NS: i64 = 20_000_000;
 pub const PERIODS_PER_S: usize = 500;
 /// The demonstration dispatch of loop 0.
 pub const DISPATCH_KW: f32 = 750.0;
@@ -24,6 +29,13 @@ pub fn create_registered_loop(name: &str, loop_id: u32, noise_scale: f64) -> Clo
     let registration = registry.get(name).unwrap();
     let plant = registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale });
     ClosedLoop::new(registration.program.clone(), plant, loop_id, PERIOD_NS)
+}
+
+/// Returns a loop without noise that has the initial state of a deployment.
+pub fn create_deployed_loop(name: &str) -> ClosedLoop {
+    let mut site = create_registered_loop(name, 0, 0.0);
+    site.program.write_initial_state(0, &mut site.state);
+    site
 }
 
 /// Returns loop 0 without noise, before its first step.
@@ -48,6 +60,84 @@ pub fn run_periods(site: &mut ClosedLoop, period_count: usize, mut edit_readings
         edit_readings(&mut site.readings);
         site.applied = site.execute_step().unwrap();
         site.finish_period();
+    }
+}
+
+pub fn get_period_s(site: &ClosedLoop) -> f64 {
+    site.context.period_ns as f64 / 1e9
+}
+
+pub fn count_periods(site: &ClosedLoop, duration_s: f64) -> usize {
+    (duration_s / get_period_s(site)).round() as usize
+}
+
+pub fn run_seconds(site: &mut ClosedLoop, duration_s: f64, edit_readings: impl FnMut(&mut [f32])) {
+    run_periods(site, count_periods(site, duration_s), edit_readings);
+}
+
+/// Executes a step whose setpoints do not reach the actuator.
+pub fn miss_period(site: &mut ClosedLoop) {
+    site.sample_plant();
+    site.execute_step().unwrap();
+    site.skip_period();
+}
+
+fn widen_range([lowest, highest]: [f32; 2], value: f32) -> [f32; 2] {
+    [math::min(lowest, value), math::max(highest, value)]
+}
+
+/// Returns the lowest and the highest active power setpoint in `duration_s`.
+pub fn measure_setpoint_range(site: &mut ClosedLoop, duration_s: f64, edit_readings: impl Fn(&mut [f32])) -> [f32; 2] {
+    (0..count_periods(site, duration_s)).fold([f32::MAX, f32::MIN], |range, _| {
+        run_periods(site, 1, &edit_readings);
+        widen_range(range, get_power_kw(site))
+    })
+}
+
+/// Returns the lowest and the highest active power that the plant reports in `duration_s`, before the edit.
+pub fn measure_delivered_range(site: &mut ClosedLoop, duration_s: f64, edit_readings: impl Fn(&mut [f32])) -> [f32; 2] {
+    let mut range = [f32::MAX, f32::MIN];
+    run_seconds(site, duration_s, |readings| {
+        range = widen_range(range, readings[channel::ACTIVE_POWER]);
+        edit_readings(readings);
+    });
+    range
+}
+
+pub fn set_command(site: &mut ClosedLoop, active_kw: f32, mode: Mode) {
+    site.command = Some(vec![active_kw, 0.0, mode.to_value()]);
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ReadingFault {
+    Imposed(f32),
+    Scaled(f32),
+    Frozen,
+}
+
+impl ReadingFault {
+    pub const ALL: [Self; 9] = [
+        Self::Imposed(f32::NAN),
+        Self::Imposed(0.0),
+        Self::Imposed(1.0),
+        Self::Imposed(6553.5),
+        Self::Imposed(-3276.8),
+        Self::Scaled(-1.0),
+        Self::Scaled(0.1),
+        Self::Scaled(1.5),
+        Self::Frozen,
+    ];
+
+    /// Returns the edit of one channel for a fault that starts at `initial_readings`.
+    pub fn create_edit(self, channel_index: usize, initial_readings: &[f32]) -> impl Fn(&mut [f32]) + Copy + use<> {
+        let initial_reading = initial_readings[channel_index];
+        move |readings| {
+            readings[channel_index] = match self {
+                Self::Imposed(reading) => reading,
+                Self::Scaled(factor) => factor * readings[channel_index],
+                Self::Frozen => initial_reading,
+            }
+        }
     }
 }
 

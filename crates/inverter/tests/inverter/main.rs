@@ -1,7 +1,11 @@
 //! Tests of the reference controller through its `Program`, in closed loop with the plant.
 
 mod closed_loop;
+mod conversion;
 mod determinism;
+mod faulty_readings;
 mod fixture;
 mod oracles;
 mod protection;
+mod random_faults;
+mod transitions;

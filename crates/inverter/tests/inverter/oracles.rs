@@ -61,6 +61,28 @@ fn trip_times_and_cessation_match_opender() {
     }
 }
 
+/// A trip, 330 s of normal grid, 120 s at another frequency, and 60 s of normal grid.
+#[test]
+fn the_return_to_service_matches_opender() {
+    let rows = parse_table::<4>(include_str!("../oracles/opender_enter_service.csv"));
+    for (name, case) in
+        rows.chunk_by(|left, right| left[..2] == right[..2]).flat_map(|case| TRACKING_NAMES.map(|name| (name, case)))
+    {
+        let mut site = create_deployed_loop(name);
+        site.context.period_ns = LONG_PERIOD_NS;
+        set_command(&mut site, 2500.0 * case[0][0] as f32, Mode::Run);
+        run_seconds(&mut site, 0.16, impose_grid(1.0, 56.0));
+        let mut start_s = 0.0;
+        for &[_, frequency_hz, time_s, expected_kw] in case {
+            let frequency_hz = if (330.0..450.0).contains(&start_s) { frequency_hz } else { 60.0 };
+            run_seconds(&mut site, time_s - start_s, impose_grid(1.0, frequency_hz));
+            println!("{name} {frequency_hz} Hz {time_s} s: {}, expected {expected_kw}", get_power_kw(&site));
+            assert_near(get_power_kw(&site), expected_kw, POWER_TOLERANCE_KW);
+            start_s = time_s;
+        }
+    }
+}
+
 #[test]
 fn mpc_matches_osqp() {
     for row in parse_table::<{ 7 + HORIZON }>(include_str!("../oracles/osqp.csv")) {

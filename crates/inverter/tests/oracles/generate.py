@@ -6,6 +6,7 @@ Usage: pip install opender==2.2.0 osqp==1.1.3 scipy && python generate.py
 import csv
 import math
 import random
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -71,6 +72,23 @@ def generate_trips():
         yield voltage_pu, frequency_hz, int(has_ceased), trip_period
 
 
+def generate_enter_service() -> Iterator[tuple[float, float, int, str]]:
+    """A trip, 330 s of normal grid, 120 s at another frequency, and 60 s of normal grid. Times count from the trip."""
+    periods_per_s = 50
+    for dispatch_pu, frequency_hz in [(1, 60), (1, 60.1), (1, 59.9), (-1, 60.1), (-0.3, 59.5), (0.05, 60.1)]:
+        der = create_der(dispatch_pu)
+        DER.t_s = 1 / periods_per_s
+        der.update_der_input(f=56)
+        while der.der_status != "Trip":
+            der.run()
+        for time_s in range(1, 511):
+            der.update_der_input(f=frequency_hz if 330 < time_s <= 450 else 60)
+            for _ in range(periods_per_s):
+                der.run()
+            if time_s in (299, 310, 330, 335, 360, 450, 510):
+                yield dispatch_pu, frequency_hz, time_s, f"{der.p_out_w / 1e3:.2f}"
+
+
 def solve_mpc(period_us, power, previous, reference, lower, upper, step_max):
     """Keeps the predicted powers as variables, so that it shares no algebra with the Rust solver."""
     decay = math.exp(-period_us / 20_000)
@@ -128,3 +146,4 @@ write_table(
     generate_responses(),
 )
 write_table("opender_trips.csv", "voltage_pu frequency_hz has_ceased trip_period", generate_trips())
+write_table("opender_enter_service.csv", "dispatch_pu frequency_hz time_s active_power_kw", generate_enter_service())
