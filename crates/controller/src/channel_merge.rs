@@ -1,6 +1,6 @@
 //! Merges one period's frames into the held value and age of each channel.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use zerocopy::FromBytes;
 use zerocopy::little_endian::{F32, U16};
@@ -36,58 +36,86 @@ impl<'a> HeldChannels<'a> {
 
 /// Consecutive readings of one frame that go to consecutive channels, each of which has no other source.
 #[derive(Debug)]
-struct Run {
+struct Segment<const LENGTH: usize> {
     source_index: usize,
     first_reading: usize,
     first_channel: usize,
-    length: usize,
+    /// The ends of each channel's plausible range. They are finite, so no range contains NaN or infinity.
+    minimums: [f32; LENGTH],
+    maximums: [f32; LENGTH],
+}
+
+/// The channel index, the source index and the position in that source's frame of a channel with one source.
+type SoleReading = (usize, usize, usize);
+
+impl<const LENGTH: usize> Segment<LENGTH> {
+    fn new((first_channel, source_index, first_reading): SoleReading, ranges: &[RangeInclusive<f32>]) -> Self {
+        let minimums = std::array::from_fn(|index| *ranges[first_channel + index].start());
+        let maximums = std::array::from_fn(|index| *ranges[first_channel + index].end());
+        Self { source_index, first_reading, first_channel, minimums, maximums }
+    }
+
+    #[inline]
+    fn store_valid_readings(&self, frames: &[&[F32]; SOURCE_COUNT_MAX], held: &mut HeldChannels) -> Option<()> {
+        let readings = frames[self.source_index].get(self.first_reading..)?.first_chunk::<LENGTH>()?;
+        let values = held.values[self.first_channel..].first_chunk_mut::<LENGTH>()?;
+        let ages = held.ages[self.first_channel..].first_chunk_mut::<LENGTH>()?;
+        let readings = readings.map(|reading| clear_zero_sign(reading.get()));
+        let is_valid =
+            |index: usize| (self.minimums[index] <= readings[index]) & (readings[index] <= self.maximums[index]);
+        if (0..LENGTH).fold(true, |are_valid, index| are_valid & is_valid(index)) {
+            (*values, *ages) = (readings.map(F32::new), [U16::ZERO; LENGTH]);
+        } else {
+            for index in (0..LENGTH).filter(|&index| is_valid(index)) {
+                (values[index], ages[index]) = (F32::new(readings[index]), U16::ZERO);
+            }
+        }
+        Some(())
+    }
 }
 
 /// A channel with several sources.
 #[derive(Debug)]
 struct SharedChannel {
     channel_index: usize,
+    plausible_range: RangeInclusive<f32>,
     /// Source index and position in that source's frame.
     suppliers: Vec<(usize, usize)>,
 }
 
-/// The mapping from frames to channels, precomputed as runs so that the merge vectorises.
-#[derive(Debug)]
+/// The mapping from frames to channels, precomputed as segments so that the merge vectorises.
+#[derive(Debug, Default)]
 pub(crate) struct MergePlan {
     reading_counts: Vec<usize>,
-    runs: Vec<Run>,
+    vectors: Vec<Segment<VECTOR_LENGTH>>,
+    scalars: Vec<Segment<1>>,
     shared_channels: Vec<SharedChannel>,
-    /// The ends of each channel's plausible range. They are finite, so no range contains NaN or infinity.
-    minimums: Vec<f32>,
-    maximums: Vec<f32>,
 }
 
 impl MergePlan {
     pub fn new(description: &Description, plausible_ranges: &[RangeInclusive<f32>]) -> Self {
         let reading_counts = description.sources.iter().map(|source| source.channel_indexes.len()).collect();
-        let (minimums, maximums) = plausible_ranges.iter().map(|range| (*range.start(), *range.end())).unzip();
-        let mut plan = Self { reading_counts, runs: Vec::new(), shared_channels: Vec::new(), minimums, maximums };
-        for channel_index in 0..description.channels.len() {
+        let (mut plan, mut sole_readings) = (Self { reading_counts, ..Self::default() }, Vec::new());
+        for (channel_index, plausible_range) in plausible_ranges.iter().cloned().enumerate() {
             let suppliers = find_suppliers(description, channel_index);
             match suppliers[..] {
-                [(source_index, position)] => plan.add_to_runs(source_index, position, channel_index),
-                _ => plan.shared_channels.push(SharedChannel { channel_index, suppliers }),
+                [(source_index, position)] => sole_readings.push((channel_index, source_index, position)),
+                _ => plan.shared_channels.push(SharedChannel { channel_index, plausible_range, suppliers }),
+            }
+        }
+        let is_next = |&(channel, source, position): &SoleReading, next: &SoleReading| {
+            *next == (channel + 1, source, position + 1)
+        };
+        for run in sole_readings.chunk_by(is_next) {
+            if let Some(last_start) = run.len().checked_sub(VECTOR_LENGTH) {
+                // The last vector overlaps the one before, so no remainder is left.
+                let starts = (0..run.len()).step_by(VECTOR_LENGTH).map(|start| start.min(last_start));
+                plan.vectors.extend(starts.map(|start| Segment::new(run[start], plausible_ranges)));
+            } else {
+                plan.scalars.extend(run.iter().map(|&reading| Segment::new(reading, plausible_ranges)));
             }
         }
         plan
-    }
-
-    fn add_to_runs(&mut self, source_index: usize, position: usize, channel_index: usize) {
-        match self.runs.last_mut() {
-            Some(run)
-                if run.source_index == source_index
-                    && run.first_reading + run.length == position
-                    && run.first_channel + run.length == channel_index =>
-            {
-                run.length += 1;
-            }
-            _ => self.runs.push(Run { source_index, first_reading: position, first_channel: channel_index, length: 1 }),
-        }
     }
 
     /// Stores each valid reading with age 0. A frame of the wrong length counts as absent.
@@ -96,21 +124,12 @@ impl MergePlan {
         for ((readings, frame), &count) in readings.iter_mut().zip(frames).zip(&self.reading_counts) {
             *readings = <[F32]>::ref_from_bytes_with_elems(frame, count).unwrap_or_default();
         }
-        for run in &self.runs {
-            if let Some(readings) = readings[run.source_index].get(run.first_reading..run.first_reading + run.length) {
-                let mut channels = Channels {
-                    values: held.values,
-                    ages: held.ages,
-                    minimums: &self.minimums,
-                    maximums: &self.maximums,
-                };
-                channels.select_range(run.first_channel..run.first_channel + run.length).store_valid_readings(readings);
-            }
-        }
+        self.vectors.iter().for_each(|segment| _ = segment.store_valid_readings(&readings, held));
+        self.scalars.iter().for_each(|segment| _ = segment.store_valid_readings(&readings, held));
         for channel in &self.shared_channels {
             let supplied = channel.suppliers.iter().filter_map(|&(source, position)| readings[source].get(position));
-            let range = self.minimums[channel.channel_index]..=self.maximums[channel.channel_index];
-            let valid = supplied.map(|reading| reading.get()).filter(|reading| range.contains(reading));
+            let valid =
+                supplied.map(|reading| reading.get()).filter(|reading| channel.plausible_range.contains(reading));
             if let Some(median) = compute_median(valid) {
                 held.values[channel.channel_index].set(clear_zero_sign(median));
                 held.ages[channel.channel_index].set(0);
@@ -126,59 +145,6 @@ fn find_suppliers(description: &Description, channel_index: usize) -> Vec<(usize
             Some((source_index, source.channel_indexes.iter().position(|&index| index == channel_index)?))
         })
         .collect()
-}
-
-/// The held values, the ages and the plausible ranges of consecutive channels.
-struct Channels<'a> {
-    values: &'a mut [F32],
-    ages: &'a mut [U16],
-    minimums: &'a [f32],
-    maximums: &'a [f32],
-}
-
-impl Channels<'_> {
-    #[inline(always)]
-    fn select_range(&mut self, range: Range<usize>) -> Channels<'_> {
-        Channels {
-            values: &mut self.values[range.clone()],
-            ages: &mut self.ages[range.clone()],
-            minimums: &self.minimums[range.clone()],
-            maximums: &self.maximums[range],
-        }
-    }
-
-    #[inline(always)]
-    fn is_valid(&self, index: usize, reading: f32) -> bool {
-        (self.minimums[index] <= reading) & (reading <= self.maximums[index])
-    }
-
-    /// Stores [`VECTOR_LENGTH`] readings at a time. The last vector overlaps the one before, so no remainder is left.
-    #[inline(always)]
-    fn store_valid_readings(mut self, readings: &[F32]) {
-        let Some(last_start) = readings.len().checked_sub(VECTOR_LENGTH) else {
-            return self.store_each_valid_reading(readings);
-        };
-        for start in (0..readings.len()).step_by(VECTOR_LENGTH).map(|start| start.min(last_start)) {
-            let range = start..start + VECTOR_LENGTH;
-            let (readings, channels) = (&readings[range.clone()], self.select_range(range));
-            let vector: [f32; VECTOR_LENGTH] = std::array::from_fn(|index| readings[index].get());
-            if (0..VECTOR_LENGTH).fold(true, |are_valid, index| are_valid & channels.is_valid(index, vector[index])) {
-                channels.values.copy_from_slice(&vector.map(|reading| F32::new(clear_zero_sign(reading))));
-                channels.ages.fill(U16::ZERO);
-            } else {
-                channels.store_each_valid_reading(readings);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn store_each_valid_reading(self, readings: &[F32]) {
-        for (index, reading) in readings.iter().map(|reading| reading.get()).enumerate() {
-            if self.is_valid(index, reading) {
-                (self.values[index], self.ages[index]) = (F32::new(clear_zero_sign(reading)), U16::ZERO);
-            }
-        }
-    }
 }
 
 /// Returns the median of `readings`; for an even count, the mean of the middle two.

@@ -92,6 +92,11 @@ impl Controller for InverterController {
         channel::USED_FAST.iter().chain(&channel::USED_SLOW).any(|range| range.contains(&channel_index))
     }
 
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        let Settings { slow_age_max_ms, fast_age_max_ms, .. } = self.settings;
+        if channel::SLOW.contains(&channel_index) { slow_age_max_ms } else { fast_age_max_ms }
+    }
+
     fn is_latching_command(&self, values: &[f32]) -> bool {
         Mode::from_value(values[setpoint::MODE]) == Mode::Trip
     }

@@ -6,6 +6,7 @@ mod check;
 mod command;
 mod conversion;
 mod guard;
+mod optional_items;
 mod program;
 mod ride_through;
 mod trace;
