@@ -60,6 +60,12 @@ impl Membership {
         self.restart_fence_at = self.restart_fence_at.max(self.get_fence_time(fence, clock));
     }
 
+    /// Keeps the periods of both fences across a forward step of the clock by `step`.
+    pub fn exclude_step(&mut self, step: Time) {
+        self.fence_at -= step;
+        self.restart_fence_at -= step;
+    }
+
     /// True if [`Self::store_report`] would change the voters.
     #[inline]
     pub fn is_report_new(&self, peer: usize, voters: ReplicaSet) -> bool {

@@ -1,6 +1,7 @@
 //! What the caller needs of a replica to keep it on the shard's timeline.
 
 use super::Replica;
+use crate::Clock;
 use quorumloop_wire::Period;
 
 impl Replica {
@@ -14,5 +15,14 @@ impl Replica {
     pub fn renew_fence(&mut self) {
         self.membership.raise_restart_fence(self.period + 2, self.clock);
         self.raise_voting_fence(self.period + 2);
+    }
+
+    /// Call before [`Self::set_clock`] with the first reading after the clock's offset has changed. A fence moves with
+    /// a step in case that the clock was wrong at the start. That no longer concerns a replica that votes, and a
+    /// jump of the timeline beyond the age of the processes would fence them all.
+    pub fn keep_fence(&mut self, clock: Clock) {
+        if self.is_voting() {
+            self.membership.exclude_step((clock.get_offset() - self.clock.get_offset()).max(0));
+        }
     }
 }

@@ -18,6 +18,8 @@ pub struct ClockAgreement {
     is_deviating: [bool; ROLE_COUNT],
     /// A clock stepped during the period, so the next one can differ even if its faults are the same.
     pub has_step: bool,
+    /// The timeline may differ from the wall clocks, so a replica can need the actuator node to find it.
+    pub may_be_shifted: bool,
 }
 
 impl ClockAgreement {
@@ -47,6 +49,7 @@ impl ClockAgreement {
             let common_error = [self.common_error].into_iter().chain(errors.iter().copied()).find(is_common);
             let common_error = common_error.unwrap_or(self.common_error);
             self.has_common_step |= std::mem::replace(&mut self.common_error, common_error) != common_error;
+            self.may_be_shifted |= get_error(shard.actuator, time) != 0 || errors.iter().any(|&error| error != 0);
             let roles = errors.into_iter().enumerate().chain([(ACTUATOR_ROLE, get_error(shard.actuator, time))]);
             roles.for_each(|(role, error)| self.is_deviating[role] |= differs(error, common_error));
         }

@@ -319,9 +319,11 @@ fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut 
     if let Some(frame) = frames.find_readings(period, COMMAND_SOURCE, digest) {
         return frame.try_into().ok();
     }
+    let first_periods = context.first_periods;
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
-    let frame = (issued.map(|scheduled| scheduled.create_command(context.periods.start).encode()))
-        .find(|frame| truncate_digest(&Digest::compute_for_frame(period, COMMAND_SOURCE, frame)) == digest);
+    let frame = (issued
+        .flat_map(|scheduled| first_periods.iter().map(|&first| scheduled.create_command(first).encode())))
+    .find(|frame| truncate_digest(&Digest::compute_for_frame(period, COMMAND_SOURCE, frame)) == digest);
     if frame.is_none() {
         let detail = format_args!("the operator never issued the decided command {digest:016x}");
         context.report_absence(Check::FrameOrigin, period, detail);

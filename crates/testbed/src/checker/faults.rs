@@ -143,7 +143,10 @@ impl Condition {
             FaultKind::Link(link) if link.loss > 0.0 || link.delay + link.jitter > bound => Some((fault, link)),
             _ => None,
         });
-        condition.add_links(shard, links.map(|(fault, link)| (link, fault.loops.contains(loop_id))));
+        condition.add_links(shard, links.clone().map(|(fault, link)| (link, fault.loops.contains(loop_id))));
+        if clocks.may_be_shifted {
+            condition.add_timeline_faults(shard, links.map(|(_, link)| link), is_down[ACTUATOR_ROLE]);
+        }
         condition
     }
 
@@ -163,6 +166,17 @@ impl Condition {
         let can_send = ReplicaSet::from_predicate(|replica| unreachable[replica].len() < REPLICA_COUNT - 1);
         self.absent = unite_sets(self.absent, if self.suspects.is_empty() { endpoints } else { isolated });
         self.liars = unite_sets(self.liars, intersect_sets(isolated, can_send));
+    }
+
+    /// A replica that does not hear the actuator node may not know the timeline.
+    fn add_timeline_faults<'a>(&mut self, shard: &Shard, links: impl Iterator<Item = &'a Link> + Clone, is_down: bool) {
+        let links = links.filter(|link| link.senders.contains(&shard.actuator));
+        for (replica, node) in shard.replicas.iter().enumerate() {
+            if is_down || links.clone().any(|link| link.recipients.contains(node)) {
+                self.add_fault(shard, ReplicaSet::from_replica(replica));
+                self.absent = self.absent.add_replica(replica);
+            }
+        }
     }
 
     /// Adds a fault that any one of `replicas` accounts for. The unreplicated baseline tolerates none.

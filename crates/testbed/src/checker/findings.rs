@@ -86,6 +86,8 @@ pub struct Context<'a> {
     pub loop_id: LoopId,
     /// The periods that figures count.
     pub periods: Range<Period>,
+    /// The period of time 0 on each timeline that a replica has had. A scenario's commands count from one of them.
+    pub first_periods: &'a [Period],
     pub findings: &'a mut Findings,
     pub statistics: &'a mut Statistics,
 }

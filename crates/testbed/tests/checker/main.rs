@@ -1,6 +1,7 @@
 //! The checker, the recording and the export, on simulated runs and on edited copies of them.
 
 mod clean_runs;
+mod clocks;
 mod commands;
 mod early_votes;
 mod export;

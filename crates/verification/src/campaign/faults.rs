@@ -54,10 +54,17 @@ pub fn draw_stop(random: &mut Random, node: &str) -> String {
 }
 
 /// The sizes lie around the delay bound, the period, the limits of 16 and 128 periods, and far beyond.
-pub fn draw_clock_step(random: &mut Random, node: &str) -> String {
+pub fn draw_clock_offset_us(random: &mut Random) -> i64 {
     let scale_us = random.draw_item(&[300, 2000, 8000, 40_000, 300_000, HOUR_US]);
-    let offset_us = random.draw_item(&[-1, 1]) * random.draw_number(scale_us / 3..=scale_us);
+    random.draw_item(&[-1, 1]) * random.draw_number(scale_us / 3..=scale_us)
+}
+
+pub fn format_clock_step(node: &str, offset_us: i64) -> String {
     format!("kind = 'clock_offset', node = {node}, offset_us = {offset_us}")
+}
+
+pub fn draw_clock_step(random: &mut Random, node: &str) -> String {
+    format_clock_step(node, draw_clock_offset_us(random))
 }
 
 /// The keys of a `link` fault, without its ends.

@@ -13,21 +13,31 @@ impl ReplicaShard {
     /// Returns the shard's clock for the reading `wall`.
     #[inline]
     pub fn update_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, wall: Clock) -> Clock {
-        let clock = follow_timeline(&mut self.timeline, lane, inbox, wall);
-        // Every timer is a time on the shard's clock.
-        if std::mem::replace(&mut self.clock_offset, clock.get_offset()) != clock.get_offset() {
-            self.wake_times.fill(clock.monotonic);
-            self.wake_at = clock.monotonic;
-        }
-        clock
+        follow_timeline(&mut self.timeline, lane, inbox, wall)
     }
 
     /// Call before a visit stores its input.
     #[inline]
     pub fn guard_fences(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
+        if clock.get_offset() != self.clock_offset {
+            self.move_loops(clock, effects);
+        }
         if self.fence_guard.is_active() {
             self.update_fence_guard(lane, inbox, clock, effects);
         }
+    }
+
+    #[cold]
+    fn move_loops(&mut self, clock: Clock, effects: &mut VisitEffects) {
+        for replica in &mut self.replicas {
+            if !self.fence_guard.is_active() {
+                replica.keep_fence(clock);
+            }
+            replica.set_clock(clock, effects);
+        }
+        // Every timer is a time on the shard's clock.
+        self.wake_times.fill(clock.monotonic);
+        (self.wake_at, self.clock_offset) = (clock.monotonic, clock.get_offset());
     }
 
     #[cold]

@@ -56,6 +56,7 @@ struct Reporter {
     periods: Range<Period>,
     /// Of the actuator's last block.
     period_shift: Period,
+    first_periods: Vec<Period>,
     findings: Findings,
 }
 
@@ -64,7 +65,15 @@ impl Reporter {
     fn open_context<'a>(&'a mut self, loop_id: LoopId, statistics: &'a mut Statistics) -> Context<'a> {
         let cluster = &*self.setup.cluster;
         let periods = self.periods.start + self.period_shift..self.periods.end + self.period_shift;
-        Context { cluster, scenario: &self.setup.scenario, loop_id, periods, findings: &mut self.findings, statistics }
+        Context {
+            cluster,
+            scenario: &self.setup.scenario,
+            loop_id,
+            periods,
+            first_periods: &self.first_periods,
+            findings: &mut self.findings,
+            statistics,
+        }
     }
 }
 
@@ -106,7 +115,13 @@ impl ShardChecker {
             shard: shard.clone(),
             timing: scenario.timing,
             step_meter: StepMeter::new(setup),
-            reporter: Reporter { setup: setup.clone(), periods: 0..0, period_shift: 0, findings },
+            reporter: Reporter {
+                setup: setup.clone(),
+                periods: 0..0,
+                period_shift: 0,
+                first_periods: Vec::new(),
+                findings,
+            },
             verifier: SignatureVerifier::new(setup, shard)?,
             feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
             loops: loops.collect(),
@@ -124,6 +139,7 @@ impl ShardChecker {
         let setup = &self.reporter.setup;
         self.liveness = Some(Liveness::new(&self.shard, first_period));
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
+        self.reporter.first_periods.push(first_period);
         self.timeline.open_periods = self.reporter.periods.clone();
         // The driver sets time 0 after a timeout even if some replicas are not voting yet.
         if let Some(facts) = self.timeline.find_facts(first_period) {
@@ -227,8 +243,15 @@ impl ShardChecker {
             }
             let Reporter { setup, periods, findings, .. } = &mut self.reporter;
             let (cluster, periods) = (&*setup.cluster, periods.clone());
-            let context =
-                &mut Context { cluster, scenario: &setup.scenario, loop_id: 0, periods, findings, statistics };
+            let context = &mut Context {
+                cluster,
+                scenario: &setup.scenario,
+                loop_id: 0,
+                first_periods: &[],
+                periods,
+                findings,
+                statistics,
+            };
             liveness.check_period(setup, &self.shard, period, facts, context);
         }
     }

@@ -167,6 +167,10 @@ impl ShardChecker {
         let regression = std::mem::replace(&mut state.clock_offset, visit.clock_offset) - visit.clock_offset;
         state.stepped_period = visit.period;
         if visit.role != ACTUATOR_ROLE {
+            let first_period = self.reporter.periods.start + visit.period_shift;
+            if !self.reporter.first_periods.contains(&first_period) {
+                self.reporter.first_periods.push(first_period);
+            }
             return;
         }
         let previous_shift = std::mem::replace(&mut self.reporter.period_shift, visit.period_shift);
@@ -194,7 +198,9 @@ impl ShardChecker {
             }
         }
         if visit.role >= REPLICA_COUNT {
-            return self.mark_stop(visit.role, created_period..=visit.period);
+            // The process skips the period that its own clock is in.
+            let skipped_period = self.timing.get_period(visit.clock.now) - visit.period_shift;
+            return self.mark_stop(visit.role, created_period..=visit.period.max(skipped_period));
         }
         self.timeline
             .update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = LoopSet::ALL);

@@ -1,0 +1,85 @@
+//! The checker, `replay` and `export` on runs whose clocks step.
+
+use crate::fixture::{PERIOD_NS, Trace, create_registry};
+use quorumloop_engine::{Clock, Record};
+use quorumloop_testbed::export::export_directory;
+use quorumloop_testbed::manifest::Driver;
+use quorumloop_testbed::replay::{Request, replay_directory};
+use quorumloop_testbed::report::Check;
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_node_name};
+use serde_json::Value;
+
+/// Steps all clocks for good in period 10.
+fn simulate_common_step(duration_ms: u32, offset_us: i64) -> Trace {
+    let format_step =
+        |node| format!("at_ms = 20, kind = 'clock_offset', node = '{}', offset_us = {offset_us}", get_node_name(node));
+    let faults = Vec::from_iter((0..6).map(format_step));
+    Trace::simulate(duration_ms, &Vec::from_iter(faults.iter().map(String::as_str)))
+}
+
+#[test]
+fn an_actuator_that_is_silent_while_an_offset_persists_is_a_violation() {
+    let actuator_step =
+        Trace::simulate(700, &["at_ms = 20, kind = 'clock_offset', node = 'actuators', offset_us = -37e6"]);
+    for trace in [simulate_common_step(700, -37_000_000), simulate_common_step(700, 37_000_000), actuator_step] {
+        trace.expect_clean();
+        let is_call = |record: &Record| matches!(record, Record::Applied { .. } | Record::Missed { .. });
+        let silent = trace.remove_records(|origin, record| (140..150).contains(&origin.period) && is_call(record));
+        assert_eq!(silent.ignore_feedback().expect_violations(&[Check::MissSignal]).violation_count, 10);
+    }
+}
+
+#[test]
+fn a_miss_long_after_a_common_step_has_no_excuse() {
+    let is_removed = |period, record: &Record| period == 340 && matches!(record, Record::Applied { .. });
+    let trace =
+        simulate_common_step(700, -37_000_000).remove_records(|origin, record| is_removed(origin.period, record));
+    trace.ignore_feedback().expect_violations(&[Check::MissSignal, Check::UnexplainedMiss]);
+}
+
+#[test]
+fn an_actuator_whose_timeline_goes_back_is_a_violation() {
+    let trace = simulate_common_step(100, -1_000_000).rewrite_records(|origin, record, writer| {
+        if origin.node == ACTUATOR_NODE && origin.period >= 30 && writer.find_block().is_none() {
+            writer.start_block(Clock { now: origin.clock.now - PERIOD_NS / 3, ..origin.clock });
+        }
+        writer.push_record(&record);
+    });
+    let report = trace.create_report();
+    assert!(report.violations.iter().any(|violation| violation.detail.contains("extended its deadlines")), "{report}");
+}
+
+#[test]
+fn replay_and_export_count_elapsed_periods_across_a_jump() {
+    let trace = simulate_common_step(400, 3_600_000_000);
+    let (directory, report) = (trace.write_directory(), trace.expect_clean());
+    let request = Request { loop_id: 0, period: Some(150), csv_path: None };
+    let replay = replay_directory(directory.path(), &create_registry(), request).unwrap();
+    assert!(replay.summary.reproduced_count.abs_diff(report.applied_count) <= 2, "{}\n{report}", replay.summary);
+    let explanation = replay.explanation.unwrap();
+    assert!(explanation.contains("applied after 2") && explanation.contains("decided slot"), "{explanation}");
+
+    let mut export = Vec::new();
+    export_directory(directory.path(), &create_registry(), None, &mut export).unwrap();
+    let lines = serde_json::Deserializer::from_slice(&export).into_iter::<Value>().map(Result::unwrap);
+    let applied = Vec::from_iter(lines.filter(|line| line["type"] == "applied"));
+    assert_eq!(applied.len() as u64, report.applied_count);
+    assert!(
+        applied.iter().all(|line| line["period"].as_i64() == line["time_us"].as_i64().map(|time_us| time_us / 2000))
+    );
+}
+
+#[test]
+fn replay_gives_the_time_of_day_of_the_wall_clock() {
+    let explain_period = |trace: &Trace, period| {
+        let deployment =
+            trace.edit_manifest(|manifest| (manifest.driver, manifest.monotonic_offset) = (Driver::Run, None));
+        let request = Request { loop_id: 0, period: Some(period), csv_path: None };
+        let replay = replay_directory(deployment.write_directory().path(), &create_registry(), request).unwrap();
+        replay.explanation.unwrap().split(['(', ')']).nth(1).unwrap().to_owned()
+    };
+    // After a step back by 50 periods, each time of day of those periods occurs again.
+    let trace = simulate_common_step(200, -100_000);
+    assert_eq!(explain_period(&trace, 55), explain_period(&trace, 5));
+    assert_ne!(explain_period(&trace, 56), explain_period(&trace, 5));
+}
