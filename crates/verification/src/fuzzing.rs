@@ -6,9 +6,9 @@ use quorumloop_protocol::{
     Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, Replica, Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
-    Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, History, LoopId, MerkleTree, Message,
-    NUMBER_MAX, OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader, ReplicaSet, Sample, SignedBatch,
-    Status, parse_datagram,
+    Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, EpochProposal, History, LoopId, MerkleTree,
+    Message, NUMBER_MAX, OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader, ReplicaSet, Report, Sample,
+    SignedBatch, Status, parse_datagram,
 };
 
 const TIMING: Timing = Timing::new(2_000_000, 250_000);
@@ -192,6 +192,7 @@ impl ReplicaFuzzer {
         let status = script.take_item(&[known, known, known, Status::UNKNOWN]);
         let relays = [0, 1, 2, 3].map(|origin| Body::Relay { ballot, origin, status: Some(status) });
         let part = CheckpointPart { index: script.take_item(&[0, 0, 1, 255]), total_size: 66, bytes: &PROOF };
+        let epoch_proposal = EpochProposal { base: head, state_digest: Digest::compute(&[&STATE]) };
         let choices: [&[Body]; _] = [
             &[Body::Observation(input)],
             &[Body::Prepare(ballot, value)],
@@ -207,6 +208,7 @@ impl ReplicaFuzzer {
             &[Body::Fetch(CheckpointId::default())],
             &[Body::Readings(input)],
             &[Body::Checkpoint(part)],
+            &[Body::Report(Report { status, certified: head, proposal: Some(epoch_proposal), checkpoints: &PROOF })],
         ];
         let bodies = script.take_item(&choices);
         let voters = ReplicaSet::from_bits(script.take_item(&[15, 15, 15, 6, 0]));

@@ -4,8 +4,9 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 use quorumloop_wire::{
-    Body, CHECKPOINT_PART_SIZE, CheckpointId, CheckpointPart, DecodeError, FRAME_SIZE_MAX, History, Input, Message,
-    PAYLOAD_SIZE_MAX, Reader, ReplicaSet, SOURCE_COUNT_MAX, STATUS_SIZE_MAX, Sample, Status,
+    Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, DecodeError, EpochProposal, FRAME_SIZE_MAX,
+    History, Input, Message, PAYLOAD_SIZE_MAX, REPORT_CHECKPOINT_COUNT_MAX, Reader, ReplicaSet, Report,
+    SOURCE_COUNT_MAX, STATUS_SIZE_MAX, Sample, Status,
 };
 
 fn generate_number() -> impl Strategy<Value = i64> {
@@ -53,6 +54,9 @@ proptest! {
         prop_assert_eq!(status.decode_history(), Some(history));
 
         let part = CheckpointPart { index: voter_bits, total_size: loop_id as u16, bytes: &[9; CHECKPOINT_PART_SIZE] };
+        let (base, checkpoints) = (CheckpointId { epoch, slot }, &[7; REPORT_CHECKPOINT_COUNT_MAX * Checkpoint::ENCODED_SIZE]);
+        let proposal = Some(EpochProposal { base, state_digest: value.frames[0] });
+        let report = Report { status, certified: base, proposal, checkpoints };
         let bodies = [
             Body::Observation(input), Body::Logged(input), Body::Readings(input), Body::Contested,
             Body::ShortObservation(quorumloop_wire::ShortValue::compute(&value)), Body::ShortCommit,
@@ -60,6 +64,7 @@ proptest! {
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),
             Body::Relay { ballot, origin, status: Some(status) }, Body::Relay { ballot, origin, status: None },
             Body::Fetch(CheckpointId { epoch: slot, slot: epoch }), Body::Checkpoint(part),
+            Body::Report(report), Body::Report(Report { status: Status::UNKNOWN, proposal: None, ..report }),
         ];
         for body in bodies {
             check_message(&Message { loop_id, voters: ReplicaSet::from_bits(voter_bits), epoch, slot, body });

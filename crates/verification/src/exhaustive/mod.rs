@@ -1,6 +1,6 @@
 //! A bounded exhaustive search of one slot: 3 production [`Slot`](quorumloop_protocol::Slot)s, one Byzantine replica
 //! and a network that may lose any message. It checks agreement and validity, also of what early votes let an
-//! actuator apply.
+//! actuator apply and of what a new epoch can carry forward.
 //!
 //! Four reductions keep it small. `docs/verification.md` gives the argument for each.
 //!
@@ -9,18 +9,22 @@
 //! - The Byzantine replica sends one status per ballot, to any subset.
 //! - A decision does not change the state: in every state, every decision that the commits allow is tried.
 
+mod epochs;
 mod learner;
 mod participant;
 mod rounds;
 
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
+use crate::seeds::run_seeds;
 use crate::violation::check_property;
+use epochs::check_new_epochs;
 use learner::can_apply;
 use participant::{PREVIOUS_PERIOD, Participant, TIMING};
 use quorumloop_wire::{Ballot, Time};
 use rounds::{FIRST_BALLOT, Rounds, State, StateSet, combine_choices, create_proposal, insert_state};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bound {
@@ -40,6 +44,8 @@ pub struct Coverage {
     pub applying_count: usize,
     /// States in which correct replicas have committed different values.
     pub conflicting_count: usize,
+    /// States in which a replica can start a new epoch without its own commit.
+    pub superseding_count: usize,
 }
 
 struct Search {
@@ -86,8 +92,20 @@ impl Search {
     fn run_commit_round(&mut self, prepare_ballot: Ballot, now: Time) -> Result<(), Violation> {
         let checked = BTreeSet::from_iter(self.states.keys().cloned());
         self.expand_states(|rounds, state, successors| rounds.run_commit_round(state, prepare_ballot, now, successors));
-        for (votes, state) in self.states.iter().filter(|(votes, _)| prepare_ballot == 0 || !checked.contains(*votes)) {
+        let states =
+            Vec::from_iter(self.states.iter().filter(|(votes, _)| prepare_ballot == 0 || !checked.contains(*votes)));
+        let check_state = |index| {
+            let state = states[index as usize].1;
             let decisions = self.rounds.find_decisions(state, now);
+            let is_superseding = check_new_epochs(state, &decisions, &self.rounds.values, TIMING.get_period(now));
+            (decisions, is_superseding)
+        };
+        let mut results = BTreeMap::new();
+        run_seeds(0..states.len() as u64, self.thread_count, check_state, |index, result| {
+            results.insert(index, result);
+            ControlFlow::Continue(())
+        });
+        for ((votes, _), (decisions, is_superseding)) in states.into_iter().zip(results.into_values()) {
             check_property!(decisions.len() <= 1, "agreement", "decisions={decisions:?}, votes={votes:?}");
             // Early votes stay in the state, so every later decision is compared with what they allow.
             let applied = BTreeSet::from_iter(self.rounds.values.iter().copied().filter(|&x| can_apply(votes, x)));
@@ -103,6 +121,7 @@ impl Search {
 
             let committed = BTreeSet::from_iter(votes.iter().flat_map(|votes| &votes.commits).map(|commit| commit.1));
             self.coverage.state_count += 1;
+            self.coverage.superseding_count += usize::from(is_superseding?);
             self.coverage.deciding_count += decisions.len();
             self.coverage.applying_count += applied.len();
             self.coverage.conflicting_count += usize::from(committed.len() > 1);

@@ -44,7 +44,7 @@ pub struct Votes {
 #[derive(Clone)]
 pub struct Participant {
     pub index: usize,
-    slot: Slot,
+    pub slot: Slot,
     frames: Arc<LocalFrames>,
     pub votes: Votes,
 }

@@ -1,0 +1,108 @@
+//! What a stalled replica signs as the start of a new epoch.
+
+use crate::fixture::{EPOCH, Node, create_checkpoint, create_input};
+use quorumloop_protocol::STALL_PERIODS;
+use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Message, Period, ReplicaSet, Report, Status};
+
+/// The first period in which a loop that stalled at the start can have a `RESET`.
+const RESET_PERIOD: Period = EPOCH + STALL_PERIODS + 8;
+
+/// One peer's part in a stall of slot 1.
+#[derive(Clone, Copy)]
+struct Peer {
+    index: usize,
+    is_restarted: bool,
+    /// The readings that it claims to have committed.
+    commit: Option<&'static [u8; 4]>,
+    /// The fixture's state counts the steps.
+    proposed_state: i64,
+}
+
+const VOTER: Peer = Peer { index: 1, is_restarted: false, commit: None, proposed_state: 0 };
+const RESTARTED: Peer = Peer { index: 2, is_restarted: true, ..VOTER };
+
+fn receive_report(node: &mut Node, peer: Peer) {
+    let (input, mut bytes) = (peer.commit.map(|readings| create_input(EPOCH + 1, readings)), Vec::new());
+    let value = input.map(|input| input.compute_value());
+    History { observation: value.unwrap_or_default(), commit: value.map(|value| (0, value)), ..History::default() }
+        .encode(&mut bytes);
+    let status = if peer.is_restarted { Status::UNKNOWN } else { Status::parse(&bytes).unwrap() };
+    let (base, state_digest) = (create_checkpoint(0).id, create_checkpoint(peer.proposed_state).state_digest);
+    let report =
+        Report { status, certified: base, proposal: Some(EpochProposal { base, state_digest }), checkpoints: &[] };
+    let voters = if peer.is_restarted { ReplicaSet::EMPTY } else { ReplicaSet::ALL };
+    for body in input.map(Body::Readings).into_iter().chain([Body::Report(report)]) {
+        node.replica.store_message(peer.index, &Message { loop_id: 0, voters, epoch: EPOCH, slot: 1, body }).unwrap();
+    }
+}
+
+/// Returns the first `RESET` that the replica signs up to [`RESET_PERIOD`].
+fn run_stall(node: &mut Node, peers: &[Peer]) -> Option<Checkpoint> {
+    (EPOCH + 2..=RESET_PERIOD).find_map(|period| {
+        node.set_time(period, 0);
+        peers.iter().for_each(|&peer| receive_report(node, peer));
+        node.apply_rules();
+        node.replica.take_unsigned_checkpoint().filter(Checkpoint::is_reset)
+    })
+}
+
+fn find_signed_state(node: &mut Node, peers: &[Peer]) -> Option<i64> {
+    let reset = run_stall(node, peers)?;
+    (0..=1).find(|&state| create_checkpoint(state).state_digest == reset.state_digest)
+}
+
+/// The new epoch may decide any period after the `RESET`, so the old one must not get this replica's vote for it.
+#[test]
+fn a_reset_fences_the_old_epoch() {
+    let mut node = Node::start_voting(0);
+    let reset = run_stall(&mut node, &[VOTER, RESTARTED]).unwrap();
+    node.set_time(reset.period + 1, 1);
+    (1..=8).for_each(|slot| node.receive_decision(slot, EPOCH + slot));
+    node.apply_rules();
+    assert_eq!(node.replica.get_head().0.slot, 8);
+    assert!(!node.has_voted(9));
+}
+
+#[test]
+fn a_voter_signs_only_with_a_quorum_that_includes_a_replica_unable_to_vote() {
+    assert_eq!(find_signed_state(&mut Node::start_voting(0), &[RESTARTED]), None);
+    assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, Peer { index: 2, ..VOTER }]), None);
+    assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, RESTARTED]), Some(0));
+}
+
+#[test]
+fn a_voter_signs_no_state_without_its_own_commit() {
+    for (proposed_state, expected) in [(0, None), (1, Some(1))] {
+        let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"true"));
+        node.receive_message(&[1, 2, 3], 1, Body::Observation(input));
+        node.apply_rules();
+        let peers = [Peer { proposed_state, ..VOTER }, Peer { proposed_state, ..RESTARTED }];
+        assert_eq!(find_signed_state(&mut node, &peers), expected);
+    }
+}
+
+/// The replica has skipped the period, so it has received the frames and has not prepared them.
+#[test]
+fn the_commit_of_one_peer_is_carried_only_if_the_frames_came_from_the_source() {
+    for (commit, expected) in [(b"true", Some(1)), (b"fake", None)] {
+        let mut node = Node::start_voting(0);
+        node.set_time(EPOCH + 2, 0);
+        node.replica.store_frame(EPOCH + 1, 0, b"true").unwrap();
+        let peers =
+            [Peer { commit: Some(commit), proposed_state: 1, ..VOTER }, Peer { proposed_state: 1, ..RESTARTED }];
+        assert_eq!(find_signed_state(&mut node, &peers), expected);
+    }
+}
+
+#[test]
+fn a_replica_that_stops_voting_checkpoints_its_last_slot() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=3);
+    node.replica.stop_voting();
+    for period in EPOCH + 4..=EPOCH + 9 {
+        node.set_time(period, 1);
+        node.apply_rules();
+    }
+    assert!(!node.has_voted(4));
+    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(3)));
+}
