@@ -5,3 +5,4 @@ mod fixture;
 mod management;
 mod preflight;
 mod status;
+mod stored_state;

@@ -1,0 +1,238 @@
+//! What a replica makes of its checkpoint file, and of its peers' certificates, after the configuration has changed.
+
+use crate::fixture::{create_blueprint, create_registry, initialize_directory};
+use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
+use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError};
+use quorumloop_node::{CheckpointFile, StateLoss, StoredState, load_stored_state};
+use quorumloop_operations::keys::{get_key_path, read_key_file};
+use quorumloop_operations::{Configuration, replace_replica};
+use quorumloop_wire::{
+    BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, SignedBatch,
+};
+use std::fs;
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+const PERIOD: i64 = 900_000_000_000;
+
+struct Deployment {
+    directory: TempDir,
+    configuration: Configuration,
+}
+
+impl Deployment {
+    /// Every replica has stored each of its loops under a command of 100 kW times one more than the loop's number. The
+    /// first 2 replicas of the loop have signed it.
+    fn new(replica_count: usize, site_count: usize, loop_count: usize) -> Self {
+        let (directory, configuration) = initialize_directory(&create_blueprint(replica_count, site_count, loop_count));
+        let deployment = Self { directory, configuration };
+        let cluster = &deployment.configuration.cluster;
+        for name in (0..replica_count).map(|index| format!("replica{index}")) {
+            let (node, mut file) = (deployment.create_node(&name), CheckpointFile::new(cluster.get_layout()));
+            let loops = node.get_shards().flat_map(|shard| shard.loops.clone());
+            file.certificates.extend(loops.map(|loop_id| (loop_id, deployment.create_certificate(loop_id, 0..2))));
+            fs::create_dir_all(deployment.get_data_directory(&name)).unwrap();
+            fs::write(deployment.get_file_path(&name), file.encode(&cluster.id)).unwrap();
+        }
+        deployment
+    }
+
+    fn get_data_directory(&self, name: &str) -> PathBuf {
+        self.directory.path().join("data").join(name)
+    }
+
+    fn get_file_path(&self, name: &str) -> PathBuf {
+        CheckpointFile::get_path(&self.get_data_directory(name))
+    }
+
+    fn create_node(&self, name: &str) -> Node {
+        let node = self.configuration.get_node_by_name(name).unwrap();
+        let key = read_key_file(&get_key_path(self.directory.path(), name), name, &node.public_key).unwrap();
+        Node::new(self.configuration.cluster.clone(), node.id, &key, 1, 0).unwrap()
+    }
+
+    fn create_certificate(&self, loop_id: LoopId, signers: std::ops::Range<usize>) -> Vec<u8> {
+        let cluster = &self.configuration.cluster;
+        let (mut state, mut frames) = (vec![0; cluster.settings.state_size], [&[][..]; COMMAND_SOURCE + 1]);
+        let values = [100.0 * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
+        let command =
+            Command { sequence: 1, activation_period: PERIOD, expiry_period: PERIOD + 1000, values, fallback: None };
+        let (frame, period_ns) = (command.encode(), cluster.settings.timing.period_ns);
+        frames[COMMAND_SOURCE] = &frame;
+        cluster.program.write_initial_state(loop_id, &mut state);
+        let context = StepContext { loop_id, period: PERIOD, previous_period: 0, period_ns, is_state_lost: true };
+        cluster
+            .program
+            .execute_step(&context, &frames, &mut state, &mut cluster.program.get_default_setpoints())
+            .unwrap();
+
+        let id = CheckpointId { epoch: PERIOD - 1, slot: 1 };
+        let checkpoint = Checkpoint { loop_id, id, period: PERIOD, state_digest: Digest::compute(&[&state]) };
+        let (mut proofs, mut certificate) = (<[Vec<u8>; 4]>::default(), Vec::new());
+        for signer in signers {
+            let node = self
+                .create_node(&self.configuration.get_node(cluster.find_shard(loop_id).unwrap().replicas[signer]).name);
+            let (mut batch, mut signed) = (BatchBuilder::default(), DatagramBuffer::new(1));
+            batch.add_statement(|bytes| checkpoint.encode(bytes));
+            batch.sign_batch(Kind::Checkpoints, &node.keyring, &mut signed);
+            SignedBatch::parse(signed.get_payloads().next().unwrap().1).unwrap().proof.encode(&mut proofs[signer]);
+        }
+        Certificate::encode(&checkpoint, proofs.each_ref().map(Vec::as_slice), &state, &mut certificate);
+        certificate
+    }
+
+    fn reread_configuration(&mut self) {
+        self.configuration = Configuration::read_file(&self.configuration.path, &create_registry()).unwrap();
+    }
+
+    /// Replaces the first occurrence.
+    #[track_caller]
+    fn edit_configuration(&mut self, old: &str, new: &str) {
+        assert!(self.configuration.text.contains(old), "{old}");
+        fs::write(&self.configuration.path, self.configuration.text.replacen(old, new, 1)).unwrap();
+        self.reread_configuration();
+    }
+
+    fn start_replica(&self, name: &str) -> Result<(Node, StoredState), String> {
+        let mut node = self.create_node(name);
+        let stored = load_stored_state(&mut node, &self.get_data_directory(name), &Vec::new);
+        stored.map(|stored| (node, stored)).map_err(|error| error.to_string())
+    }
+
+    /// Returns the refusal, which must leave the file as it is.
+    #[track_caller]
+    fn expect_refusal(&self, name: &str, expected: &str) -> String {
+        let bytes = fs::read(self.get_file_path(name)).unwrap();
+        let refusal = self.start_replica(name).err().expect("the replica starts");
+        assert!(refusal.contains(expected) && fs::read(self.get_file_path(name)).unwrap() == bytes, "{refusal}");
+        refusal
+    }
+
+    /// Adds the line that `refusal` proposes, with `retention` as its value.
+    fn carry_over(&mut self, refusal: &str, retention: &str) {
+        let key = refusal.split(' ').find(|word| word.starts_with("carry_over.")).unwrap();
+        self.edit_configuration("", &format!("{key} = {retention:?}\n"));
+    }
+
+    /// Returns the name and the commanded power of each loop for which the replica has a state.
+    #[track_caller]
+    fn list_commands(&self, name: &str) -> Vec<String> {
+        let (node, stored) = self.start_replica(name).unwrap();
+        let describe_loop = |(&loop_id, bytes): (_, &Vec<u8>)| {
+            let power_kw = open_certificate(&node, loop_id, bytes).unwrap().1.values[0];
+            format!("{} {power_kw}", node.cluster.get_loop_name(loop_id))
+        };
+        stored.file.certificates.iter().map(describe_loop).collect()
+    }
+}
+
+fn open_certificate(node: &Node, loop_id: LoopId, bytes: &[u8]) -> Result<(Checkpoint, Command), OpenError> {
+    let state = &mut vec![0; node.cluster.settings.state_size];
+    let (checkpoint, _) = CertificateOpener::default().open_certificate(node, loop_id, bytes, state, &mut || true)?;
+    assert!(node.cluster.has_current_binding(loop_id, state) && checkpoint.state_digest == Digest::compute(&[state]));
+    Ok((checkpoint, node.cluster.program.find_accepted_command(state).unwrap().command))
+}
+
+#[test]
+fn a_command_stays_with_its_loop_when_a_loop_is_added_before_it() {
+    let mut deployment = Deployment::new(4, 2, 1);
+    let second_site_certificate = deployment.create_certificate(1, 0..4);
+    deployment.edit_configuration("loop_count = 1", "loop_count = 2");
+    // The second start reads the file that the first one wrote.
+    for _ in 0..2 {
+        assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site1/0 200"]);
+    }
+    assert_eq!(deployment.configuration.find_loop("site1/0").unwrap(), 2);
+
+    // No peer can pass it off as that of the loop which has taken over its number.
+    let (node, _) = deployment.start_replica("replica0").unwrap();
+    assert_eq!(open_certificate(&node, 1, &second_site_certificate), Err(OpenError::Invalid(DropReason::Malformed)));
+    assert_eq!(open_certificate(&node, 2, &second_site_certificate).unwrap().0.loop_id, 2);
+}
+
+#[test]
+fn a_renamed_or_removed_site_is_refused_until_the_configuration_says_which_it_is() {
+    let mut deployment = Deployment::new(4, 2, 2);
+    deployment.edit_configuration("name = \"site0\"", "name = \"north\"");
+    deployment.expect_refusal("replica0", "no [[site]] name and loop_count cover the stored loops site0/0, site0/1");
+    deployment.edit_configuration("name = \"north\"", "name = \"north\"\nid = \"site0\"");
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site0/1 200", "site1/0 300", "site1/1 400"]);
+    assert_eq!(deployment.configuration.find_loop("north/1").unwrap(), 1);
+
+    deployment.edit_configuration("loop_count = 2", "loop_count = 1");
+    let refusal = deployment.expect_refusal("replica0", "the stored loops site0/1 ");
+    deployment.carry_over(&refusal, "everything");
+    assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site1/0 300", "site1/1 400"]);
+}
+
+#[test]
+fn another_controller_and_period_need_a_decision_that_holds_for_that_change_alone() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let earlier_certificate = deployment.create_certificate(0, 0..4);
+    deployment.edit_configuration("\"droop\"", "\"droop-50hz\"");
+    let refusal = deployment.expect_refusal("replica0", "the controller was \"droop\" version");
+    deployment.carry_over(&refusal, "nothing");
+    assert_eq!(deployment.list_commands("replica1"), [""; 0]);
+
+    deployment.edit_configuration("period_us = 2000", "period_us = 8000");
+    let refusal = deployment.expect_refusal("replica0", "period_us was 2000 and is 8000");
+    deployment.carry_over(&refusal, "commands");
+    let (node, stored) = deployment.start_replica("replica0").unwrap();
+    let (checkpoint, command) = open_certificate(&node, 0, &stored.file.certificates[&0]).unwrap();
+    assert_eq!((checkpoint.period, command.expiry_period, command.values[0]), (PERIOD / 4, PERIOD / 4 + 250, 100.0));
+
+    // A replica whose disk was emptied does not take the period numbers of one whose disk was not.
+    fs::remove_file(deployment.get_file_path("replica2")).unwrap();
+    let (node, _) = deployment.start_replica("replica2").unwrap();
+    assert_eq!(open_certificate(&node, 0, &earlier_certificate), Err(OpenError::Invalid(DropReason::Malformed)));
+}
+
+#[test]
+fn a_replaced_key_counts_until_the_loop_has_a_new_certificate() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    let [with_2_signers, with_3_signers] = [1..3, 1..4].map(|signers| deployment.create_certificate(0, signers));
+    replace_replica(&deployment.configuration, "replica1", None).unwrap();
+    deployment.reread_configuration();
+    for name in ["replica0", "replica0", "replica1"] {
+        assert_eq!(deployment.list_commands(name), ["site0/0 100"]);
+    }
+    let (node, _) = deployment.start_replica("replica3").unwrap();
+    assert!(open_certificate(&node, 0, &with_2_signers).is_ok());
+    node.earlier_layouts.retire_for(0);
+    assert_eq!(open_certificate(&node, 0, &with_2_signers), Err(OpenError::Invalid(DropReason::InvalidSignature)));
+    assert!(open_certificate(&node, 0, &with_3_signers).is_ok());
+}
+
+#[test]
+fn a_loop_that_moves_to_other_replicas_is_imported_from_a_former_one() {
+    // Replicas 0 to 3 have loops 0 and 1 of 4, and then 0 to 2 of 6.
+    let mut deployment = Deployment::new(8, 1, 4);
+    deployment.edit_configuration("loop_count = 4", "loop_count = 6");
+    let refusal = deployment.expect_refusal("replica4", "moves the loops site0/2 to other replicas");
+    deployment.carry_over(&refusal, "everything");
+    deployment.expect_refusal("replica0", "moves the loops site0/2 here from other replicas");
+    let import_path = deployment.get_data_directory("replica0").join("import/replica4");
+    fs::create_dir(import_path.parent().unwrap()).unwrap();
+    fs::copy(deployment.get_file_path("replica4"), &import_path).unwrap();
+    for _ in 0..2 {
+        assert_eq!(deployment.list_commands("replica0"), ["site0/0 100", "site0/1 200", "site0/2 300"]);
+        assert!(!import_path.exists());
+    }
+    assert_eq!(deployment.list_commands("replica4"), ["site0/3 400"]);
+}
+
+#[test]
+fn a_damaged_file_is_reported_and_kept() {
+    let deployment = Deployment::new(4, 1, 2);
+    let (path, cluster_id) = (&deployment.get_file_path("replica0"), &deployment.configuration.cluster.id);
+    let mut file = CheckpointFile::decode(&fs::read(path).unwrap(), cluster_id).unwrap();
+    file.certificates.get_mut(&1).unwrap()[Checkpoint::ENCODED_SIZE + 10] ^= 1;
+    fs::write(path, file.encode(cluster_id)).unwrap();
+    let (_, stored) = deployment.start_replica("replica0").unwrap();
+    assert_eq!((stored.loss, stored.file.certificates.len()), (Some(StateLoss::Invalid(1)), 1));
+
+    fs::write(path, "damaged").unwrap();
+    assert_eq!(deployment.start_replica("replica0").unwrap().1.loss, Some(StateLoss::Corrupt));
+    let mut entries = fs::read_dir(deployment.get_data_directory("replica0")).unwrap();
+    assert!(entries.any(|entry| fs::read(entry.unwrap().path()).unwrap() == b"damaged"));
+}
