@@ -107,6 +107,14 @@ impl Checkpoints {
         (!self.signers.is_empty()).then_some(&self.certificate)
     }
 
+    /// Returns the replicas that have signed another state for the certified slot.
+    pub fn find_false_signers(&self) -> ReplicaSet {
+        let is_false = |signature: &Signature| {
+            signature.checkpoint.id == self.certified.id && signature.checkpoint != self.certified
+        };
+        ReplicaSet::from_predicate(|replica| self.signatures[replica].as_ref().is_some_and(is_false))
+    }
+
     pub fn get_certified_state(&self) -> &[u8] {
         &self.certified_state
     }

@@ -1,6 +1,7 @@
 //! What a replica reports to its caller.
 
 use crate::StepFailure;
+use crate::suspicion::Evidence;
 use quorumloop_wire::{CheckpointId, LoopId, Message, Period, ReplicaSet, Time, Value};
 
 pub trait Effects {
@@ -27,6 +28,8 @@ pub struct Execution<'a> {
     /// Distinct values whose step was started for this slot.
     pub execution_count: usize,
     pub milestones: Milestones,
+    /// Once per checkpoint interval while the replica votes: what that interval has shown about the replicas.
+    pub evidence: Option<Evidence>,
 }
 
 /// When a slot passed each stage, on the shared clock; 0 for a stage that it skipped.

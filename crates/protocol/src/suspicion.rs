@@ -30,6 +30,8 @@ pub struct Suspicion {
     proven_faulty: ReplicaSet,
     /// Those of `proven_faulty` with proofs in more than one slot.
     proven_faulty_twice: ReplicaSet,
+    /// What all slots since [`Self::take_recent_evidence`] have shown. It changes no rule.
+    recent_evidence: Evidence,
     /// Per peer: the period of the last slot that proved it faulty.
     proof_periods: [Period; REPLICA_COUNT],
 }
@@ -38,6 +40,8 @@ impl Suspicion {
     /// Takes effect with the next [`Self::update_suspects`]. A slot may be reported more than once.
     #[inline]
     pub fn store_evidence(&mut self, evidence: Evidence, decided_period: Period) {
+        self.recent_evidence.faulty = self.recent_evidence.faulty.add_replicas(evidence.faulty);
+        self.recent_evidence.agreeing = self.recent_evidence.agreeing.add_replicas(evidence.agreeing);
         self.reset_proof_counts(evidence.agreeing.remove_replicas(evidence.faulty));
         for peer in evidence.faulty.iter() {
             let is_new_proof = std::mem::replace(&mut self.proof_periods[peer], decided_period) != decided_period;
@@ -46,6 +50,10 @@ impl Suspicion {
             }
             self.proven_faulty = self.proven_faulty.add_replica(peer);
         }
+    }
+
+    pub fn take_recent_evidence(&mut self) -> Evidence {
+        std::mem::take(&mut self.recent_evidence)
     }
 
     /// `peers` may have been repaired, so their suspicion ends [`SUSPICION_PERIODS`] after their last proof.

@@ -45,6 +45,12 @@ impl ReplicaSet {
 
     #[must_use]
     #[inline]
+    pub fn add_replicas(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+
+    #[inline]
+    #[must_use]
     pub fn remove_replica(self, replica: usize) -> Self {
         Self(self.0 & !(1 << replica))
     }

@@ -88,6 +88,16 @@ pub enum Record<'a> {
     Heard {
         peer: NodeId,
     },
+    /// Recorded by a voting replica once per loop and checkpoint interval.
+    Health {
+        loop_id: LoopId,
+        /// Voted for a decided value in the interval.
+        supporters: ReplicaSet,
+        /// Cast a vote or signed a checkpoint that no correct replica could have.
+        liars: ReplicaSet,
+        /// The age of each channel as little-endian `u16`; empty if all are 0.
+        ages: &'a [u8],
+    },
     /// An actuator node no longer needed this batch of outputs, so it checked only the MAC. Recorded in one period of
     /// every [`WITNESS_PERIODS`], so that the slower replicas can be judged too.
     SurplusVotes {

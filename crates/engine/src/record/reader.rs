@@ -89,6 +89,12 @@ impl<'a> Block<'a> {
             },
             16 => Record::Command(Sample::decode(reader)?),
             17 => Record::Carried(Self::read_decision(reader, self.clock.now)?),
+            18 => Record::Health {
+                loop_id: reader.read_u32()?,
+                supporters: ReplicaSet::decode(reader)?,
+                liars: ReplicaSet::decode(reader)?,
+                ages: reader.read_sized_bytes()?,
+            },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         };
         self.reader = remainder;

@@ -87,6 +87,9 @@ impl BlockWriter {
             }
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
+            Record::Health { loop_id, supporters, liars, ages } => {
+                self.put([18]).put(loop_id.to_le_bytes()).put([supporters.to_bits(), liars.to_bits()]).put_sized(ages)
+            }
             Record::Heard { peer } => self.put([14]).put(peer.to_le_bytes()),
             Record::SurplusVotes { replica, payload } => self.put([15, replica as u8]).put_sized(payload),
         };

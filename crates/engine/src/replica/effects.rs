@@ -3,6 +3,7 @@
 use super::loop_set::LoopSet;
 use super::outbox::Outbox;
 use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
+use quorumloop_controller::Program;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution};
 use quorumloop_wire::{Body, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
 
@@ -13,14 +14,15 @@ pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,
     block: &'a mut BlockWriter,
     shard: &'a Shard,
+    program: &'a Program,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
     pub fetch_count: usize,
 }
 
 impl<'a> VisitEffects<'a> {
-    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard) -> Self {
-        Self { outbox, block, shard, outputs: LoopSet::EMPTY, fetch_count: 0 }
+    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, program: &'a Program) -> Self {
+        Self { outbox, block, shard, program, outputs: LoopSet::EMPTY, fetch_count: 0 }
     }
 
     pub fn record_command(&mut self, sample: Sample) {
@@ -76,6 +78,12 @@ impl Effects for VisitEffects<'_> {
         let loop_index = self.shard.find_loop_index(execution.loop_id).expect("the loop belongs to the visited shard");
         self.outputs.set_member(loop_index, execution.is_output);
         self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
+        if let Some(evidence) = execution.evidence {
+            let ages = self.program.get_channel_ages(execution.state);
+            let ages = if ages.iter().fold(0, |bits, byte| bits | byte) == 0 { &[] } else { ages };
+            let (supporters, liars) = (evidence.agreeing, evidence.faulty);
+            self.block.push_record(&Record::Health { loop_id: execution.loop_id, supporters, liars, ages });
+        }
     }
 
     fn report_event(&mut self, loop_id: LoopId, event: Event) {

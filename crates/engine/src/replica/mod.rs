@@ -209,7 +209,7 @@ impl ReplicaService {
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
-        let effects = &mut VisitEffects::new(outbox, block, &lane.shard);
+        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster.program);
         state.guard_fences(lane, inbox, clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams(lane, inbox, clock, effects, host);

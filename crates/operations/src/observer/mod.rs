@@ -1,6 +1,7 @@
 //! Reduces a node's records to its [`NodeReport`], from which status, metrics and alarms all derive.
 
 mod deadlines;
+mod inputs;
 mod peers;
 mod votes;
 
@@ -9,6 +10,7 @@ pub use deadlines::RECENT_DURATION_S;
 use crate::alarm::Alarms;
 use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
+use inputs::StaleInputs;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
 use quorumloop_wire::{
@@ -42,6 +44,7 @@ pub struct Observer {
     shards: BTreeMap<ShardId, ShardState>,
     deadlines: DeadlineCounter,
     stalled_loops: BTreeSet<LoopId>,
+    stale_inputs: StaleInputs,
     tree: MerkleTree,
     /// Holds the counters. [`Self::create_report`] adds what depends on the time.
     pub totals: NodeReport,
@@ -64,6 +67,7 @@ impl Observer {
             shards: node.get_shards().map(|shard| (shard.id, create_state(shard))).collect(),
             deadlines: DeadlineCounter::default(),
             stalled_loops: BTreeSet::new(),
+            stale_inputs: StaleInputs::new(&node.cluster.program, node.cluster.settings.timing.period_ns),
             tree: MerkleTree::default(),
             totals: NodeReport::new(&node.cluster),
             alarms: Alarms::default(),
@@ -90,6 +94,16 @@ impl Observer {
                 self.stalled_loops.remove(&decision.loop_id);
                 let signed_period = if decision.is_output { decision.period } else { 0 };
                 state.signed_periods[(decision.loop_id - state.shard.loops.start) as usize] = signed_period;
+            }
+            Record::Health { loop_id, supporters, liars, ages } => {
+                self.stale_inputs.note_ages(loop_id, ages, clock.monotonic, &mut self.alarms);
+                for (replica, peer) in state.shard.replicas.iter().enumerate() {
+                    // The interval in which this replica started to vote may hold no evidence at all.
+                    let is_absent = !supporters.is_empty() && !supporters.contains(replica);
+                    if let Some(link) = state.links.get_mut(peer) {
+                        link.note_votes(is_absent, liars.contains(replica), clock.monotonic);
+                    }
+                }
             }
             Record::Stalled { loop_id, .. } => _ = self.stalled_loops.insert(loop_id),
             Record::Rejoined { .. } => self.totals.counters.rejoin_count += 1,
@@ -144,7 +158,7 @@ impl Observer {
                 links: state.report_links(clock.monotonic, timeout),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
-                stale_loop_counts: BTreeMap::new(),
+                stale_loop_counts: self.stale_inputs.count_loops(state.shard.loops.clone()),
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
         };

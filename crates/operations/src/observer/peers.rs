@@ -17,8 +17,8 @@ const LATE_HOP_COUNT_MAX: usize = 1024;
 pub struct LinkState {
     pub heard_at: Option<Time>,
     /// The last time that the peer had not voted for any value that a loop decided since its previous sample.
-    pub absent_votes_at: Option<Time>,
-    pub false_vote_at: Option<Time>,
+    absent_votes_at: Option<Time>,
+    false_vote_at: Option<Time>,
     refusal: Option<(Refusal, Time)>,
     invalid_message_at: Option<Time>,
     late_hop_times: VecDeque<Time>,
@@ -38,6 +38,11 @@ impl LinkState {
             _ => return,
         };
         self.refusal = Some((refusal, now));
+    }
+
+    pub fn note_votes(&mut self, is_absent: bool, is_false: bool, now: Time) {
+        self.absent_votes_at = self.absent_votes_at.max(is_absent.then_some(now));
+        self.false_vote_at = self.false_vote_at.max(is_false.then_some(now));
     }
 
     pub fn note_late_hop(&mut self, now: Time) {

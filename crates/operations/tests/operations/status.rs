@@ -65,8 +65,8 @@ impl Fleet {
         REPLICAS.map(|node| self.judge_fleet().nodes[node].stop_hazard.is_none())
     }
 
-    fn format_actuator_metrics(&self) -> String {
-        format_metrics(&self.configuration, &self.configuration.nodes[ACTUATOR], &self.reports[ACTUATOR])
+    fn format_node_metrics(&self, node: usize) -> String {
+        format_metrics(&self.configuration, &self.configuration.nodes[node], &self.reports[node])
     }
 }
 
@@ -127,7 +127,7 @@ fn a_replica_that_has_just_restarted_does_not_count_for_a_stop() {
 #[test]
 fn metrics_name_the_lost_replica_before_a_deadline_is_missed() {
     let fleet = simulate_fleet(&format_fault("crash"));
-    let metrics = fleet.format_actuator_metrics();
+    let metrics = fleet.format_node_metrics(ACTUATOR);
     for (replica, count) in [0, 4, 0, 0].into_iter().enumerate() {
         let line = format!(
             "quorumloop_replica_absent_loops{{node=\"actuator0\",site=\"site0\",replica=\"replica{replica}\"}} {count}\n"
@@ -142,7 +142,7 @@ fn metrics_name_the_lost_replica_before_a_deadline_is_missed() {
 fn the_alert_rules_use_only_exported_metrics() {
     let fleet = simulate_fleet("");
     let replica_metrics = format_metrics(&fleet.configuration, &fleet.configuration.nodes[2], &fleet.reports[2]);
-    let metrics = fleet.format_actuator_metrics() + &replica_metrics;
+    let metrics = fleet.format_node_metrics(ACTUATOR) + &replica_metrics;
     let rules =
         std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml")).unwrap();
     let names: Vec<_> =
@@ -181,7 +181,7 @@ fn a_fleet_is_healthy_after_a_leap_second_and_shows_the_shift() {
     let fleet = simulate_fleet(&nodes.map(format_step).concat());
     assert!(fleet.judge_fleet().is_healthy, "{}", fleet.judge_fleet());
     assert_eq!(fleet.judge_fleet().sites[0].timeline_shift_s, Some(1.0));
-    let metrics = fleet.format_actuator_metrics();
+    let metrics = fleet.format_node_metrics(ACTUATOR);
     assert!(metrics.lines().any(|line| line.starts_with("quorumloop_timeline_shift_seconds") && line.ends_with(" 1")));
 }
 
@@ -198,4 +198,50 @@ fn only_the_unhealthy_replica_is_safe_to_stop() {
         fleet.reports[REPLICAS[1]].alarms = vec![Alarm { name: kind.get_definition().name.into(), ..Alarm::default() }];
         assert_eq!((fleet.get_stop_permissions(), fleet.judge_fleet().is_healthy), (expected, false));
     }
+}
+
+#[test]
+fn a_replica_that_lies_only_to_its_peers_blocks_the_stop_of_any_other() {
+    let healthy_report = simulate_fleet("").reports.swap_remove(REPLICAS[1]);
+    for (faults, expected) in [
+        (format_fault("equivocate"), State::Disagreeing),
+        (format_fault("equivocate") + "withholds_commits = true", State::Recovering),
+        (format_fault("equivocate") + "loops = [2]", State::Disagreeing),
+        (format_fault("false_checkpoint"), State::Disagreeing),
+    ] {
+        let mut fleet = simulate_fleet(&faults);
+        fleet.reports[REPLICAS[1]] = healthy_report.clone();
+        assert_eq!(fleet.get_states(), [State::Voting, expected, State::Voting, State::Voting], "{faults}");
+        assert_eq!(fleet.get_stop_permissions(), [false, true, false, false], "{faults}");
+        assert!(fleet.format_node_metrics(REPLICAS[0]).contains("distrusted{node=\"replica0\",peer=\"replica1\"} 1\n"));
+    }
+}
+
+#[test]
+fn each_cause_of_stale_input_raises_an_alarm_for_the_site() {
+    let link = "[[fault]]\nat_ms = 100\nkind = 'link'\nfrom = ";
+    for (faults, expected_loops, expected_cause) in [
+        (format!("{link}['actuators']\nto = ['sensors']\nloss = 1"), vec![0, 1, 2, 3], "gets no feedback"),
+        (format!("{link}['sensors']\nloops = [1]\nloss = 1"), vec![1], "no valid reading of the source"),
+        (format!("{link}['sensors']\ndelay_us = 1000"), vec![0, 1, 2, 3], "no valid reading of the source"),
+    ] {
+        let fleet = simulate_fleet(&faults);
+        let status = fleet.judge_fleet();
+        let [alarm] = &status.sites[0].alarms[..] else { panic!("{faults}\n{status}") };
+        assert_eq!((&*alarm.name, &alarm.loops, status.is_healthy), ("stale_input", &expected_loops, false));
+        assert!(status.to_string().contains(expected_cause), "{status}");
+        let sample = format!("site=\"site0\",alarm=\"stale_input\",severity=\"critical\"}} {}\n", expected_loops.len());
+        assert!(fleet.format_node_metrics(REPLICAS[0]).contains(&sample));
+    }
+}
+
+#[test]
+fn one_replica_cannot_raise_an_alarm_for_a_site_whose_name_stays_text() {
+    let mut fleet = simulate_fleet("");
+    let alarm = Alarm { name: "stale_input".into(), cause: "a lie".into(), loops: vec![1, 1, 99] };
+    fleet.reports[REPLICAS[1]].alarms = vec![alarm.clone(), alarm];
+    let status = fleet.judge_fleet();
+    assert!(status.sites[0].alarms.is_empty() && status.nodes[REPLICAS[1]].warnings[0].ends_with("a lie"));
+    fleet.configuration.sites[0].name = "a\"b\\\n".into();
+    assert!(fleet.format_node_metrics(ACTUATOR).contains(r#"{node="actuator0",site="a\"b\\\n"}"#));
 }

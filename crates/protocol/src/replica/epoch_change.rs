@@ -300,6 +300,7 @@ impl Replica {
         let carried = carried_value.as_ref().and_then(|value| {
             let (state, result) = self.executor.find_eager_result(value).filter(|(state, _)| is_signed(state))?;
             Some(Execution {
+                evidence: None,
                 loop_id: self.loop_id,
                 position,
                 value,

@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::candidates::select_candidates;
 use crate::executor::Outcome;
+use crate::suspicion::Evidence;
 use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
 use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
@@ -128,6 +129,12 @@ impl Replica {
             let is_voted = entry.is_voted && self.is_voting();
             self.has_output = is_voted && failure.is_none();
             let (position, period, state) = (self.executor.position, entry.value.period, self.executor.get_state());
+            let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
+            let is_new_interval = get_interval(period) > get_interval(previous_period);
+            let evidence = (is_new_interval && is_voted).then(|| {
+                let Evidence { faulty, agreeing } = self.suspicion.take_recent_evidence();
+                Evidence { faulty: faulty.add_replicas(self.checkpoints.find_false_signers()), agreeing }
+            });
             effects.report_execution(&Execution {
                 loop_id: self.loop_id,
                 position,
@@ -139,11 +146,11 @@ impl Replica {
                 was_candidate,
                 execution_count,
                 milestones: entry.milestones,
+                evidence,
             });
-            let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
             // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
             let has_command = !entry.value.frames[SOURCE_COUNT_MAX - 1].is_absent();
-            if (get_interval(period) > get_interval(previous_period) || has_command) && !self.is_unreplicated() {
+            if (is_new_interval || has_command) && !self.is_unreplicated() {
                 self.checkpoints.store_snapshot(position, period, state, is_voted, self.clock);
                 (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }

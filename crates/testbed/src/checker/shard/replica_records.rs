@@ -43,6 +43,7 @@ impl ShardChecker {
                     facts.stall_alarms.add_member(index);
                 }
             }
+            Record::Health { .. } => {}
             _ => bail!("a replica node cannot record {record:?}"),
         }
         Ok(())

@@ -1,0 +1,92 @@
+//! Finds the channels whose last valid reading is older than the controller allows.
+//!
+//! The ages come from the replicated state, so every cause counts alike: an invalid or implausible reading, a sensor
+//! node that is down or late, and a feedback channel without feedback.
+
+use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_controller::{AGE_UNKNOWN, Program};
+use quorumloop_wire::{LoopId, Time};
+use std::collections::BTreeMap;
+
+/// A channel counts as stale for this long after it last was, so that an intermittent fault raises one alarm.
+const HOLD_DURATION: Time = 1_000_000_000;
+/// At any period, a reading that is lost twice in a row is not stale.
+const AGE_LIMIT_MIN: Time = 2;
+const LISTED_CHANNEL_COUNT_MAX: usize = 6;
+
+pub struct StaleInputs {
+    program: Program,
+    /// By channel index, in periods; `None` for a channel that the controller does not use.
+    age_limits: Vec<Option<u16>>,
+    /// By loop and channel index: the monotonic time at which it was last stale.
+    stale_channels: BTreeMap<LoopId, BTreeMap<usize, Time>>,
+}
+
+impl StaleInputs {
+    pub fn new(program: &Program, period_ns: Time) -> Self {
+        let find_limit = |index| {
+            let period_count = Time::from(program.get_age_limit_ms(index)) * 1_000_000 / period_ns;
+            program.is_channel_used(index).then(|| period_count.clamp(AGE_LIMIT_MIN, (AGE_UNKNOWN - 1).into()) as u16)
+        };
+        let age_limits = (0..program.get_description().channels.len()).map(find_limit).collect();
+        Self { program: program.clone(), age_limits, stale_channels: BTreeMap::new() }
+    }
+
+    /// `ages` has a little-endian `u16` per channel, or nothing if all are 0.
+    pub fn note_ages(&mut self, loop_id: LoopId, ages: &[u8], monotonic: Time, alarms: &mut Alarms) {
+        if ages.is_empty() && !self.stale_channels.contains_key(&loop_id) {
+            return;
+        }
+        let mut channels = self.stale_channels.remove(&loop_id).unwrap_or_default();
+        let previous_count = channels.len();
+        for (index, (&age, limit)) in ages.as_chunks().0.iter().zip(&self.age_limits).enumerate() {
+            if limit.is_some_and(|limit| u16::from_le_bytes(age) > limit) {
+                channels.insert(index, monotonic);
+            }
+        }
+        let raised_count = channels.len();
+        channels.retain(|_, stale_at| monotonic - *stale_at <= HOLD_DURATION);
+        if (raised_count, channels.len()) != (previous_count, previous_count) {
+            let cause = (!channels.is_empty()).then(|| self.describe_channels(&channels));
+            alarms.set_loop_alarm(AlarmKind::StaleInput, loop_id, cause);
+        }
+        if !channels.is_empty() {
+            self.stale_channels.insert(loop_id, channels);
+        }
+    }
+
+    /// Names a source in place of its channels if all that are used are stale.
+    fn describe_channels(&self, channels: &BTreeMap<usize, Time>) -> String {
+        let (description, mut remainder) = (self.program.get_description(), channels.clone());
+        let mut names = Vec::new();
+        for source in &description.sources {
+            let used = source.channel_indexes.iter().filter(|&&index| self.age_limits[index].is_some());
+            if used.clone().count() > 1 && used.clone().all(|index| channels.contains_key(index)) {
+                names.push(format!("the source {}", source.name));
+                used.for_each(|index| _ = remainder.remove(index));
+            }
+        }
+        let listed = remainder.keys().take(LISTED_CHANNEL_COUNT_MAX);
+        names.extend(listed.map(|&index| description.channels[index].name.clone()));
+        if let count @ 1.. = remainder.len().saturating_sub(LISTED_CHANNEL_COUNT_MAX) {
+            names.push(format!("{count} more"));
+        }
+        let is_feedback = |&index: &usize| description.channels[index].feedback_setpoint.is_some();
+        let hint = if channels.keys().all(is_feedback) {
+            "; the sensor node gets no feedback from the actuator node"
+        } else {
+            ""
+        };
+        format!("no valid reading of {}{hint}", names.join(", "))
+    }
+
+    /// Returns, by channel name, on how many of `loops` it is stale.
+    pub fn count_loops(&self, loops: std::ops::Range<LoopId>) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::<usize, usize>::new();
+        for &index in self.stale_channels.range(loops).flat_map(|(_, channels)| channels.keys()) {
+            *counts.entry(index).or_default() += 1;
+        }
+        let channels = &self.program.get_description().channels;
+        counts.into_iter().map(|(index, count)| (channels[index].name.clone(), count)).collect()
+    }
+}
