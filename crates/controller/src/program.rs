@@ -363,6 +363,18 @@ impl Program {
         result
     }
 
+    /// Leaves `state` as [`execute_step`](Self::execute_step) does if the controller panics. This is for fault injection.
+    pub fn execute_failed_step(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) {
+        let mut previous = state.to_vec();
+        let (_, previous_controller_state, previous_failed_steps) = self.split_state(&mut previous);
+        _ = self.execute_step(context, frames, state, &mut self.get_default_setpoints());
+        let (_, controller_state, failed_steps) = self.split_state(state);
+        controller_state.copy_from_slice(previous_controller_state);
+        let interval =
+            StepInterval { elapsed_periods: context.get_elapsed_periods(), is_state_lost: context.is_state_lost };
+        *failed_steps = interval.include_failed_steps(*previous_failed_steps).encode_failure();
+    }
+
     /// Replaces `held`, the setpoints last applied or held, with those to hold in a missed period. If the controller
     /// fails or gives a non-finite value, they are the declared safe values.
     pub fn write_safe_setpoints(&self, held: &mut [f32]) {

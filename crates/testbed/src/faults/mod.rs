@@ -9,6 +9,7 @@ mod flood;
 mod forgery;
 mod links;
 mod replay;
+pub(crate) mod step_failure;
 mod timing;
 mod transport;
 mod vote_flood;
@@ -42,6 +43,7 @@ pub struct Injector {
     colluder: Colluder,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
+    has_common_step_failures: bool,
     corrupter: Corrupter,
     replayer: Replayer,
     pub delay_queue: DelayQueue,
@@ -55,11 +57,16 @@ impl Injector {
             FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
             // An equivocating replica knows what the sources told its peers.
             FaultKind::DivergentSensor => true,
+            FaultKind::FailStep(_) if fault.node.is_none() => {
+                crate::scenario::find_replica_number(node.get_id()).is_some()
+            }
             _ => fault.node == Some(node.get_id()),
         };
         let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
         let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
         let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
+        let has_common_step_failures =
+            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FailStep(_)) && fault.node.is_none());
         let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
         Arc::new(Self {
             node,
@@ -70,6 +77,7 @@ impl Injector {
             is_accomplice,
             colluder: Colluder::default(),
             is_simulated,
+            has_common_step_failures,
             corrupter,
             replayer: Replayer::default(),
             delay_queue: DelayQueue::default(),
@@ -256,9 +264,7 @@ impl Host for FaultyHost<'_> {
 
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
         let (state, loop_id) = (&*self.state, step.context.loop_id);
-        if state.active.has_kind(loop_id, &FaultKind::PanicStep) {
-            return Err(StepError::Crash { signal: "SIGABRT" });
-        }
+        state.inject_step_failure(step, self.host)?;
         let result = self.host.execute_step(step);
         if !state.injector.is_simulated {
             state.injector.spend_extra_step_time(loop_id, self.host);

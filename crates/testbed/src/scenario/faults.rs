@@ -19,6 +19,7 @@ enum KindName {
     ClockOffset,
     CorruptState,
     PanicStep,
+    FailStep,
     FullDisk,
     SlowDisk,
     Equivocate,
@@ -55,6 +56,7 @@ pub struct FaultTable {
     node: Option<String>,
     loops: Option<Vec<LoopId>>,
     disk: Option<Disk>,
+    failure: Option<String>,
     from: Option<Vec<String>>,
     to: Option<Vec<String>>,
     sides: Option<Vec<Vec<String>>>,
@@ -96,6 +98,7 @@ impl Scenario {
         let kinds = self.take_kinds(&mut table)?;
         let node = match table.kind {
             Link | Partition => None,
+            FailStep if table.node.is_none() => None,
             DivergentSensor => Some(SENSOR_NODE),
             Crash | Restart | Pause | ClockOffset => Some(self.take_node(&mut table, false)?),
             _ => Some(self.take_node(&mut table, true)?),
@@ -104,6 +107,7 @@ impl Scenario {
             table.kind,
             Link | CorruptState
                 | PanicStep
+                | FailStep
                 | Equivocate
                 | Withhold
                 | DelayVotes
@@ -187,6 +191,12 @@ impl Scenario {
             KindName::Crash => FaultKind::Crash,
             KindName::Pause => FaultKind::Pause,
             KindName::PanicStep => FaultKind::PanicStep,
+            KindName::FailStep => {
+                let name = table.failure.take().ok_or("the key failure is missing")?;
+                let failure = StepFailure::ALL.into_iter().find(|failure| failure.get_name() == name);
+                let names = StepFailure::ALL.map(StepFailure::get_name);
+                FaultKind::FailStep(failure.ok_or(format!("failure = {name:?} is unknown: expected one of {names:?}"))?)
+            }
             KindName::FullDisk => FaultKind::FullDisk,
             KindName::Withhold => FaultKind::Withhold,
             KindName::DelayVotes => FaultKind::DelayVotes,

@@ -12,7 +12,7 @@ pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_controller::{Registration, RideThrough, Trace};
-use quorumloop_engine::{ExecutionMode, LoopSet, Shard, Timing};
+use quorumloop_engine::{ExecutionMode, LoopSet, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
@@ -38,6 +38,7 @@ pub struct Scenario {
     pub candidate_limit: usize,
     pub early_votes: bool,
     pub short_votes: bool,
+    pub step_timeout: Option<Time>,
     pub replica_node_count: usize,
     /// Per replica node.
     pub worker_count: Option<usize>,
@@ -120,8 +121,10 @@ pub enum FaultKind {
     CorruptState {
         interval_periods: Option<i64>,
     },
-    /// Each step of the loops panics.
+    /// Each step of the loops is aborted, as by a panic that does not unwind.
     PanicStep,
+    /// Without a node, on every replica, for the periods that start in the interval.
+    FailStep(StepFailure),
     /// Writing a checkpoint fails as on a full disk.
     FullDisk,
     /// Writing a checkpoint takes this long.
@@ -179,6 +182,14 @@ pub struct Link {
 }
 
 impl FaultKind {
+    pub fn find_step_failure(&self) -> Option<StepFailure> {
+        match *self {
+            Self::PanicStep => Some(StepFailure::Crash),
+            Self::FailStep(failure) => Some(failure),
+            _ => None,
+        }
+    }
+
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Crash => "crash",
@@ -188,6 +199,7 @@ impl FaultKind {
             Self::ClockOffset(_) => "clock_offset",
             Self::CorruptState { .. } => "corrupt_state",
             Self::PanicStep => "panic_step",
+            Self::FailStep(_) => "fail_step",
             Self::FullDisk => "full_disk",
             Self::SlowDisk(_) => "slow_disk",
             Self::Equivocate { .. } => "equivocate",
