@@ -2,8 +2,12 @@
 
 #[path = "deployment/commands.rs"]
 mod commands;
+#[path = "deployment/health.rs"]
+mod health;
 #[path = "deployment/hosts.rs"]
 mod hosts;
+#[path = "deployment/real_devices.rs"]
+mod real_devices;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -12,14 +12,21 @@ use quorumloop_operations::status::{FleetStatus, State};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, SecretKey};
+use std::sync::LazyLock;
 
 const ACTUATOR: usize = 1;
 /// The node ids of `replica0` to `replica3`.
 const REPLICAS: [usize; 4] = [2, 3, 4, 5];
 
+#[derive(Clone)]
 struct Fleet {
     configuration: Configuration,
     reports: Vec<NodeReport>,
+}
+
+fn get_healthy_fleet() -> Fleet {
+    static FLEET: LazyLock<Fleet> = LazyLock::new(|| simulate_fleet(""));
+    FLEET.clone()
 }
 
 fn simulate_fleet(faults: &str) -> Fleet {
@@ -72,7 +79,7 @@ impl Fleet {
 
 #[test]
 fn a_fault_free_fleet_is_healthy_although_only_two_votes_are_verified() {
-    let fleet = simulate_fleet("");
+    let fleet = get_healthy_fleet();
     assert!(fleet.judge_fleet().is_healthy, "{}", fleet.judge_fleet());
     assert_eq!((fleet.get_states(), fleet.get_stop_permissions()), ([State::Voting; 4], [true; 4]));
     assert!(fleet.judge_fleet().nodes[ACTUATOR].stop_hazard.is_some());
@@ -80,7 +87,7 @@ fn a_fault_free_fleet_is_healthy_although_only_two_votes_are_verified() {
 
 #[test]
 fn a_faulty_replica_cannot_hide_behind_a_healthy_report() {
-    let healthy_report = simulate_fleet("").reports.swap_remove(REPLICAS[1]);
+    let healthy_report = get_healthy_fleet().reports.swap_remove(REPLICAS[1]);
     let muted_outputs = "[[fault]]\nat_ms = 100\nkind = 'link'\nfrom = ['replica1']\nto = ['actuators']\n";
     for (faults, expected) in [
         (format_fault("crash"), State::Unreachable),
@@ -98,7 +105,7 @@ fn a_faulty_replica_cannot_hide_behind_a_healthy_report() {
 
 #[test]
 fn one_replica_cannot_accuse_its_peers() {
-    let mut fleet = simulate_fleet("");
+    let mut fleet = get_healthy_fleet();
     let report = &mut fleet.reports[REPLICAS[1]];
     for link in report.shards.values_mut().flat_map(|shard| shard.links.values_mut()) {
         (link.is_heard, link.refusal) = (false, Some(quorumloop_operations::report::Refusal::Key));
@@ -119,7 +126,7 @@ fn a_broken_link_makes_only_its_ends_safe_to_stop() {
 
 #[test]
 fn a_replica_that_has_just_restarted_does_not_count_for_a_stop() {
-    let mut fleet = simulate_fleet("");
+    let mut fleet = get_healthy_fleet();
     fleet.reports[REPLICAS[1]].shards.values_mut().for_each(|shard| shard.signing_loop_count = 0);
     assert_eq!(fleet.get_stop_permissions(), [false, true, false, false]);
 }
@@ -134,13 +141,13 @@ fn metrics_name_the_lost_replica_before_a_deadline_is_missed() {
         );
         assert!(metrics.contains(&line), "{metrics}");
     }
-    let cold_start_miss_count = simulate_fleet("").judge_fleet().sites[0].missed_count;
+    let cold_start_miss_count = get_healthy_fleet().judge_fleet().sites[0].missed_count;
     assert_eq!(fleet.judge_fleet().sites[0].missed_count, cold_start_miss_count);
 }
 
 #[test]
 fn the_alert_rules_use_only_exported_metrics() {
-    let fleet = simulate_fleet("");
+    let fleet = get_healthy_fleet();
     let replica_metrics = format_metrics(&fleet.configuration, &fleet.configuration.nodes[2], &fleet.reports[2]);
     let metrics = fleet.format_node_metrics(ACTUATOR) + &replica_metrics;
     let rules =
@@ -191,7 +198,7 @@ fn only_the_unhealthy_replica_is_safe_to_stop() {
     for faults in [format_fault("replay"), format_fault("delay_votes"), lost_frames.into()] {
         assert_eq!(simulate_fleet(&faults).get_stop_permissions(), [false, true, false, false], "{faults}");
     }
-    let mut fleet = simulate_fleet("");
+    let mut fleet = get_healthy_fleet();
     for (kind, expected) in
         [(AlarmKind::ClockUnsynchronized, [false, true, false, false]), (AlarmKind::ReloadIncomplete, [true; 4])]
     {
@@ -202,7 +209,7 @@ fn only_the_unhealthy_replica_is_safe_to_stop() {
 
 #[test]
 fn a_replica_that_lies_only_to_its_peers_blocks_the_stop_of_any_other() {
-    let healthy_report = simulate_fleet("").reports.swap_remove(REPLICAS[1]);
+    let healthy_report = get_healthy_fleet().reports.swap_remove(REPLICAS[1]);
     for (faults, expected) in [
         (format_fault("equivocate"), State::Disagreeing),
         (format_fault("equivocate") + "withholds_commits = true", State::Recovering),
@@ -237,7 +244,7 @@ fn each_cause_of_stale_input_raises_an_alarm_for_the_site() {
 
 #[test]
 fn one_replica_cannot_raise_an_alarm_for_a_site_whose_name_stays_text() {
-    let mut fleet = simulate_fleet("");
+    let mut fleet = get_healthy_fleet();
     let alarm = Alarm { name: "stale_input".into(), cause: "a lie".into(), loops: vec![1, 1, 99] };
     fleet.reports[REPLICAS[1]].alarms = vec![alarm.clone(), alarm];
     let status = fleet.judge_fleet();
