@@ -49,6 +49,7 @@ define_alarm_kinds! {
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";
     Latched = "latched", Loops, "critical", "latched";
+    StepFailed = "step_failed", Loops, "critical", "step failed";
 }
 
 pub struct AlarmDefinition {

@@ -114,6 +114,8 @@ pub enum MissCause {
     ActuatorClock,
     /// The ride-through policy waits for an operator's reset.
     Latched,
+    /// Includes the recovery after a crash or a timeout.
+    StepFailed,
     /// More replicas were faulty than the mode tolerates.
     FaultLimit,
     /// Links between correct nodes lost datagrams or exceeded the delay bound.
@@ -140,6 +142,7 @@ impl MissCause {
             Self::ClockStep => "the replicas' clocks had just stepped together",
             Self::ActuatorClock => "the actuator's clock differed from the replicas' by the delay bound or more",
             Self::Latched => "the ride-through policy was latched, and waited for a reset",
+            Self::StepFailed => "the control step panicked, crashed, timed out or gave a non-finite setpoint",
             Self::FaultLimit => "more replicas were faulty than the loop tolerates",
             Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",
             Self::Recovery => "the loop was recovering from more faults than it tolerates",

@@ -6,7 +6,7 @@ mod writer;
 pub use reader::Block;
 pub use writer::BlockWriter;
 
-use quorumloop_protocol::{Milestones, RestartCause};
+use quorumloop_protocol::{Milestones, RestartCause, StepFailure};
 use quorumloop_wire::{
     CheckpointId, Digest, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
 };
@@ -71,6 +71,14 @@ pub enum Record<'a> {
         last_period: Period,
         voters: ReplicaSet,
     },
+    /// A replica's step for `period` failed. Its input may be a candidate that is not decided.
+    StepFailed {
+        loop_id: LoopId,
+        period: Period,
+        failure: StepFailure,
+        /// UTF-8 text for the operator.
+        cause: &'a [u8],
+    },
     /// A datagram was handled, at the block's time, more than the delay bound after what caused it.
     LateHop {
         peer: NodeId,
@@ -113,6 +121,7 @@ pub struct Decision<'a> {
     pub period: Period,
     /// From [`truncate_digest`]; 0 if the frame is absent.
     pub frames: [u64; SOURCE_COUNT_MAX],
+    /// Empty if the step panicked or gave a non-finite setpoint.
     pub setpoints: &'a [u8],
     /// From [`hash_state`].
     pub state_hash: u64,

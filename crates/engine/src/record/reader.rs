@@ -1,7 +1,7 @@
 //! Decodes the blocks that [`BlockWriter`](super::BlockWriter) builds.
 
 use super::{Decision, DropReason, Record};
-use quorumloop_protocol::{Clock, Milestones, RestartCause};
+use quorumloop_protocol::{Clock, Milestones, RestartCause, StepFailure};
 use quorumloop_wire::{
     CheckpointId, DecodeError, NUMBER_MAX, REPLICA_COUNT, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
 };
@@ -94,6 +94,12 @@ impl<'a> Block<'a> {
                 supporters: ReplicaSet::decode(reader)?,
                 liars: ReplicaSet::decode(reader)?,
                 ages: reader.read_sized_bytes()?,
+            },
+            40 => Record::StepFailed {
+                loop_id: reader.read_u32()?,
+                period: reader.read_number("period")?,
+                failure: StepFailure::ALL[reader.read_index("failure", StepFailure::ALL.len())?],
+                cause: reader.read_sized_bytes()?,
             },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         };

@@ -85,6 +85,12 @@ impl BlockWriter {
             Record::Dropped { peer, reason, count } => {
                 self.put([11]).put(peer.to_le_bytes()).put([reason as u8]).put(count.to_le_bytes())
             }
+            Record::StepFailed { loop_id, period, failure, cause } => self
+                .put([40])
+                .put(loop_id.to_le_bytes())
+                .put(period.to_le_bytes())
+                .put([failure as u8])
+                .put_sized(cause),
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
             Record::Health { loop_id, supporters, liars, ages } => {

@@ -25,6 +25,10 @@ impl<'a> VisitEffects<'a> {
         Self { outbox, block, shard, program, outputs: LoopSet::EMPTY, fetch_count: 0 }
     }
 
+    pub fn push_record(&mut self, record: &Record) {
+        self.block.push_record(record);
+    }
+
     pub fn record_command(&mut self, sample: Sample) {
         self.block.push_record(&Record::Command(sample));
     }

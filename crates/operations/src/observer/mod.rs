@@ -1,6 +1,7 @@
 //! Reduces a node's records to its [`NodeReport`], from which status, metrics and alarms all derive.
 
 mod deadlines;
+mod failed_steps;
 mod inputs;
 mod peers;
 mod votes;
@@ -10,6 +11,7 @@ pub use deadlines::RECENT_DURATION_S;
 use crate::alarm::Alarms;
 use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts};
 use deadlines::DeadlineCounter;
+use failed_steps::FailedSteps;
 use inputs::StaleInputs;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
@@ -44,6 +46,7 @@ pub struct Observer {
     shards: BTreeMap<ShardId, ShardState>,
     deadlines: DeadlineCounter,
     stalled_loops: BTreeSet<LoopId>,
+    failed_steps: FailedSteps,
     stale_inputs: StaleInputs,
     tree: MerkleTree,
     /// Holds the counters. [`Self::create_report`] adds what depends on the time.
@@ -67,6 +70,7 @@ impl Observer {
             shards: node.get_shards().map(|shard| (shard.id, create_state(shard))).collect(),
             deadlines: DeadlineCounter::default(),
             stalled_loops: BTreeSet::new(),
+            failed_steps: FailedSteps::default(),
             stale_inputs: StaleInputs::new(&node.cluster.program, node.cluster.settings.timing.period_ns),
             tree: MerkleTree::default(),
             totals: NodeReport::new(&node.cluster),
@@ -92,6 +96,7 @@ impl Observer {
                 self.totals.counters.decision_count += 1;
                 self.totals.counters.recovery_count += u64::from(decision.milestones.needed_recovery);
                 self.stalled_loops.remove(&decision.loop_id);
+                self.failed_steps.note_execution(decision.loop_id, clock.monotonic, &mut self.alarms);
                 let signed_period = if decision.is_output { decision.period } else { 0 };
                 state.signed_periods[(decision.loop_id - state.shard.loops.start) as usize] = signed_period;
             }
@@ -106,6 +111,9 @@ impl Observer {
                 }
             }
             Record::Stalled { loop_id, .. } => _ = self.stalled_loops.insert(loop_id),
+            Record::StepFailed { loop_id, failure, cause, .. } => {
+                self.failed_steps.note_failure(loop_id, failure, cause, clock.monotonic, &mut self.alarms)
+            }
             Record::Rejoined { .. } => self.totals.counters.rejoin_count += 1,
             Record::Restarted { .. } => self.totals.counters.self_repair_count += 1,
             Record::Votes { replica, payload } => state.note_votes(replica, payload, timing.get_period(clock.now)),

@@ -4,6 +4,7 @@ use super::findings::Context;
 use super::frames::FrameStore;
 use super::probe::{Reexecution, Step};
 use super::votes::hash_output;
+use crate::faults::step_failure::find_common_failure;
 use crate::report::Check;
 use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, StepContext};
 use quorumloop_engine::{Decision, hash_state, truncate_digest};
@@ -248,7 +249,11 @@ impl EpochLog {
             let (program, step) =
                 (&context.cluster.program, create_step_context(index, period, previous_period, context));
             self.setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
-            if program.execute_step(&step, &readings, state, &mut self.setpoints).is_err() {
+            let failure = find_common_failure(context.scenario, step.loop_id, period - context.periods.start);
+            if failure.is_some_and(|failure| !failure.is_abort()) {
+                program.execute_failed_step(&step, &readings, state);
+                self.setpoints.clear();
+            } else if program.execute_step(&step, &readings, state, &mut self.setpoints).is_err() {
                 self.setpoints.clear();
             }
             self.setpoint_bytes.clear();

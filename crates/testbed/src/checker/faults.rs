@@ -45,6 +45,12 @@ pub fn is_lie(kind: &FaultKind) -> bool {
     )
 }
 
+/// True if the fault gives one replica another state than its peers.
+pub fn is_corruption(kind: &FaultKind) -> bool {
+    matches!(kind, FaultKind::CorruptState { .. })
+        || kind.find_step_failure().is_some_and(|failure| !failure.is_abort())
+}
+
 /// True if the fault can keep a frame of the loop from a replica or change it.
 pub fn affects_sensors(fault: &Fault, loop_id: LoopId) -> bool {
     fault.loops.contains(loop_id)
@@ -133,8 +139,8 @@ impl Condition {
                 condition.liars = condition.liars.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }
-            let is_panicking = own_faults.clone().any(|fault| fault.kind == FaultKind::PanicStep);
-            if is_down[replica] || is_panicking || has_clock_offset {
+            let has_failing_steps = own_faults.clone().any(|fault| fault.kind.find_step_failure().is_some());
+            if is_down[replica] || has_failing_steps || has_clock_offset {
                 condition.absent = condition.absent.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }

@@ -22,6 +22,8 @@ struct LoopState {
     condition: Condition,
     recovery: Recovery,
     consecutive_miss_count: u64,
+    /// The last period of the current series of misses that a failed step explains.
+    step_failure_until: Period,
     attributor: Attributor,
 }
 
@@ -51,6 +53,7 @@ impl Liveness {
             condition: Condition::HEALTHY,
             recovery: Recovery::new(),
             consecutive_miss_count: 0,
+            step_failure_until: Period::MIN,
             attributor: Attributor::default(),
         });
         Self {
@@ -134,7 +137,7 @@ impl Liveness {
                 context.statistics.stalled_loops.insert(loop_id);
             }
             if !loop_period.is_missed {
-                state.consecutive_miss_count = 0;
+                (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
                 state.attributor.note_application(loop_period.outputs);
             }
             let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, &facts, &loop_period, context));
@@ -156,8 +159,16 @@ impl Liveness {
         context: &mut Context,
     ) -> Miss {
         let LoopPeriod { period, condition, .. } = *loop_period;
+        let failed_replicas = select_loop(&facts.failed_steps, index);
+        let unavailable_count = failed_replicas.iter().fold(condition.faulty, ReplicaSet::add_replica).len();
+        let step_failure_until = &mut self.loops[index].step_failure_until;
+        if !failed_replicas.is_empty() && unavailable_count > usize::from(shard.replicas.len() == REPLICA_COUNT) {
+            *step_failure_until = period + if facts.aborted_steps.contains(index) { RECOVERY_PERIODS_MAX } else { 0 };
+        }
+        let step_failure =
+            (period <= *step_failure_until && !self.is_down[ACTUATOR_ROLE]).then_some(MissCause::StepFailed);
         let latch = facts.latched.contains(index).then_some(MissCause::Latched);
-        let cause = latch.or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
+        let cause = latch.or(step_failure).or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
         if !facts.signalled.contains(index) && cause != Some(MissCause::ActuatorDown) {

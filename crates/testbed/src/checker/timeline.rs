@@ -24,6 +24,9 @@ pub struct PeriodFacts {
     /// The actuator stored the replica's vote.
     pub votes: [LoopSet; REPLICA_COUNT],
     pub restarts: [LoopSet; REPLICA_COUNT],
+    pub failed_steps: [LoopSet; REPLICA_COUNT],
+    /// One of the failures is a crash or a timeout, after which the replica restarts the loop.
+    pub aborted_steps: LoopSet,
     pub corruptions: [LoopSet; REPLICA_COUNT],
     /// By role: the node was stopped during some of the period.
     pub is_down: [bool; ROLE_COUNT],
@@ -44,6 +47,8 @@ impl Default for PeriodFacts {
             outputs: [LoopSet::EMPTY; _],
             votes: [LoopSet::EMPTY; _],
             restarts: [LoopSet::EMPTY; _],
+            failed_steps: [LoopSet::EMPTY; _],
+            aborted_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
             is_down: [false; _],
             timing_evidence: TimingEvidence::default(),

@@ -237,6 +237,10 @@ impl<'a> Evidence<'a> {
                 };
                 ("restarted", None, format!("restarted the loop: {reason}"))
             }
+            Record::StepFailed { loop_id, period, cause, .. } if loop_id == subject.loop_id => {
+                let (period, cause) = (period - self.first_period, String::from_utf8_lossy(cause));
+                ("step_failed", None, format!("failed the step of period {period}: {cause}"))
+            }
             Record::Stalled { loop_id, last_period, .. } if loop_id == subject.loop_id => {
                 let period = last_period - self.first_period;
                 ("stalled", None, format!("raised an alarm: nothing decided since period {period}"))

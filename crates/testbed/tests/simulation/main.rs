@@ -4,6 +4,7 @@ mod clocks;
 mod devices;
 mod excess_input;
 mod execution;
+mod failing_steps;
 mod fairness;
 mod fixture;
 mod lies;

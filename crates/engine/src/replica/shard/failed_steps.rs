@@ -1,14 +1,27 @@
 //! Records failed steps, and holds back the steps of loops that have timed out.
 
 use super::ReplicaShard;
+use crate::Record;
 use crate::replica::effects::VisitEffects;
 use crate::replica::steps::ClaimedStep;
 use quorumloop_protocol::{Clock, Priority, StepFailure};
+use quorumloop_wire::LoopId;
+use std::io::{Cursor, Write};
+
+/// A panic's message has any length.
+const CAUSE_SIZE_MAX: usize = 240;
 
 impl ReplicaShard {
     #[cold]
-    pub(super) fn note_failed_step(&mut self, step: &mut ClaimedStep, _: &mut VisitEffects) {
-        if step.job.failure == Some(StepFailure::Timeout) {
+    pub(super) fn note_failed_step(&mut self, step: &mut ClaimedStep, effects: &mut VisitEffects) {
+        let (Some(failure), Some(error)) = (step.job.failure, step.error.take()) else { return };
+        let (loop_id, period) = (self.first_loop_id + step.loop_index as LoopId, step.job.get_arguments().0.period);
+        let mut cause = Cursor::new([0; CAUSE_SIZE_MAX]);
+        // The only error is a full buffer.
+        _ = write!(cause, "{error}");
+        let cause = &cause.get_ref()[..cause.position() as usize];
+        effects.push_record(&Record::StepFailed { loop_id, period, failure, cause });
+        if failure == StepFailure::Timeout {
             self.held_loops.add_member(step.loop_index);
             self.update_pending_step(step.loop_index);
         }

@@ -1,7 +1,7 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
 use super::{ShardChecker, Visit};
-use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_lie, select_replicas};
+use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, is_lie, select_replicas};
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
@@ -49,7 +49,7 @@ impl NodeState {
         let faults =
             scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-        let is_wrong = |fault: &Fault| is_lie(&fault.kind) || matches!(fault.kind, FaultKind::CorruptState { .. });
+        let is_wrong = |fault: &Fault| is_lie(&fault.kind) || is_corruption(&fault.kind);
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
         Self { has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
     }
@@ -220,6 +220,7 @@ impl ShardChecker {
             let own_loops = if fault_role == Some(role) { get_faulty_loops(shard, fault) } else { LoopSet::EMPTY };
             match (&fault.kind, fault_role) {
                 (FaultKind::CorruptState { interval_periods: Some(_) }, _) => state.corrupted_loops |= own_loops,
+                (FaultKind::FailStep(failure), _) if !failure.is_abort() => state.corrupted_loops |= own_loops,
                 (FaultKind::CorruptState { .. }, _) => {
                     state.flipped_loops |= own_loops;
                     new_flips |= if index >= first_new_index { own_loops } else { LoopSet::EMPTY };

@@ -7,7 +7,7 @@ use crate::checker::timing_evidence::Delay;
 use crate::checker::{ACTUATOR_ROLE, Statistics};
 use crate::report::Check;
 use anyhow::{Result, bail};
-use quorumloop_engine::{Decision, LoopSet, Record, RestartCause};
+use quorumloop_engine::{Decision, LoopSet, Record, RestartCause, StepFailure};
 use quorumloop_wire::{Certificate, Digest, LoopId, Period};
 
 impl ShardChecker {
@@ -37,6 +37,9 @@ impl ShardChecker {
                 self.loops[index].replicas[visit.role].check_rejoin(origin, visit.period, context);
             }
             Record::Restarted { loop_id, cause } => self.note_restart(visit, loop_id, cause, statistics)?,
+            Record::StepFailed { loop_id, period, failure, .. } => {
+                self.note_failed_step(visit, loop_id, period, failure)?
+            }
             Record::Stalled { loop_id, .. } => {
                 let index = self.get_loop_index(loop_id)?;
                 if let Some(facts) = self.timeline.find_facts(visit.period) {
@@ -94,7 +97,9 @@ impl ShardChecker {
             state.compare_untrusted_decision(decision.position, outcome, history);
         }
         if let Some(facts) = self.timeline.find_facts(visit.period) {
-            if decision.is_output {
+            // A failed step leaves nothing to sign, but the replica has voted in time all the same.
+            let has_voted = decision.milestones.observed_at != 0 && decision.period == visit.period;
+            if decision.is_output || decision.setpoints.is_empty() && has_voted {
                 facts.outputs[visit.role].add_member(index);
             }
             if may_be_corrupt {
@@ -162,6 +167,21 @@ impl ShardChecker {
         let history = &mut self.loops[index].history;
         if history.is_state_unknown(certificate.checkpoint.id.epoch) && self.verifier.verify_certificate(&certificate) {
             history.store_certificate(&certificate, &mut self.reporter.open_context(loop_id, statistics));
+        }
+        Ok(())
+    }
+
+    fn note_failed_step(&mut self, visit: &Visit, loop_id: LoopId, period: Period, failure: StepFailure) -> Result<()> {
+        let index = self.get_loop_index(loop_id)?;
+        let last_period = if failure.is_abort() { visit.period.max(period) } else { period };
+        self.timeline.update_periods(period..=last_period, |facts| {
+            facts.failed_steps[visit.role].add_member(index);
+            if failure.is_abort() {
+                facts.aborted_steps.add_member(index);
+            }
+        });
+        if failure == StepFailure::Timeout {
+            self.mark_delay(Delay::SlowStep, [visit.role; 2], period..=last_period);
         }
         Ok(())
     }

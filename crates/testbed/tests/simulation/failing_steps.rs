@@ -1,0 +1,107 @@
+//! A step that fails costs its own loop the stated periods, and the other loops next to nothing.
+
+use crate::fixture::{RECOVERY_PERIODS_MAX, Run};
+use quorumloop_engine::Record;
+use quorumloop_testbed::report::MissCause;
+use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_wire::{LoopId, Period};
+use std::collections::BTreeSet;
+
+fn list_missed_periods(run: &Run, loop_id: LoopId) -> Vec<Period> {
+    let setpoints = run.get_setpoints(loop_id);
+    (0..run.report.period_count).filter(|period| !setpoints.contains_key(period)).collect()
+}
+
+fn list_failed_loops(run: &Run, replica: usize) -> BTreeSet<LoopId> {
+    let records = run.get_records(get_replica_node(replica));
+    records
+        .filter_map(|(_, record)| if let Record::StepFailed { loop_id, .. } = record { Some(loop_id) } else { None })
+        .collect()
+}
+
+#[test]
+fn a_panic_or_a_non_finite_setpoint_costs_exactly_its_period() {
+    // 17 consecutive positions include that of a checkpoint.
+    for (period, failure) in (10..27).zip(["panic", "non_finite_setpoint"].into_iter().cycle()) {
+        let fault =
+            format!("kind = 'fail_step', failure = '{failure}', loops = [1], at_ms = {}, duration_ms = 2", 2 * period);
+        let run =
+            Run::simulate(&format!("duration_ms = 100; loop_count = 2; early_votes = {}", period % 3 == 0), &[fault]);
+        assert_eq!([0, 1].map(|loop_id| list_missed_periods(&run, loop_id)), [vec![], vec![period]], "{run}");
+        assert_eq!(run.report.miss_causes, [(MissCause::StepFailed, 1)].into(), "{run}");
+        assert_eq!((run.report.self_repair_count, list_failed_loops(&run, 0)), (0, [1].into()), "{run}");
+    }
+}
+
+#[test]
+fn a_loop_whose_steps_panic_accepts_a_command_and_lets_a_replica_rejoin() {
+    let keys = "duration_ms = 600; command = [{ at_ms = 60, values = [-700, 0, 1] }]";
+    let faults = [
+        "kind = 'fail_step', failure = 'panic', at_ms = 20, duration_ms = 540",
+        "kind = 'restart', node = 'replica0', disk = 'empty', at_ms = 200",
+        "kind = 'crash', node = 'replica1', at_ms = 400",
+    ];
+    let run = Run::simulate(keys, &faults);
+    assert_eq!(list_missed_periods(&run, 0), Vec::from_iter(10..280), "{run}");
+    let command_periods =
+        run.get_decisions(2).filter(|(_, decision)| decision.frames[quorumloop_controller::COMMAND_SOURCE] != 0);
+    assert_eq!(Vec::from_iter(command_periods.map(|(period, _)| period)), [30], "{run}");
+}
+
+#[test]
+fn a_failure_on_one_replica_costs_no_deadline_and_is_repaired() {
+    for failure in ["non_finite_setpoint", "panic", "crash", "timeout"] {
+        let faults = [
+            format!(
+                "kind = 'fail_step', failure = '{failure}', node = 'replica2', loops = [1], at_ms = 21, duration_ms = 30"
+            ),
+            "kind = 'crash', node = 'replica3', at_ms = 152".into(),
+        ];
+        let run = Run::simulate("duration_ms = 200; loop_count = 3; shard_count = 1", &faults).expect_no_miss();
+        assert_eq!([1, 2].map(|replica| list_failed_loops(&run, replica)), [[].into(), [1].into()], "{run}");
+    }
+}
+
+#[test]
+fn steps_that_crash_or_never_return_cost_the_other_loops_at_most_10_periods() {
+    for (failure, failing_loops, keys, miss_count_max) in [
+        ("crash", &[2, 3, 9][..], "loop_count = 12; worker_count = 1", 0),
+        ("timeout", &[2], "loop_count = 130; worker_count = 2", 10),
+        ("timeout", &[2], "loop_count = 6; worker_count = 3", 10),
+        ("timeout", &[0, 2, 3, 5, 7, 9], "loop_count = 12; worker_count = 1; shard_count = 3", 10),
+    ] {
+        let fault = format!(
+            "kind = 'fail_step', failure = '{failure}', loops = {failing_loops:?}, at_ms = 20, duration_ms = 500"
+        );
+        let run = Run::simulate(&format!("duration_ms = 1040; {keys}"), &[fault]);
+        assert_eq!(Vec::from_iter(list_failed_loops(&run, 0)), failing_loops);
+        for loop_id in 0..run.report.loop_count as LoopId {
+            let missed = list_missed_periods(&run, loop_id);
+            if failing_loops.contains(&loop_id) {
+                assert!(
+                    missed[0] == 10 && (259..260 + RECOVERY_PERIODS_MAX).contains(&missed[missed.len() - 1]),
+                    "{run}"
+                );
+            } else {
+                // The retries cost nothing.
+                let is_limited = missed.len() <= miss_count_max && missed.iter().all(|&period| period < 25);
+                assert!(is_limited, "loop {loop_id} missed {missed:?}\n{run}");
+            }
+        }
+    }
+}
+
+/// A step near its timeout can finish on some replicas only.
+#[test]
+fn timeouts_on_any_subset_of_the_replicas_keep_agreement() {
+    for replica_count in 2..=4 {
+        let create_fault = |replica| {
+            format!("kind = 'fail_step', failure = 'timeout', node = 'replica{replica}', at_ms = 20, duration_ms = 2")
+        };
+        let run = Run::simulate("duration_ms = 560", &Vec::from_iter((0..replica_count).map(create_fault)));
+        assert!(
+            list_missed_periods(&run, 0).iter().all(|period| (10..10 + RECOVERY_PERIODS_MAX).contains(period)),
+            "{run}"
+        );
+    }
+}
