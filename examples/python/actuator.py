@@ -3,40 +3,79 @@
 import contextlib
 import signal
 import struct
-import time
 from collections import Counter, defaultdict
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
 
 from node import ACTUATOR_ID, REPLICA_IDS, SENSOR_ID, Node, open_node
-from wire import FEEDBACK, OUTPUTS, Sample, Vote, decode_floats, verify_outputs
+from timeline import OwnedTimeline
+from wire import CLOCK, FEEDBACK, OUTPUTS, ClockMessage, Sample, Vote, decode_floats, has_kind, verify_outputs
 
 QUORUM = 2
 SAFE_SETPOINTS = (0.0,)
 # Per replica and period: 12 batches, each in up to 2 datagrams.
 VERIFICATION_COUNT_MAX = 24
+# Per peer and period.
+ANSWER_COUNT_MAX = 4
 
 
 class Actuator:
     def __init__(self, node: Node):
         self.node = node
+        self.timeline = OwnedTimeline(node.period_ns)
+        # A sensor node gets clock messages only once it has sent one.
+        self.follower_ids = set(REPLICA_IDS)
+        self.answer_counts: Counter[int] = Counter()
+        # The offset of the timeline on which `period` counts.
+        self.offset = self.timeline.offset
         # The process before a restart may have applied the current period.
-        self.period = node.get_period() + 1
+        self.period = self.read_period() + 1
         self.open_loops = set(node.loop_ids)
         # By period and loop: each replica's first vote.
         self.votes: defaultdict[int, defaultdict[int, dict[int, Vote]]] = defaultdict(lambda: defaultdict(dict))
         self.verification_counts: Counter[int] = Counter()
 
+    def read_period(self) -> int:
+        return self.timeline.read_time() // self.node.period_ns
+
     def run_period(self) -> None:
-        self.apply_agreed_setpoints()
-        for replica_id, datagram in self.node.receive_datagrams(REPLICA_IDS, self.period):
-            with contextlib.suppress(InvalidTag, InvalidSignature, ValueError, struct.error):
-                self.store_votes(replica_id, datagram)
+        while self.follow_timeline() <= self.period:
             self.apply_agreed_setpoints()
+            for peer_id, datagram in self.node.receive_datagrams([SENSOR_ID, *REPLICA_IDS], self.timeline, self.period):
+                with contextlib.suppress(InvalidTag, InvalidSignature, ValueError, struct.error):
+                    if has_kind(datagram, CLOCK):
+                        self.serve_request(peer_id, self.node.open_clock_message(peer_id, datagram))
+                    elif peer_id != SENSOR_ID:
+                        self.store_votes(peer_id, datagram)
+                self.apply_agreed_setpoints()
         self.send_feedback([self.write_output("missed", loop_id, SAFE_SETPOINTS) for loop_id in self.open_loops])
+        if self.open_loops:
+            self.timeline.note_miss()
         self.votes.pop(self.period, None)
         self.verification_counts.clear()
+        self.answer_counts.clear()
         self.period, self.open_loops = self.period + 1, set(self.node.loop_ids)
+
+    def follow_timeline(self) -> int:
+        """Announces a move of the timeline, gives the open period its new number, and returns the current period."""
+        now = self.timeline.read_time()
+        if self.timeline.needs_announcement:
+            self.timeline.needs_announcement = False
+            self.node.send_clock_message(self.follower_ids, ClockMessage(now))
+        if (period_count := (self.timeline.offset - self.offset) // self.node.period_ns) > 0:
+            self.period += period_count
+            self.votes.clear()
+        self.offset = self.timeline.offset
+        return now // self.node.period_ns
+
+    def serve_request(self, peer_id: int, request: ClockMessage) -> None:
+        self.follower_ids.add(peer_id)
+        if peer_id in REPLICA_IDS:
+            self.timeline.store_report(peer_id, request)
+        self.follow_timeline()
+        self.answer_counts[peer_id] += 1
+        if request.token and self.timeline.has_heard_quorum() and self.answer_counts[peer_id] <= ANSWER_COUNT_MAX:
+            self.node.send_clock_message([peer_id], ClockMessage(self.timeline.read_time(), request.token))
 
     def store_votes(self, replica_id: int, datagram: bytes) -> None:
         replica = self.node.peers[replica_id]
@@ -53,7 +92,7 @@ class Actuator:
         for loop_id in sorted(self.open_loops):
             for vote, count in Counter(self.votes[self.period][loop_id].values()).items():
                 # The clock is read last, so that a late value is never applied.
-                if count >= QUORUM and self.node.get_period() == self.period:
+                if count >= QUORUM and self.read_period() == self.period:
                     self.open_loops.remove(loop_id)
                     feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
                     break
@@ -65,7 +104,7 @@ class Actuator:
         return Sample(loop_id, self.period, 0, setpoints)
 
     def send_feedback(self, samples: list[Sample]) -> None:
-        self.node.send_samples([SENSOR_ID], FEEDBACK, time.time_ns(), samples)
+        self.node.send_samples([SENSOR_ID], FEEDBACK, self.timeline.read_time(), samples)
 
 
 if __name__ == "__main__":

@@ -1,15 +1,15 @@
-"""A device node's configuration, clock and sockets, for a deployment with one shard."""
+"""A device node's configuration and sockets, for a deployment with one shard."""
 
 import argparse
 import select
 import socket
-import time
 import tomllib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from wire import Link, Sample, encode_samples
+from timeline import Timeline
+from wire import CLOCK, CLOCK_MESSAGE, ClockMessage, Link, Sample, encode_samples
 
 SENSOR_ID, ACTUATOR_ID, REPLICA_IDS = 0, 1, range(2, 6)
 SHARD, SHARD_SIZE_MAX = 0, 64
@@ -52,11 +52,7 @@ class Node:
         own_address = self.peers.pop(node_id).address
         self.sockets = {peer_id: open_socket(own_address, peer.address) for peer_id, peer in self.peers.items()}
 
-    def get_period(self) -> int:
-        return time.time_ns() // self.period_ns
-
-    def send_samples(self, peer_ids: Iterable[int], kind: int, cause_time_ns: int, samples: list[Sample]) -> None:
-        payloads = encode_samples(samples)
+    def send_payloads(self, peer_ids: Iterable[int], kind: int, cause_time_ns: int, payloads: list[bytes]) -> None:
         for peer_id in peer_ids:
             for payload in payloads:
                 try:
@@ -64,10 +60,21 @@ class Node:
                 except OSError:
                     continue  # The peer is down, which the protocol tolerates.
 
-    def receive_datagrams(self, peer_ids: Iterable[int], period: int) -> Iterator[tuple[int, bytes]]:
-        """Yields each sender's id and datagram until `period` ends, taking the peers in turn."""
-        senders = {self.sockets[peer_id]: peer_id for peer_id in peer_ids}
-        while (timeout_ns := (period + 1) * self.period_ns - time.time_ns()) > 0:
+    def send_samples(self, peer_ids: Iterable[int], kind: int, cause_time_ns: int, samples: list[Sample]) -> None:
+        self.send_payloads(peer_ids, kind, cause_time_ns, encode_samples(samples))
+
+    def send_clock_message(self, peer_ids: Iterable[int], message: ClockMessage) -> None:
+        self.send_payloads(peer_ids, CLOCK, message.time, [message.encode()])
+
+    def open_clock_message(self, peer_id: int, datagram: bytes) -> ClockMessage:
+        return ClockMessage(*CLOCK_MESSAGE.unpack(self.peers[peer_id].link.open_datagram(CLOCK, datagram)))
+
+    def receive_datagrams(
+        self, peer_ids: Iterable[int], timeline: Timeline, period: int
+    ) -> Iterator[tuple[int, bytes]]:
+        """Yields each sender's id and datagram until `period` ends or the timeline moves, taking the peers in turn."""
+        senders, offset = {self.sockets[peer_id]: peer_id for peer_id in peer_ids}, timeline.offset
+        while (timeout_ns := (period + 1) * self.period_ns - timeline.read_time()) > 0 and timeline.offset == offset:
             for ready in select.select(list(senders), [], [], timeout_ns / 1e9)[0]:
                 try:
                     datagram = ready.recv(2048)

@@ -8,10 +8,15 @@ from dataclasses import dataclass
 from cryptography.exceptions import InvalidTag
 
 from node import ACTUATOR_ID, REPLICA_IDS, SENSOR_ID, Node, open_node
-from wire import FEEDBACK, FRAMES, Sample, decode_samples
+from timeline import FollowedTimeline
+from wire import CLOCK, FEEDBACK, FRAMES, SHIFTED_FLAG, Sample, decode_samples, has_kind
 
 FEEDBACK_AGE_MAX = 4
 FULL_LEVEL_M, TIME_CONSTANT_S = 4.0, 1.0
+
+
+def is_recent(feedback_period: int, period: int) -> bool:
+    return period - FEEDBACK_AGE_MAX <= feedback_period <= period + 1
 
 
 @dataclass
@@ -22,29 +27,38 @@ class Tank:
 
     def read_channels(self, period: int, period_s: float) -> tuple[float, float]:
         """Advances by one period, and returns the level and the applied valve opening."""
-        has_feedback = period - self.feedback_period <= FEEDBACK_AGE_MAX
+        has_feedback = is_recent(self.feedback_period, period)
         steady_level_m = FULL_LEVEL_M * self.valve if has_feedback else 0.0
         self.level_m += (steady_level_m - self.level_m) * -math.expm1(-period_s / TIME_CONSTANT_S)
         return self.level_m, self.valve if has_feedback else math.nan
 
 
-def store_feedback(node: Node, tanks: dict[int, Tank], datagram: bytes) -> None:
+def store_feedback(node: Node, tanks: dict[int, Tank], period: int, datagram: bytes) -> None:
     for sample in decode_samples(node.peers[ACTUATOR_ID].link.open_datagram(FEEDBACK, datagram)):
-        if (tank := tanks.get(sample.loop_id)) and sample.period > tank.feedback_period:
+        tank = tanks.get(sample.loop_id)
+        if tank and tank.feedback_period < sample.period and is_recent(sample.period, period):
             (tank.valve,), tank.feedback_period = sample.values, sample.period
 
 
 def run_sensor(node: Node) -> None:
     tanks = {loop_id: Tank() for loop_id in node.loop_ids}
+    timeline = FollowedTimeline(node.period_ns)
     # The process before a restart may have sent other readings for the current period.
-    period = node.get_period()
+    period = timeline.read_time() // node.period_ns
     while True:
-        for _, datagram in node.receive_datagrams([ACTUATOR_ID], period):
+        if request := timeline.take_request():
+            node.send_clock_message([ACTUATOR_ID], request)
+        for _, datagram in node.receive_datagrams([ACTUATOR_ID], timeline, period):
             with contextlib.suppress(InvalidTag, ValueError, struct.error):
-                store_feedback(node, tanks, datagram)
-        period, period_s = max(node.get_period(), period + 1), node.period_ns / 1e9
-        frames = [Sample(loop_id, period, 0, tank.read_channels(period, period_s)) for loop_id, tank in tanks.items()]
-        node.send_samples(REPLICA_IDS, FRAMES, period * node.period_ns, frames)
+                if has_kind(datagram, CLOCK):
+                    timeline.store_message(node.open_clock_message(ACTUATOR_ID, datagram))
+                else:
+                    store_feedback(node, tanks, period, datagram)
+        sampled_period, period = period, timeline.read_time() // node.period_ns
+        if period > sampled_period:
+            period_s, kind = node.period_ns / 1e9, FRAMES | (SHIFTED_FLAG if timeline.is_shifted() else 0)
+            frames = [Sample(index, period, 0, tank.read_channels(period, period_s)) for index, tank in tanks.items()]
+            node.send_samples(REPLICA_IDS, kind, period * node.period_ns, frames)
 
 
 if __name__ == "__main__":

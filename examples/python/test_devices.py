@@ -3,6 +3,7 @@
 import os
 import queue
 import re
+import signal
 import struct
 import subprocess
 import sys
@@ -21,6 +22,19 @@ EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
 BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.parents[1] / "target")).resolve() / "debug"
 TANK, STDIO_DEVICES = BINARY_DIRECTORY / "tank", BINARY_DIRECTORY / "stdio-devices"
 TIMEOUT_S = 60
+
+# Runs a device whose wall clock is off by argv[1] ns, and steps by argv[2] ns on SIGUSR1. argv[3] is executed first.
+WRONG_CLOCK_PROGRAM = """
+import os, runpy, signal, sys, time
+errors, step, patch = [int(sys.argv[1])], int(sys.argv[2]), sys.argv[3]
+signal.signal(signal.SIGUSR1, lambda *_: errors.append(step))
+time.time_ns = lambda read_time=time.time_ns: read_time() + sum(errors)
+del sys.argv[:4]
+sys.path.insert(0, os.path.dirname(sys.argv[0]))
+exec(patch)
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+HOUR_NS = 3600 * 10**9
 
 Output = namedtuple("Output", "outcome loop_id period valve")
 
@@ -91,6 +105,34 @@ def test_python_devices_close_the_loop_and_signal_misses(cluster):
 
     replicas[1].kill()
     cluster.wait_until(63, lambda output: output.outcome == "missed", period_count=20)
+
+
+def create_wrong_clock_command(name, error_ns, step_ns, patch=""):
+    arguments = [str(error_ns), str(step_ns), patch, EXAMPLE_DIRECTORY / name, "quorumloop.toml"]
+    return [sys.executable, "-c", WRONG_CLOCK_PROGRAM, *arguments]
+
+
+@pytest.mark.parametrize("sensor_follows", [True, False])
+def test_the_replicas_follow_an_actuator_whose_clock_was_ahead(cluster, sensor_follows):
+    replicas = cluster.start_replicas(loop_count=1)
+    patch = "" if sensor_follows else "import timeline; timeline.FollowedTimeline.take_request = lambda _: None"
+    sensor = cluster.start_process(*create_wrong_clock_command("sensor.py", 0, -HOUR_NS, patch))
+    actuator = cluster.start_actuator(*create_wrong_clock_command("actuator.py", HOUR_NS, -HOUR_NS))
+    cluster.wait_until(0, lambda output: output.valve > 0)
+    assert cluster.last_periods[0] * 50_000_000 > time.time_ns() + HOUR_NS // 2
+
+    for process in [actuator, sensor] if sensor_follows else [actuator]:
+        process.send_signal(signal.SIGUSR1)
+    # From here on the loop needs the votes of a process that has to learn the timeline.
+    replicas[0].kill()
+    replicas[0].wait()
+    cluster.start_process(TANK, "replica", "replica0")
+    cluster.wait_until(0, lambda output: output.valve > 0, period_count=40)
+    replicas[1].kill()
+    cluster.wait_until(0, lambda output: output.valve > 0)
+    if sensor_follows:
+        cluster.run_tank("dispatch", "--loop=0", "level_m=3")
+        cluster.wait_until(0, lambda output: abs(output.valve - 0.75) < 0.02)
 
 
 def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safely(cluster):

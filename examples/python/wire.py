@@ -4,7 +4,7 @@ import hashlib
 import secrets
 import struct
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -13,7 +13,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 VERSION = 1
-FRAMES, OUTPUTS, FEEDBACK = 1, 4, 5
+FRAMES, OUTPUTS, FEEDBACK, CLOCK = 1, 4, 5, 8
+# Added to the kind of frames whose periods differ from those of the wall clock.
+SHIFTED_FLAG = 128
 PAYLOAD_SIZE_MAX = 1400
 DIGEST_SIZE, TAG_SIZE, NONCE_SIZE = 20, 16, 12
 OUTPUT_STATEMENT = 1
@@ -26,6 +28,7 @@ SAMPLE = struct.Struct("<IQBH")
 STATEMENT = struct.Struct("<BIQQ")
 # Leaf count, first index, signature.
 PROOF = struct.Struct("<BB64s")
+CLOCK_MESSAGE = struct.Struct("<4Q")
 
 
 @dataclass(frozen=True)
@@ -42,6 +45,21 @@ class Vote:
     epoch: int
     period: int
     setpoints: bytes
+
+
+@dataclass(frozen=True)
+class ClockMessage:
+    time: int
+    token: int = 0
+    shift: int = 0
+    log_period: int = 0
+
+    def encode(self) -> bytes:
+        return CLOCK_MESSAGE.pack(*astuple(self))
+
+
+def has_kind(datagram: bytes, kind: int) -> bool:
+    return datagram[1:2] == bytes([kind])
 
 
 def derive_key(secret: bytes, info: bytes) -> bytes:
