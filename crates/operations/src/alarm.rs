@@ -48,6 +48,7 @@ define_alarm_kinds! {
     ClockUnsynchronized = "clock_unsynchronized", Node, "critical", "clock is not synchronized";
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";
+    StateLost = "state_lost", Loops, "critical", "state lost";
     Latched = "latched", Loops, "critical", "latched";
     StepFailed = "step_failed", Loops, "critical", "step failed";
 }

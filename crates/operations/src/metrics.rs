@@ -101,6 +101,10 @@ impl Exposition<'_> {
             "Loops that have decided none of the last 128 periods.",
             report.stalled_loops.len(),
         );
+        let help = "Loops that started from their initial state in the last hour, and have had no command since.";
+        self.add_value("initial_state_loops", help, report.initial_state_loops.len());
+        let help = "1 if the process found its checkpoint file missing, corrupt or invalid.";
+        self.add_value("checkpoints_lost", help, u8::from(report.checkpoint_loss.is_some()));
         let mut stale_counts = BTreeMap::<String, usize>::new();
         for (&id, shard_report) in &report.shards {
             let site = find_site(self.configuration, &self.configuration.cluster.shards[usize::from(id)]);

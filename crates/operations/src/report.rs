@@ -38,6 +38,10 @@ pub struct NodeReport {
     /// Only from an actuator node.
     pub deadlines: Option<Deadlines>,
     pub stalled_loops: Vec<LoopId>,
+    /// Loops that have recently started from their initial state, and have had no command since.
+    pub initial_state_loops: Vec<LoopId>,
+    /// Why this replica process could not use the checkpoints on its disk.
+    pub checkpoint_loss: Option<String>,
     pub alarms: Vec<Alarm>,
     /// The loops that have a command in force. `None` in a report of version 0.1.0.
     pub commands: Option<BTreeMap<LoopId, CommandReport>>,

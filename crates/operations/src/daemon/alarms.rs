@@ -3,12 +3,14 @@
 use crate::Configuration;
 use crate::alarm::format_loops;
 use crate::report::{NodeReport, Refusal};
+use quorumloop_wire::LoopId;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct AlarmLog {
     /// The details of each active alarm, by its subject.
     alarms: BTreeMap<String, String>,
+    initial_state_loops: Vec<LoopId>,
 }
 
 fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<String, String> {
@@ -65,5 +67,11 @@ impl AlarmLog {
             tracing::info!("cleared: {subject}");
         }
         self.alarms = alarms;
+        let mut started_loops = report.initial_state_loops.clone();
+        started_loops.retain(|loop_id| self.initial_state_loops.binary_search(loop_id).is_err());
+        if !started_loops.is_empty() {
+            tracing::info!("started without stored state or commands: {}", format_loops(&started_loops));
+        }
+        self.initial_state_loops.clone_from(&report.initial_state_loops);
     }
 }

@@ -10,6 +10,7 @@ mod peers;
 mod reload;
 mod resolver;
 mod scheduling;
+mod stored_state;
 mod supervisor;
 mod telemetry;
 
@@ -47,6 +48,7 @@ use reload::Reloader;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use stored_state::StoredStateSummary;
 use supervisor::{Signals, supervise_node};
 use telemetry::Telemetry;
 
@@ -223,7 +225,10 @@ impl Daemon {
     fn run_workers(self, workers: Vec<Box<dyn Worker>>) -> Result<()> {
         let Self { configuration, node, mut handlers, open_node, actuator_devices, .. } = self;
         let (host, is_replica) = (open_node.host.clone(), node.kind == NodeKind::Replica);
+        let stored_state = is_replica
+            .then(|| StoredStateSummary::log_stored_state(host.get_node(), &open_node.stored, &self.data_directory));
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
+        stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
         telemetry.observer.lock_observer().totals.node_settings =
             SettingsFile::parse(&configuration.text)?.list_settings(&node);

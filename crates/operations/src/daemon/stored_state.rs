@@ -27,7 +27,9 @@ impl StoredStateSummary {
             None => tracing::info!("{summary}"),
         }
         let started_loops = match loss {
-            Some(StateLoss::Missing | StateLoss::Corrupt) => node.get_shards().flat_map(|shard| shard.loops.clone()).collect(),
+            Some(StateLoss::Missing | StateLoss::Corrupt) => {
+                node.get_shards().flat_map(|shard| shard.loops.clone()).collect()
+            }
             _ => stored.started_loops.clone(),
         };
         Self { loss, started_loops }

@@ -3,6 +3,7 @@
 mod deadlines;
 mod failed_steps;
 mod inputs;
+mod lost_state;
 mod peers;
 mod votes;
 
@@ -13,6 +14,7 @@ use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts}
 use deadlines::DeadlineCounter;
 use failed_steps::FailedSteps;
 use inputs::StaleInputs;
+use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
 use quorumloop_wire::{
@@ -52,6 +54,7 @@ pub struct Observer {
     /// Holds the counters. [`Self::create_report`] adds what depends on the time.
     pub totals: NodeReport,
     pub alarms: Alarms,
+    pub(crate) lost_state: LostStateMonitor,
 }
 
 impl Observer {
@@ -75,6 +78,7 @@ impl Observer {
             tree: MerkleTree::default(),
             totals: NodeReport::new(&node.cluster),
             alarms: Alarms::default(),
+            lost_state: LostStateMonitor::default(),
         }
     }
 
@@ -91,6 +95,7 @@ impl Observer {
     fn observe_record(&mut self, shard: ShardId, clock: Clock, record: Record) {
         let timing = self.node.cluster.settings.timing;
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
+        self.lost_state.observe_record(&self.node.cluster, &record, clock.monotonic, &mut self.alarms);
         match record {
             Record::Decision(decision) => {
                 self.totals.counters.decision_count += 1;
@@ -176,6 +181,7 @@ impl Observer {
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: self.alarms.list_alarms(),
+            initial_state_loops: self.lost_state.list_loops(),
             ..self.totals.clone()
         }
     }

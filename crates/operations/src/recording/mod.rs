@@ -36,6 +36,10 @@ pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
     recordings
 }
 
+pub(crate) fn has_segments(data_directory: &Path) -> bool {
+    list_segments(&data_directory.join(DIRECTORY_NAME)).is_ok_and(|segments| !segments.is_empty())
+}
+
 /// Returns the layout of each segment that version 0.1.0 has left in `data_directory`, newest first. If recording is
 /// off, later changes of the configuration have left no segment, so there is none.
 pub(crate) fn list_version_1_layouts(configuration: &Configuration, data_directory: &Path) -> Vec<Layout> {

@@ -38,6 +38,8 @@ pub struct FleetStatus {
     pub commands: Vec<CommandGroup>,
     /// Loops for which 2 or more replicas have raised the stall alarm.
     pub stalled_loops: Vec<LoopId>,
+    /// Loops that 2 or more replicas have recently started from the initial state, and that have had no command since.
+    pub initial_state_loops: Vec<LoopId>,
 }
 
 #[derive(Debug, Serialize)]
@@ -54,6 +56,8 @@ pub struct NodeStatus {
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
     pub warnings: Vec<String>,
+    /// Why a replica could not use the checkpoints on its disk when it started.
+    pub checkpoint_loss: Option<String>,
     /// Why stopping the node now would cost deadlines; `None` if it would not.
     pub stop_hazard: Option<String>,
 }
@@ -104,14 +108,22 @@ impl FleetStatus {
         let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
             && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty());
         let commands = commands::group_commands(configuration, &reports);
-        Self { is_healthy, nodes, sites, commands, stalled_loops: find_stalled_loops(&reports) }
+        Self {
+            is_healthy,
+            nodes,
+            sites,
+            commands,
+            stalled_loops: find_confirmed_loops(&reports, |report| &report.stalled_loops),
+            initial_state_loops: find_confirmed_loops(&reports, |report| &report.initial_state_loops),
+        }
     }
 }
 
-fn find_stalled_loops(reports: &[Option<&NodeReport>]) -> Vec<LoopId> {
+/// Returns the loops that `get_loops` gives for 2 or more nodes.
+fn find_confirmed_loops(reports: &[Option<&NodeReport>], get_loops: fn(&NodeReport) -> &[LoopId]) -> Vec<LoopId> {
     let mut reporters = BTreeMap::<LoopId, (usize, usize)>::new();
     for (node_index, report) in reports.iter().enumerate() {
-        for &loop_id in report.iter().flat_map(|report| &report.stalled_loops) {
+        for &loop_id in report.iter().flat_map(|report| get_loops(report)) {
             reporters.entry(loop_id).or_insert((node_index, node_index)).1 = node_index;
         }
     }
@@ -154,6 +166,7 @@ impl NodeStatus {
             version: response.as_ref().ok().map(|report| report.version.clone()),
             is_simulated: node.kind != NodeKind::Replica && response.as_ref().is_ok_and(|report| report.is_simulated),
             warnings,
+            checkpoint_loss: response.as_ref().ok().and_then(|report| report.checkpoint_loss.clone()),
             stop_hazard: Some(format!("no other node can take over from this {}", node.kind)),
         }
     }

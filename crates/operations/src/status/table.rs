@@ -2,6 +2,7 @@
 
 use super::{CommandGroup, FleetStatus, NodeStatus, SiteStatus, State};
 use crate::NodeKind;
+use crate::alarm::format_loops;
 use crate::observer::RECENT_DURATION_S;
 use std::fmt::{self, Display, Formatter};
 
@@ -32,13 +33,14 @@ pub(crate) fn write_table<const WIDTH: usize>(
 
 fn format_node(node: &NodeStatus) -> [String; 6] {
     let loops = node.voting_loop_count.map_or(String::new(), |count| format!("{count}/"));
+    let loss = node.checkpoint_loss.iter().map(|loss| format!("at its start, {loss}"));
     [
         node.name.clone(),
         node.address.clone(),
         format!("{:?}{}", node.state, if node.is_simulated { " (simulated)" } else { "" }).to_lowercase(),
         format!("{loops}{}", node.loop_count),
         format_optional(node.version.as_ref()),
-        node.warnings.join("; "),
+        node.warnings.iter().cloned().chain(loss).collect::<Vec<_>>().join("; "),
     ]
 }
 
@@ -83,6 +85,13 @@ impl Display for FleetStatus {
                 &self.stalled_loops[..count.min(STALLED_LOOP_COUNT_MAX)]
             )?;
         }
+        if !self.initial_state_loops.is_empty() {
+            writeln!(
+                formatter,
+                "\nStarted without stored state or commands: {}",
+                format_loops(&self.initial_state_loops)
+            )?;
+        }
         let voting_count = replicas.iter().filter(|node| node.state == State::Voting).count();
         let verdict = if self.is_healthy { "Healthy" } else { "Degraded" };
         write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())?;
@@ -118,8 +127,14 @@ mod tests {
             alarms: Vec::new(),
         };
         let sites = recent_missed_counts.iter().map(create_site).collect();
-        let status =
-            FleetStatus { is_healthy: true, nodes: Vec::new(), sites, commands: Vec::new(), stalled_loops: Vec::new() };
+        let status = FleetStatus {
+            is_healthy: true,
+            nodes: Vec::new(),
+            sites,
+            commands: Vec::new(),
+            stalled_loops: Vec::new(),
+            initial_state_loops: Vec::new(),
+        };
         status.to_string().lines().last().unwrap().into()
     }
 
