@@ -105,3 +105,29 @@ fn neither_a_high_sequence_number_nor_a_later_command_keeps_a_command_from_its_e
     assert_eq!(site.fetch_commands()[0]["values"][2][1], f64::from(TRIP));
     wait_until("the trip is applied", || site.read_applications().last().unwrap()["setpoints"][2] == f64::from(TRIP));
 }
+
+#[test]
+fn a_loop_stands_by_before_its_first_command_and_after_its_expiry() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    let has_recording = || site.create_command("export data/actuator0 --loops 0").output().unwrap().status.success();
+    wait_until("the actuator node has recorded an application", has_recording);
+    wait_until("5 applications", || site.read_applications().len() >= 5);
+    let output = site.run_command(&format_dispatch("--all --duration-ms 2000", -300, RUN), 0);
+    let get_period = |line: &Value| line["absolute_period"].as_i64().unwrap();
+    let is_running = |line: &Value| line["setpoints"][2] == f64::from(RUN);
+    wait_until("standby after run mode", || {
+        site.read_applications().iter().skip_while(|line| !is_running(line)).filter(|line| !is_running(line)).count()
+            >= 5
+    });
+    for line in site.read_applications() {
+        let power_kw = line["setpoints"][0].as_f64().unwrap();
+        if is_running(&line) {
+            assert!(get_period(&line) >= parse_effect_period(&output) && (-310.0..10.0).contains(&power_kw), "{line}");
+        } else {
+            assert!(line["setpoints"][2] == 0.0 && power_kw == 0.0, "{line}");
+        }
+    }
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+}

@@ -8,6 +8,7 @@ mod export;
 mod feedback;
 mod fixture;
 mod html;
+mod inverter;
 mod miss_causes;
 mod planted_violations;
 mod recording;
