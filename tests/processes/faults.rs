@@ -61,6 +61,7 @@ fn one_faulty_replica_costs_no_deadline_and_rejoins_within_50_periods() {
         scope.spawn(check_restart_from_each_disk_state);
         scope.spawn(check_pause_partition_and_clock_step);
         scope.spawn(check_corrupt_state_failed_steps_and_failing_disks);
+        scope.spawn(check_restart_after_steps_of_all_clocks);
     });
 }
 
@@ -108,6 +109,19 @@ fn check_pause_partition_and_clock_step() {
     outcome.expect_rejoin(0, 1900);
     outcome.expect_rejoin(2, 4600);
     outcome.expect_continuous_service(&[], 0..4);
+}
+
+/// A leap second costs no deadline, and an hour's error and its correction only those around the jump.
+fn check_restart_after_steps_of_all_clocks() {
+    let steps =
+        ["offset_us = -1e6, at_ms = 520, duration_ms = 1e6", "offset_us = 3600e6, at_ms = 1520, duration_ms = 500"];
+    let nodes = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
+    let steps = steps.map(|step| nodes.map(|node| format!("kind = 'clock_offset', node = '{node}', {step}")));
+    let restart = "kind = 'restart', node = 'replica0', at_ms = 2500";
+    let outcome = run_faults(4500, &Vec::from_iter(steps.as_flattened().iter().map(String::as_str).chain([restart])));
+    assert_eq!(outcome.get_count("/epoch_change_count"), 0, "{:#}", outcome.report);
+    outcome.expect_rejoin(0, 2500);
+    outcome.expect_continuous_service(&Vec::from_iter(std::iter::once(1520..1520 + RESUMPTION_MS)), 0..4);
 }
 
 fn check_corrupt_state_failed_steps_and_failing_disks() {
