@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-const VERSION: u32 = 1;
+/// Version 2 only adds types of records, so version 1 is read in the same way.
+const VERSION: u32 = 2;
 const FILE_HEADER_SIZE: usize = MAGIC.len() + size_of::<u32>();
 const CHUNK_HEADER_SIZE: usize = size_of::<u32>() + size_of::<u64>();
 /// A chunk is written once it has this size.
@@ -147,7 +148,11 @@ impl RecordingReader {
         let has_magic = reader.fill_buffer(FILE_HEADER_SIZE)? && reader.buffer.starts_with(MAGIC);
         ensure!(has_magic, "{} is not a recording: it does not start with the header", reader.path.display());
         let version = Reader::new(&reader.buffer[MAGIC.len()..]).read_u32()?;
-        ensure!(version == VERSION, "{}: version is {version}, expected {VERSION}", reader.path.display());
+        ensure!(
+            (1..=VERSION).contains(&version),
+            "{}: version is {version}, expected 1 to {VERSION}",
+            reader.path.display()
+        );
         Ok(reader)
     }
 

@@ -20,10 +20,18 @@ const SHOWN_LENGTH_MAX: usize = 40;
 fn list_reloadable_keys(kind: NodeKind) -> &'static [&'static str] {
     match kind {
         NodeKind::Replica => &["operator_public_key", "ride_through"],
-        NodeKind::Sensor => {
-            &["operator_public_key", "ride_through", "candidate_limit", "short_votes", "early_votes", "step_timeout_us"]
+        NodeKind::Sensor => &[
+            "operator_public_key",
+            "ride_through",
+            "candidate_limit",
+            "short_votes",
+            "early_votes",
+            "step_timeout_us",
+            "carry_over",
+        ],
+        NodeKind::Actuator => {
+            &["operator_public_key", "candidate_limit", "short_votes", "step_timeout_us", "carry_over"]
         }
-        NodeKind::Actuator => &["operator_public_key", "candidate_limit", "short_votes", "step_timeout_us"],
     }
 }
 

@@ -60,11 +60,12 @@ impl AlarmLog {
     /// `report` must be the node's own.
     pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) {
         let alarms = list_alarms(configuration, report);
-        for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
-            tracing::warn!("{subject}{}{details}", if details.is_empty() { "" } else { ": " });
-        }
+        // In this order, the last line about an alarm whose loops or cause have changed says that it is raised.
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
             tracing::info!("cleared: {subject}");
+        }
+        for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
+            tracing::warn!("{subject}{}{details}", if details.is_empty() { "" } else { ": " });
         }
         self.alarms = alarms;
         let mut started_loops = report.initial_state_loops.clone();
