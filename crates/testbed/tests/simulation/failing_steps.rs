@@ -66,7 +66,6 @@ fn a_failure_on_one_replica_costs_no_deadline_and_is_repaired() {
 fn steps_that_crash_or_never_return_cost_the_other_loops_at_most_10_periods() {
     for (failure, failing_loops, keys, miss_count_max) in [
         ("crash", &[2, 3, 9][..], "loop_count = 12; worker_count = 1", 0),
-        ("timeout", &[2], "loop_count = 130; worker_count = 2", 10),
         ("timeout", &[2], "loop_count = 6; worker_count = 3", 10),
         ("timeout", &[0, 2, 3, 5, 7, 9], "loop_count = 12; worker_count = 1; shard_count = 3", 10),
     ] {
@@ -89,6 +88,14 @@ fn steps_that_crash_or_never_return_cost_the_other_loops_at_most_10_periods() {
             }
         }
     }
+}
+
+#[test]
+fn a_step_that_never_returns_costs_129_other_loops_at_most_10_periods() {
+    let fault = "kind = 'fail_step', failure = 'timeout', loops = [2], at_ms = 10";
+    let run = Run::simulate("duration_ms = 80; loop_count = 130", &[fault]);
+    let common_misses = run.report.missed_periods.iter().filter(|missed| missed.loop_count > 1);
+    assert!(common_misses.count() <= 10 && list_missed_periods(&run, 2) == Vec::from_iter(5..40), "{run}");
 }
 
 /// A step near its timeout can finish on some replicas only.
