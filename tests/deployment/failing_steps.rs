@@ -66,6 +66,7 @@ fn failing_steps_another_processor_and_an_overwritten_library_leave_the_other_lo
         serde_json::from_slice::<Value>(&output.stdout).unwrap()["sites"][0]["controlled_loop_count"].take()
     };
     wait_until("loops 0 to 2 are controlled", || get_controlled_count() == 3);
+    wait_until("all replicas vote", || site.run_command("status", 1).contains("4 of 4 replicas are voting"));
     // Each process is the first one, and stops in order although loop 3 still hangs.
     NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
 

@@ -1,5 +1,6 @@
 //! Judges one replica of one shard. Its own report plays no part, and no single peer can change the verdict.
 
+use crate::alarm::{Alarm, AlarmKind};
 use crate::report::{Complaint, LinkReport, NodeReport, VoteCounts};
 use quorumloop_engine::Shard;
 use quorumloop_wire::NodeId;
@@ -41,6 +42,20 @@ impl NodeReports<'_> {
         report.is_some_and(|report| report.signing_loop_count == shard.loops.len())
     }
 
+    /// The loops for which no replica has setpoints to sign: 2 replicas report a failed step, and nothing is applied.
+    fn count_failing_loops(self, shard: &Shard) -> usize {
+        let alarms = shard.replicas.iter().filter_map(|&node| self.0[usize::from(node)]).map(|report| &report.alarms);
+        let is_failing = |loop_id: &_| {
+            let names_loop =
+                |alarm: &Alarm| alarm.find_kind() == Some(AlarmKind::StepFailed) && alarm.loops.contains(loop_id);
+            alarms.clone().filter(|alarms| alarms.iter().any(names_loop)).count() >= 2
+        };
+        let actuator = self.0[usize::from(shard.actuator)].and_then(|report| report.shards.get(&shard.id));
+        let uncontrolled_count =
+            actuator.map_or(0, |report| shard.loops.len().saturating_sub(report.controlled_loop_count));
+        shard.loops.clone().filter(is_failing).take(uncontrolled_count).count()
+    }
+
     /// Returns the state and, unless that is [`State::Voting`], the reason.
     pub fn evaluate_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
         let node = shard.replicas[replica];
@@ -64,7 +79,9 @@ impl NodeReports<'_> {
             _ if complaint == Some(Complaint::AbsentVotes) => {
                 (State::Recovering, Complaint::AbsentVotes.get_description())
             }
-            Some(votes) if votes.matching_loop_count == shard.loops.len() => (State::Voting, ""),
+            Some(votes) if votes.matching_loop_count + self.count_failing_loops(shard) >= shard.loops.len() => {
+                (State::Voting, "")
+            }
             _ if unheard_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
             _ => (State::Recovering, "its votes are absent or late"),
         }
