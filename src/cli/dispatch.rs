@@ -8,7 +8,7 @@ use quorumloop_engine::Timing;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, describe_loops, dispatch_commands};
 use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
-use quorumloop_wire::{LoopId, Period, Time};
+use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -16,6 +16,7 @@ use std::process::ExitCode;
 
 /// A replica must have the command before the period of its activation starts.
 const DELAY_PERIODS_MIN: Period = 4;
+const RETRY_DELAYS_MS: [u32; 4] = [1000, 2000, 4000, 8000];
 /// Above the error with which the replicas' answers give their time.
 const CLOCK_TOLERANCE: Time = 100_000_000;
 
@@ -43,7 +44,7 @@ pub struct DispatchArguments {
     #[command(flatten)]
     targets: Targets,
     /// From now until the activation; at least 4 periods
-    #[arg(long, default_value_t = 500, conflicts_with = "activation_period")]
+    #[arg(long, default_value_t = 250, conflicts_with = "activation_period")]
     delay_ms: u32,
     /// The activation as a period number
     #[arg(long, value_name = "K")]
@@ -116,8 +117,8 @@ impl DispatchArguments {
     }
 
     /// Returns the command for a loop whose time is `now`.
-    fn create_command(&self, template: &Command, timing: Timing, now: Time) -> Command {
-        let delay_periods = count_periods(timing, self.delay_ms.into()).max(DELAY_PERIODS_MIN);
+    fn create_command(&self, template: &Command, timing: Timing, now: Time, delay_ms: u32) -> Command {
+        let delay_periods = count_periods(timing, delay_ms.into()).max(DELAY_PERIODS_MIN);
         let activation_period = self.activation_period.unwrap_or(timing.get_period(now) + delay_periods);
         // The phase within the period orders the commands of one activation by the time at which they were issued.
         let activation_time = now.max(timing.get_tick(activation_period) + now % timing.period_ns);
@@ -168,31 +169,63 @@ fn print_failure(summary: &str, replies: &[String]) {
     replies.iter().for_each(|reply| eprintln!("  {reply}"));
 }
 
+/// What became of the command on each loop.
+#[derive(Default)]
+struct Results {
+    /// By outcome and sequence number.
+    sent: BTreeMap<(Outcome, u64), Vec<LoopId>>,
+    /// By the replicas' failures.
+    unreachable: BTreeMap<Vec<String>, Vec<LoopId>>,
+}
+
+impl DispatchArguments {
+    /// Sends the command to `loops`. Where it arrives late, it is sent again with each of [`RETRY_DELAYS_MS`].
+    fn send_commands(&self, configuration: &Configuration, key: &SecretKey, mut loops: Vec<LoopId>) -> Result<Results> {
+        let (template, cluster) = (self.create_template(configuration)?, &configuration.cluster);
+        let retry_delays_ms = RETRY_DELAYS_MS.into_iter().filter(|_| self.activation_period.is_none());
+        let (mut delays_ms, mut results) =
+            ([self.delay_ms].into_iter().chain(retry_delays_ms).peekable(), Results::default());
+        while !loops.is_empty()
+            && let Some(delay_ms) = delays_ms.next()
+        {
+            let (clocks, mut commands) = (LoopClocks::read_from_replicas(configuration, &loops)?, Vec::new());
+            let times = read_loop_times(&clocks, &loops);
+            for (loop_id, time) in loops.drain(..).zip(times) {
+                match time {
+                    Ok(now) => {
+                        commands.push((loop_id, self.create_command(&template, cluster.settings.timing, now, delay_ms)))
+                    }
+                    Err(replies) => results.unreachable.entry(replies).or_default().push(loop_id),
+                }
+            }
+            let signed = SignedCommand::sign_all(cluster, commands.iter().map(|(id, command)| (*id, command)), key)?;
+            for ((loop_id, command), result) in commands.into_iter().zip(dispatch_commands(&clocks, signed)?) {
+                if result.is_late && delays_ms.peek().is_some() {
+                    loops.push(loop_id);
+                } else {
+                    results.sent.entry((result.outcome, command.sequence)).or_default().push(loop_id);
+                }
+            }
+        }
+        Ok(results)
+    }
+}
+
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
     let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
     let key_path = arguments.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
     let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
-    let (template, loops) = (arguments.create_template(&configuration)?, arguments.select_loops(&configuration)?);
-    let (clocks, cluster) = (LoopClocks::read_from_replicas(&configuration, &loops)?, &configuration.cluster);
-
-    let (mut commands, mut unreachable) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for (&loop_id, time) in loops.iter().zip(read_loop_times(&clocks, &loops)) {
-        match time {
-            Ok(now) => commands.push((loop_id, arguments.create_command(&template, cluster.settings.timing, now))),
-            Err(replies) => unreachable.entry(replies).or_default().push(loop_id),
-        }
+    let loops = arguments.select_loops(&configuration)?;
+    let Results { sent, unreachable } = arguments.send_commands(&configuration, &key, loops)?;
+    let is_saved = unreachable.is_empty() && sent.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));
+    let describe_sorted = |mut loops: Vec<LoopId>| {
+        loops.sort_unstable();
+        describe_loops(&configuration, &loops)
+    };
+    sent.into_iter()
+        .for_each(|((outcome, sequence), loops)| print_outcome(sequence, &outcome, &describe_sorted(loops)));
+    for (replies, loops) in unreachable {
+        print_failure(&format!("No replica of {} can be reached.", describe_sorted(loops)), &replies);
     }
-    for (replies, loops) in &unreachable {
-        print_failure(&format!("No command was sent for {}.", describe_loops(&configuration, loops)), replies);
-    }
-    let signed = SignedCommand::sign_all(cluster, commands.iter().map(|(loop_id, command)| (*loop_id, command)), &key)?;
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for ((loop_id, command), outcome) in commands.iter().zip(dispatch_commands(&clocks, signed)?) {
-        groups.entry((outcome, command.sequence)).or_default().push(*loop_id);
-    }
-    for ((outcome, sequence), loops) in &groups {
-        print_outcome(*sequence, outcome, &describe_loops(&configuration, loops));
-    }
-    let is_saved = unreachable.is_empty() && groups.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));
     Ok(if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

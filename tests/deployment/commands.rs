@@ -1,6 +1,8 @@
 //! Operator commands on real processes: what exit status 0 promises, and how several commands combine.
 
 use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_node::CheckpointFile;
+use quorumloop_wire::Certificate;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
@@ -33,6 +35,16 @@ impl Site {
     fn fetch_commands(&self) -> Value {
         let output = self.create_command("status --json").output().unwrap();
         serde_json::from_slice::<Value>(&output.stdout).unwrap()["commands"].take()
+    }
+
+    /// Returns the period of the certificate of loop 0 on a replica's disk.
+    fn read_saved_period(&self, name: &str) -> i64 {
+        let configuration = fs::read_to_string(self.get_path("quorumloop.toml")).unwrap();
+        let digits = &configuration.split_once("cluster_id = \"").unwrap().1[..32];
+        let cluster_id = u128::from_str_radix(digits, 16).unwrap().to_be_bytes();
+        let bytes = fs::read(self.get_path(&format!("data/{name}/checkpoints"))).unwrap();
+        let file = CheckpointFile::decode(&bytes, &cluster_id).unwrap();
+        Certificate::parse(file.find_certificate(0).unwrap()).unwrap().checkpoint.period
     }
 
     /// Returns the applications of loop 0 in the actuator node's recording.
@@ -130,4 +142,37 @@ fn a_loop_stands_by_before_its_first_command_and_after_its_expiry() {
     }
     NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
     assert!(site.run_command("check data", 0).contains("violations 0"));
+}
+
+#[test]
+fn sigterm_on_all_replicas_saves_the_last_applied_slot() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    site.stop_replicas(Signal::TERM);
+    site.stop_node("actuator0", Signal::TERM);
+    let last_period = site.read_applications().last().unwrap()["absolute_period"].as_i64().unwrap();
+    let saved_periods = NODE_NAMES[2..].iter().map(|name| site.read_saved_period(name)).collect::<Vec<_>>();
+    assert!(
+        saved_periods.iter().filter(|&&period| period >= last_period).count() >= 2,
+        "{saved_periods:?} {last_period}"
+    );
+}
+
+#[test]
+fn commands_in_parallel_all_succeed_with_one_replica_frozen() {
+    let mut site = Site::new(24);
+    site.start_nodes();
+    kill_process(Pid::from_child(&site.processes["replica0"]), Signal::STOP).unwrap();
+    let start_dispatch = |loop_id| {
+        let arguments = format_dispatch(&format!("--loop site0/{loop_id} --delay-ms 0"), loop_id, RUN);
+        site.create_command(&arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    for process in (0..24).map(start_dispatch).collect::<Vec<_>>() {
+        let output = process.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    let commands = site.fetch_commands();
+    for loop_id in 0..24 {
+        assert_eq!(commands[loop_id]["values"][0][1], loop_id as f64, "{commands}");
+    }
 }

@@ -2,8 +2,8 @@
 
 use super::clock::find_shard;
 use super::messages::{BATCH_SIZE_MAX, Progress, ProgressRequest, SignedCommand, SubmitRequest};
-use super::outcome::{Outcome, ReplicaView, Tracker};
-use super::{LoopClocks, REQUEST_TIMEOUT, draw_retry_interval};
+use super::outcome::{DispatchResult, Outcome, ReplicaView, Tracker};
+use super::{Backoff, LoopClocks, REQUEST_TIMEOUT, is_busy};
 use crate::Configuration;
 use crate::management::{Request, send_request};
 use anyhow::{Context, Result, ensure};
@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 /// A pending command is only in memory, so it is submitted again for a replica that restarts before the activation.
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A command's index in the session, and the index of one of its replicas.
@@ -33,11 +34,11 @@ pub fn dispatch_command(configuration: &Configuration, signed: &SignedCommand) -
     if let Err(replies) = clocks.read_time(signed.loop_id) {
         return Ok(Outcome::Unconfirmed { replies });
     }
-    Ok(dispatch_commands(&clocks, vec![signed.clone()])?.remove(0))
+    Ok(dispatch_commands(&clocks, vec![signed.clone()])?.remove(0).outcome)
 }
 
-/// Sends all `commands` at once, and returns their outcomes in the same order. `clocks` must have each loop's time.
-pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> Result<Vec<Outcome>> {
+/// Sends all `commands` at once, and returns their results in the same order. `clocks` must have each loop's time.
+pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> Result<Vec<DispatchResult>> {
     let configuration = clocks.configuration.clone();
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
     for (index, signed) in commands.iter().enumerate() {
@@ -52,7 +53,7 @@ pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> R
         let session = session.clone();
         std::thread::Builder::new().spawn(move || session.serve_node(node_id, deliveries))?;
     }
-    Ok(session.wait_for_outcomes())
+    Ok(session.wait_for_results())
 }
 
 fn create_tracker(clocks: &LoopClocks, loop_id: LoopId, frame: &[u8]) -> Result<Tracker> {
@@ -69,13 +70,13 @@ impl Session {
         self.trackers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn wait_for_outcomes(&self) -> Vec<Outcome> {
+    fn wait_for_results(&self) -> Vec<DispatchResult> {
         let mut trackers = self.lock_trackers();
         loop {
             let now = Instant::now();
-            trackers.iter_mut().for_each(|tracker| tracker.update_outcome(now));
-            if trackers.iter().all(|tracker| tracker.outcome.is_some()) {
-                return trackers.iter().filter_map(|tracker| tracker.outcome.clone()).collect();
+            trackers.iter_mut().for_each(|tracker| tracker.update_result(now));
+            if trackers.iter().all(|tracker| tracker.result.is_some()) {
+                return trackers.iter().filter_map(|tracker| tracker.result.clone()).collect();
             }
             let result = self.has_news.wait_timeout(trackers, DEADLINE_CHECK_INTERVAL);
             trackers = result.unwrap_or_else(PoisonError::into_inner).0;
@@ -84,13 +85,13 @@ impl Session {
 
     /// Returns once each of `deliveries` has an outcome or is saved on the node.
     fn serve_node(&self, node_id: NodeId, mut deliveries: Vec<Delivery>) {
-        let mut resubmit_at = Instant::now() + RESUBMIT_INTERVAL;
+        let (mut resubmit_at, mut backoff) = (Instant::now() + RESUBMIT_INTERVAL, Backoff::default());
         while !deliveries.is_empty() {
             let (trackers, now) = (self.lock_trackers(), Instant::now());
             let (mut submissions, mut polls) = (Vec::new(), Vec::new());
             deliveries.retain(|&(index, replica)| {
                 let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
-                let (is_open, is_due) = (tracker.outcome.is_none(), now >= tracker.activates_at);
+                let (is_open, is_due) = (tracker.result.is_none(), now >= tracker.activates_at);
                 if is_open && (!view.has_answered() || (view.has_accepted && !is_due && now >= resubmit_at)) {
                     submissions.push((index, replica));
                 } else if is_open && is_due && tracker.views.iter().any(|view| view.has_accepted) {
@@ -102,25 +103,31 @@ impl Session {
             if now >= resubmit_at {
                 resubmit_at = now + RESUBMIT_INTERVAL;
             }
-            self.exchange_batches(node_id, &submissions, SubmitRequest, |view, refusal| match refusal {
+            let store_refusal = |view: &mut ReplicaView, refusal| match refusal {
                 None => view.has_accepted = true,
                 refusal => view.refusal = refusal,
-            });
-            self.exchange_batches(node_id, &polls, ProgressRequest, |view, progress| {
-                view.progress = view.progress.max(progress)
-            });
-            std::thread::sleep(draw_retry_interval());
+            };
+            let store_progress = |view: &mut ReplicaView, progress| view.progress = view.progress.max(progress);
+            let is_answered = self.exchange_batches(node_id, &submissions, SubmitRequest, store_refusal)
+                && self.exchange_batches(node_id, &polls, ProgressRequest, store_progress);
+            if submissions.is_empty() && polls.is_empty() {
+                std::thread::sleep(IDLE_INTERVAL);
+            } else {
+                backoff.wait_for_next_attempt(!is_answered);
+            }
         }
     }
 
     /// Sends the commands of `deliveries` in requests, and passes each one's part of the response to `store`.
+    /// Returns false if a request failed.
     fn exchange_batches<Item, R: Request<Response = Vec<Item>>>(
         &self,
         node_id: NodeId,
         deliveries: &[Delivery],
         create_request: impl Fn(Vec<SignedCommand>) -> R,
         store: impl Fn(&mut ReplicaView, Item),
-    ) {
+    ) -> bool {
+        let mut is_answered = true;
         for batch in deliveries.chunks(BATCH_SIZE_MAX) {
             let request = create_request(batch.iter().map(|&(index, _)| self.commands[index].clone()).collect());
             let node = self.configuration.get_node(node_id);
@@ -134,13 +141,16 @@ impl Session {
                 Ok(items)
             });
             let failure = response.as_ref().err().map(|error| format!("{error:#}"));
+            let is_busy = response.as_ref().is_err_and(is_busy);
+            is_answered &= response.is_ok();
             let (mut items, mut trackers) = (response.into_iter().flatten(), self.lock_trackers());
             for &(index, replica) in batch {
                 let view = &mut trackers[index].views[replica];
-                view.failure.clone_from(&failure);
+                (view.failure, view.is_busy) = (failure.clone(), is_busy);
                 items.next().into_iter().for_each(|item| store(view, item));
             }
             self.has_news.notify_one();
         }
+        is_answered
     }
 }

@@ -1,14 +1,13 @@
 //! The time of each loop as its replicas have it. The operator's own clock has no influence on a command.
 
 use super::messages::ClockRequest;
-use super::{REQUEST_TIMEOUT, draw_retry_interval};
+use super::{BUSY_TIMEOUT, Backoff, REQUEST_TIMEOUT, is_busy};
 use crate::Configuration;
 use crate::management::{Request, send_request};
 use anyhow::{Result, anyhow};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::Instant;
@@ -80,21 +79,13 @@ pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Resu
     })
 }
 
-/// Retries until [`REQUEST_TIMEOUT`], unless no process listens.
 fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
-    let (node, deadline) = (configuration.get_node(node_id), Instant::now() + REQUEST_TIMEOUT);
+    let (deadline, mut backoff) = (Instant::now() + BUSY_TIMEOUT, Backoff::default());
     loop {
-        let error = match send_request(configuration, node, &ClockRequest, deadline - Instant::now()) {
-            Ok(times) => return Ok((times, Instant::now())),
-            Err(error) => error,
-        };
-        let is_final =
-            error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() == io::ErrorKind::ConnectionRefused);
-        let interval = draw_retry_interval();
-        if is_final || Instant::now() + 2 * interval >= deadline {
-            return Err(error);
+        match send_request(configuration, configuration.get_node(node_id), &ClockRequest, REQUEST_TIMEOUT) {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => backoff.wait_for_next_attempt(true),
+            result => return result.map(|times| (times, Instant::now())),
         }
-        std::thread::sleep(interval);
     }
 }
 

@@ -60,13 +60,20 @@ impl Request for ClockRequest {
     type Response = BTreeMap<ShardId, Time>;
 }
 
-/// The response has, for each command, the reason for a refusal, or `None` if the replica will offer the command.
+/// The response has, for each command, a refusal, or `None` if the replica will offer the command.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SubmitRequest(pub Vec<SignedCommand>);
 
 impl Request for SubmitRequest {
     const NAME: &'static str = "submit_commands";
-    type Response = Vec<Option<String>>;
+    type Response = Vec<Option<Refusal>>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Refusal {
+    pub reason: String,
+    /// The command arrived after its activation, and has no other defect.
+    pub is_late: bool,
 }
 
 /// The response has the progress of each command.

@@ -1,7 +1,7 @@
 //! Derives a command's outcome from what its 4 replicas say, one of which may lie.
 
-use super::messages::Progress;
-use super::{LEAD_TIME_MAX_S, REQUEST_TIMEOUT};
+use super::messages::{Progress, Refusal};
+use super::{BUSY_TIMEOUT, LEAD_TIME_MAX_S, REQUEST_TIMEOUT};
 use quorumloop_controller::Command;
 use quorumloop_engine::Timing;
 use quorumloop_wire::{Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
@@ -26,14 +26,22 @@ pub enum Outcome {
     Unconfirmed { replies: Vec<String> },
 }
 
+#[derive(Clone, Debug)]
+pub struct DispatchResult {
+    pub outcome: Outcome,
+    /// The command reached the replicas after its activation, so one with a later activation can succeed.
+    pub is_late: bool,
+}
+
 /// What one replica has said about one command.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReplicaView {
     pub name: String,
     pub has_accepted: bool,
-    pub refusal: Option<String>,
+    pub refusal: Option<Refusal>,
     /// Why the last request failed.
     pub failure: Option<String>,
+    pub is_busy: bool,
     pub progress: Progress,
 }
 
@@ -47,7 +55,7 @@ impl ReplicaView {
             (Progress::Saved(_), ..) => return None,
             (_, Some(failure), _) => format!("did not answer: {}", failure.escape_debug()),
             (Progress::InEffect(_), ..) => "has not saved it; `status` shows whether its disk has failed".into(),
-            (_, _, Some(refusal)) if !self.has_accepted => format!("refused: {}", refusal.escape_debug()),
+            (_, _, Some(refusal)) if !self.has_accepted => format!("refused: {}", refusal.reason.escape_debug()),
             (Progress::Replaced, ..) => "has a later command in effect".into(),
             _ if self.has_accepted => "accepted it, but has not reported it in effect".into(),
             _ => "did not answer".into(),
@@ -67,7 +75,7 @@ pub(super) struct Tracker {
     /// Set once 2 replicas report the effect.
     save_deadline: Option<Instant>,
     pub views: Vec<ReplicaView>,
-    pub outcome: Option<Outcome>,
+    pub result: Option<DispatchResult>,
 }
 
 impl Tracker {
@@ -83,12 +91,12 @@ impl Tracker {
         Self {
             activates_at,
             is_within_lead_time,
-            accept_deadline: activates_at + REQUEST_TIMEOUT,
+            accept_deadline: activates_at + BUSY_TIMEOUT,
             effect_deadline: now + effect_timeout,
             save_timeout: SAVE_TIMEOUT + Duration::from_nanos(slack),
             save_deadline: None,
             views,
-            outcome: None,
+            result: None,
         }
     }
 
@@ -102,11 +110,23 @@ impl Tracker {
         periods.clone().find(|&period| periods.clone().filter(|&other| other == period).count() >= quorum)
     }
 
-    /// Sets `outcome` if waiting beyond `now` is of no use.
-    pub fn update_outcome(&mut self, now: Instant) {
-        if self.outcome.is_none() {
-            self.outcome = self.find_outcome(now);
+    /// Sets `result` if waiting beyond `now` is of no use.
+    pub fn update_result(&mut self, now: Instant) {
+        if self.result.is_none() {
+            self.result = self.find_outcome(now).map(|outcome| DispatchResult { outcome, is_late: self.is_late() });
         }
+    }
+
+    fn count_views(&self, is_counted: impl Fn(&ReplicaView) -> bool) -> usize {
+        self.views.iter().filter(|view| is_counted(view)).count()
+    }
+
+    /// True if a correct replica found the command late, and too few have accepted it.
+    fn is_late(&self) -> bool {
+        self.count_views(|view| view.refusal.as_ref().is_some_and(|refusal| refusal.is_late)) >= WEAK_QUORUM_SIZE
+            && self.count_views(|view| view.has_accepted) < WEAK_QUORUM_SIZE
+            && self.count_views(|view| matches!(view.progress, Progress::InEffect(_) | Progress::Saved(_)))
+                < WEAK_QUORUM_SIZE
     }
 
     fn find_outcome(&mut self, now: Instant) -> Option<Outcome> {
@@ -114,20 +134,22 @@ impl Tracker {
         if let Some(period) = self.find_agreed_period(QUORUM_SIZE, true) {
             return Some(Outcome::InEffect { period });
         }
-        // A replay of a command that is in effect is refused, so progress counts only after an acceptance.
         // Even one acceptance is worth waiting for, because a faulty replica can refuse a command and then offer it.
-        if !(self.is_within_lead_time && self.views.iter().any(|view| view.has_accepted)) {
-            let is_complete = self.views.iter().all(|view| view.has_answered() || view.failure.is_some());
-            let refusal_count = self.views.iter().filter(|view| view.refusal.is_some()).count();
-            if refusal_count >= QUORUM_SIZE && (is_complete || now >= self.accept_deadline) {
-                return Some(Outcome::Refused { replies: list_replies(&self.views) });
-            }
-            return (now >= self.accept_deadline).then(|| Outcome::Unconfirmed { replies: list_replies(&self.views) });
+        let is_accepted = self.is_within_lead_time && self.count_views(|view| view.has_accepted) > 0;
+        let is_complete = self.views.iter().all(|view| view.has_answered() || view.failure.is_some());
+        if !is_accepted && is_complete && self.count_views(|view| view.refusal.is_some()) >= QUORUM_SIZE {
+            return Some(Outcome::Refused { replies: list_replies(&self.views) });
         }
+        if (is_complete && self.is_late()) || (!is_accepted && now >= self.accept_deadline) {
+            return Some(Outcome::Unconfirmed { replies: list_replies(&self.views) });
+        }
+        // A busy replica may have more to report.
+        let extension = if self.count_views(|view| view.is_busy) > 0 { BUSY_TIMEOUT } else { Duration::ZERO };
         match self.find_agreed_period(WEAK_QUORUM_SIZE, false) {
-            Some(period) => (now >= *self.save_deadline.get_or_insert(now + self.save_timeout))
+            Some(period) => (now >= *self.save_deadline.get_or_insert(now + self.save_timeout) + extension)
                 .then(|| Outcome::Unsaved { period, replies: list_replies(&self.views) }),
-            None => (now >= self.effect_deadline).then(|| Outcome::Unconfirmed { replies: list_replies(&self.views) }),
+            None => (is_accepted && now >= self.effect_deadline + extension)
+                .then(|| Outcome::Unconfirmed { replies: list_replies(&self.views) }),
         }
     }
 }
@@ -137,15 +159,31 @@ mod tests {
     use super::Progress::{Absent, InEffect, Saved};
     use super::*;
 
-    /// Returns the outcome at once and after every timeout, if all replicas accepted the command.
-    fn find_outcomes(progress: [Progress; 4]) -> [Option<Outcome>; 2] {
+    /// All replicas have accepted the command.
+    fn create_tracker(progress: [Progress; 4], now: Instant) -> Tracker {
         let values = [0.0].into_iter().collect();
         let command = Command { sequence: 1, activation_period: 7, expiry_period: i64::MAX, values, fallback: None };
         let timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
         let views = progress.map(|progress| ReplicaView { has_accepted: true, progress, ..ReplicaView::default() });
+        Tracker::new(&command, timing, 0, now, views.into())
+    }
+
+    /// Returns the outcome at once and after every timeout.
+    fn find_outcomes(progress: [Progress; 4]) -> [Option<Outcome>; 2] {
         let now = Instant::now();
-        let mut tracker = Tracker::new(&command, timing, 0, now, views.into());
+        let mut tracker = create_tracker(progress, now);
         [now, now + Duration::from_secs(10)].map(|now| tracker.find_outcome(now))
+    }
+
+    #[test]
+    fn a_command_is_late_only_if_a_correct_replica_says_so() {
+        let mut tracker = create_tracker([Absent; 4], Instant::now());
+        for (late_count, is_late) in [(1, false), (2, false), (3, true)] {
+            let refusal = Some(Refusal { reason: "late".into(), is_late: true });
+            tracker.views[late_count] = ReplicaView { refusal, ..ReplicaView::default() };
+            tracker.update_result(Instant::now());
+            assert_eq!(tracker.result.as_ref().map(|result| result.is_late), is_late.then_some(true));
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or the disk.
 
 use super::LEAD_TIME_MAX_S;
-use super::messages::{ClockRequest, Progress, ProgressRequest, SignedCommand, SubmitRequest};
+use super::messages::{ClockRequest, Progress, ProgressRequest, Refusal, SignedCommand, SubmitRequest};
 use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,25 @@ use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
 use std::sync::{Arc, Mutex, PoisonError};
+
+#[derive(Debug)]
+struct LateCommand {
+    activation_period: Period,
+    expiry_period: Period,
+    period: Period,
+}
+
+impl std::fmt::Display for LateCommand {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { activation_period, expiry_period, period } = self;
+        match expiry_period <= period {
+            true => write!(formatter, "expired: the expiry is period {expiry_period}, and it is period {period}"),
+            false => write!(formatter, "late: the activation is period {activation_period}, and it is period {period}"),
+        }
+    }
+}
+
+impl std::error::Error for LateCommand {}
 
 struct Service {
     node: Node,
@@ -50,7 +69,7 @@ impl Service {
             .or(is_replaced.then_some(Progress::Replaced))
     }
 
-    fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<String>>> {
+    fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<Refusal>>> {
         let operator_key = self.operator_key.lock().unwrap_or_else(PoisonError::into_inner);
         let key = VerifyingKey::new(0, &operator_key.get_key())?;
         let verified: Vec<_> = commands.iter().map(|signed| self.verify_command(signed, &key)).collect();
@@ -58,7 +77,7 @@ impl Service {
         let find_refusal = |(signed, command): (&SignedCommand, Result<Command>)| {
             let error = command.and_then(|command| self.submit_command(signed.loop_id, &command)).err()?;
             tracing::debug!("refused a command for loop {}: {error:#}", signed.loop_id);
-            Some(format!("{error:#}"))
+            Some(Refusal { reason: format!("{error:#}"), is_late: error.is::<LateCommand>() })
         };
         Ok(commands.iter().zip(verified).map(find_refusal).collect())
     }
@@ -90,15 +109,11 @@ impl Service {
 
     fn check_periods(&self, command: &Command, period: Period) -> Result<()> {
         let Command { activation_period, expiry_period, .. } = *command;
-        ensure!(expiry_period > period, "expired: the expiry is period {expiry_period}, and it is period {period}");
         ensure!(
             expiry_period > activation_period,
             "the expiry is period {expiry_period}, expected after the activation in period {activation_period}"
         );
-        ensure!(
-            activation_period > period,
-            "late: the activation is period {activation_period}, and it is period {period}; use a longer delay"
-        );
+        ensure!(activation_period > period, LateCommand { activation_period, expiry_period, period });
         ensure!(
             activation_period - period <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000),
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
