@@ -2,7 +2,8 @@
  *
  * A shared library exports quorumloop_get_controller(). Replicas call step() from several threads at once, for several
  * candidate inputs, and discard all results but one. So step() must depend only on its arguments and on constants: no
- * global or static variable, no clock, no I/O. Compile with -ffp-contract=off and without -ffast-math.
+ * global or static variable, no clock, no I/O. Compile with -ffp-contract=off and without -ffast-math. The float and
+ * double functions of math.h are bound to implementations that give the same bits on every host.
  */
 #ifndef QUORUMLOOP_H
 #define QUORUMLOOP_H
