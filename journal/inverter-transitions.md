@@ -44,7 +44,10 @@ a new command outside the deadband; that was kept.
 
 The MPC's gain from the reading to the setpoint is about 1.2 at 2 ms, so an inverted reading was unstable. Ignoring a reading
 that is far from the model would switch at the threshold. A clamp is continuous, and the model follows the setpoints, so the
-steady error is below the clamp of 10 kW. The discharge limit was converted without the inverter's losses, hence 509 A for 500.
+steady error is below the clamp of 10 kW. With so little feedback the MPC trusts its
+model, and its setpoint of 925 kW on the way to 750 would be delivered by a faster inverter, so the lead is limited to 20 kW.
+
+The discharge limit was converted without the inverter's losses, hence 509 A for 500.
 Closing a loop on the DC current would add a reading that can fail; a static 3 % and a second voltage do not.
 
 ## Plausible ranges

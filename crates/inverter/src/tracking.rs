@@ -18,6 +18,10 @@ const PROPORTIONAL_GAIN: f64 = 0.1;
 /// The most that a power reading, however wrong, moves the MPC's estimate or a proportional setpoint: 10 kW, 11 kvar.
 const CORRECTION_LIMITS: Limits = Limits::new_symmetric(0.004);
 
+/// The most that a setpoint may be beyond its reference to make up for the inverter's lag: 20 kW. An inverter that is
+/// faster than the model delivers all of it.
+const LEAD_LIMITS: Limits = Limits::new_symmetric(0.008);
+
 /// What the actuator did with the previous setpoints.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
@@ -98,6 +102,7 @@ impl Tracker {
             ),
             Tracking::Proportional => correct_reference(target.active_pu, measured.active_pu),
         };
+        let active_pu = target.active_pu + LEAD_LIMITS.clamp(active_pu - target.active_pu);
         let reactive_pu = correct_reference(target.reactive_pu, measured.reactive_pu);
         let output = Power {
             active_pu: apply_ramp(previous.active_pu, active_limits.clamp(active_pu), step_max),

@@ -57,7 +57,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["78028115ae7e848c", "ee2b3298c234ad25", "d7af5d3c9b8d4e60"]);
+    assert_eq!(digests, ["c5cd5e93e6e72c93", "ee2b3298c234ad25", "8ae6316acff2154a"]);
 }
 
 #[test]

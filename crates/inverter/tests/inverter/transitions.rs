@@ -110,6 +110,19 @@ fn the_site_returns_at_once_after_a_short_interruption_and_ramps_after_a_long_on
     }
 }
 
+#[test]
+fn a_setpoint_leads_its_reference_by_at_most_20_kw() {
+    for name in TRACKING_NAMES {
+        let mut site = create_running_loop(name, 750.0);
+        (0..100).for_each(|_| site.skip_period());
+        assert!(measure_setpoint_range(&mut site, 1.0, |_| {})[1] <= 770.0);
+        set_command(&mut site, 0.0, Mode::Standby);
+        site.run_period().unwrap();
+        set_command(&mut site, 0.0, Mode::Run);
+        assert!(measure_setpoint_range(&mut site, 1.0, |_| {})[0] >= -20.0);
+    }
+}
+
 /// IEEE 1547 requires 80 % of the earlier output within 0.4 s.
 #[test]
 fn the_site_returns_at_once_after_momentary_cessation_of_any_length() {
