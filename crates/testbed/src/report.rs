@@ -127,8 +127,9 @@ pub enum MissCause {
     SlowStep,
     LateHop,
     SensorDown,
-    /// A lying replica stalls the loop while another rejoins.
-    LiarAndRestart,
+    /// One replica has restarted and another is faulty, so the other two cannot verify a value that may be decided.
+    #[serde(alias = "liar_and_restart")]
+    UnverifiableCommit,
     /// The records that could explain the miss may be missing.
     Unverified,
     /// A violation.
@@ -151,7 +152,7 @@ impl MissCause {
             Self::SlowStep => "the control step took too long or waited for a busy worker",
             Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
             Self::SensorDown => "the sensor node was stopped",
-            Self::LiarAndRestart => "a faulty replica withheld its votes while another was rejoining",
+            Self::UnverifiableCommit => "a restart beside a faulty replica left a commit that could not be verified",
             Self::Unverified => "no recorded cause applies, and records may be missing",
             Self::Unexplained => "no recorded cause applies, which violates a promise",
         }

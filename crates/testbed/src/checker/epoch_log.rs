@@ -17,6 +17,9 @@ use std::num::NonZeroU32;
 /// Slots that re-execution waits for a missing one once blocks are known to be lost.
 const GAP_SLOT_COUNT: SlotIndex = 32;
 
+/// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
+const ORIGIN_SLOT_COUNT: SlotIndex = 64;
+
 /// A binary search for keys that are mostly consecutive and mostly near the end.
 #[inline(always)]
 pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
@@ -283,7 +286,9 @@ impl EpochLog {
         if reexecution == Reexecution::Reproduced && !context.findings.has_gaps() {
             frames.release_frames(period);
         }
-        frames.note_decided_period(period);
+        if index > ORIGIN_SLOT_COUNT {
+            frames.note_decided_period(period);
+        }
     }
 }
 

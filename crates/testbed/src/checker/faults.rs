@@ -86,6 +86,14 @@ impl FaultCursor {
         &self.active_indexes
     }
 
+    /// True if the replicas of the loop may receive different frames in time.
+    pub fn has_inconsistent_sources(&self, scenario: &Scenario, loop_id: LoopId) -> bool {
+        self.get_faults(scenario).filter(|fault| affects_sensors(fault, loop_id)).any(|fault| match &fault.kind {
+            FaultKind::Link(link) => link.loss > 0.0 || link.delay + link.jitter > scenario.timing.delay_bound_ns,
+            _ => true,
+        })
+    }
+
     fn get_faults<'a>(&'a self, scenario: &'a Scenario) -> impl Iterator<Item = &'a Fault> + Clone {
         self.active_indexes.iter().map(|&index| &scenario.faults[index])
     }
@@ -189,6 +197,11 @@ impl Condition {
     fn add_fault(&mut self, shard: &Shard, replicas: ReplicaSet) {
         let is_replicated = shard.replicas.len() == REPLICA_COUNT;
         self.suspects = if is_replicated { intersect_sets(self.suspects, replicas) } else { ReplicaSet::EMPTY };
+    }
+
+    /// The replicas that are faulty themselves or at the end of an impaired link.
+    pub fn get_impaired(self) -> ReplicaSet {
+        unite_sets(self.faulty, self.absent)
     }
 
     pub fn add_faulty_replica(&mut self, shard: &Shard, replica: usize) {

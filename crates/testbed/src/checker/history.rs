@@ -263,7 +263,8 @@ impl History {
     pub fn check_application(&mut self, application: Application, context: &mut Context) {
         let Application { vote, voters, latency, .. } = application;
         if let Some(index) = self.epochs.iter().rposition(|log| log.epoch == vote.epoch && !log.is_origin_checked) {
-            self.check_origin(index, context);
+            // An earlier epoch may have had no application, and its frames are about to be discarded.
+            (0..=index).for_each(|index| self.check_origin(index, context));
         }
         let Some(slot) = self.find_voted_slot(vote) else { return self.defer_application(application, context) };
         if slot.outcome.output_hash != vote.output_hash {
@@ -288,6 +289,15 @@ impl History {
         early_slot > slots.and_then(|mut slots| slots.next_back()).map(|slot| slot.index)
     }
 
+    /// True if a new epoch starts from the state of the slot that the early votes of `application` name.
+    fn is_slot_carried(&self, Application { vote, early_slot, .. }: Application) -> bool {
+        self.carried_slots.iter().any(|(position, outcome)| {
+            (position.epoch, Some(position.slot)) == (vote.epoch, early_slot)
+                && (outcome.period, outcome.output_hash) == (vote.period, vote.output_hash)
+                && self.epochs.iter().any(|log| log.start_hash == Some(outcome.state_hash))
+        })
+    }
+
     fn defer_application(&mut self, application: Application, context: &mut Context) {
         let position = application.early_slot.map(|slot| CheckpointId { epoch: application.vote.epoch, slot });
         if position.is_some_and(|position| self.find_slot(position).is_some()) {
@@ -307,6 +317,9 @@ impl History {
             context.statistics.latency.add_sample(application.latency);
         }
         if self.is_slot_open(application) {
+            if self.is_slot_carried(application) {
+                return;
+            }
             // A new epoch has replaced the slot, or the recording has ended. No record shows its input.
             if context.periods.contains(&period) {
                 context.count_unverified();

@@ -10,7 +10,7 @@ use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEv
 use super::{ACTUATOR_ROLE, Miss, ROLE_COUNT, SENSOR_ROLE};
 use crate::manifest::Setup;
 use crate::report::{Check, MissCause};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, ScheduledCommand};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 
@@ -20,7 +20,9 @@ const STALL_MISS_COUNT_MIN: u64 = 64;
 
 struct LoopState {
     condition: Condition,
+    has_inconsistent_sources: bool,
     recovery: Recovery,
+    evidence: EvidenceWindow,
     consecutive_miss_count: u64,
     /// The last period of the current series of misses that a failed step explains.
     step_failure_until: Period,
@@ -33,7 +35,6 @@ pub struct Liveness {
     faults: FaultCursor,
     clocks: ClockAgreement,
     is_down: [bool; ROLE_COUNT],
-    evidence: EvidenceWindow,
     /// The last periods that each of these conditions affects.
     clock_step_until: Period,
     actuator_clock_until: Period,
@@ -47,11 +48,17 @@ fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
     loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
 }
 
+fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
+    shard.replicas.iter().any(|node| !command.recipients.contains(node))
+}
+
 impl Liveness {
     pub fn new(shard: &Shard, first_period: Period) -> Self {
         let loops = shard.loops.clone().map(|_| LoopState {
             condition: Condition::HEALTHY,
+            has_inconsistent_sources: false,
             recovery: Recovery::new(),
+            evidence: EvidenceWindow::default(),
             consecutive_miss_count: 0,
             step_failure_until: Period::MIN,
             attributor: Attributor::default(),
@@ -61,7 +68,6 @@ impl Liveness {
             loops: loops.collect(),
             faults: FaultCursor::default(),
             is_down: [false; _],
-            evidence: EvidenceWindow::default(),
             clocks: ClockAgreement::default(),
             clock_step_until: 0,
             actuator_clock_until: 0,
@@ -73,7 +79,7 @@ impl Liveness {
     pub fn note_earlier_evidence(&mut self, periods: impl IntoIterator<Item = (Period, TimingEvidence)>) {
         let recent_periods = self.first_period - ASYNCHRONY_PERIODS..self.first_period;
         for (period, evidence) in periods.into_iter().filter(|(period, _)| recent_periods.contains(period)) {
-            self.evidence.push_period(period, evidence);
+            self.loops.iter_mut().for_each(|state| state.evidence.push_period(period, evidence, ReplicaSet::ALL));
         }
     }
 
@@ -81,12 +87,17 @@ impl Liveness {
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
-        if self.faults.advance(scenario, interval.clone()).is_some() || is_down != self.is_down || self.clocks.has_step
-        {
+        let has_other_faults = self.faults.advance(scenario, interval.clone()).is_some() || period == self.first_period;
+        if has_other_faults || is_down != self.is_down || self.clocks.has_step {
             self.clocks.update(scenario, shard, &self.faults, interval);
             self.is_down = is_down;
             for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
                 state.condition = Condition::new(scenario, shard, loop_id, &self.faults, &self.clocks, is_down);
+                state.has_inconsistent_sources = self.faults.has_inconsistent_sources(scenario, loop_id)
+                    || scenario
+                        .commands
+                        .iter()
+                        .any(|command| command.loops.contains(loop_id) && misses_a_replica(command, shard));
             }
         }
         if self.clocks.has_common_step {
@@ -113,7 +124,7 @@ impl Liveness {
         if has_overlong_step(&setup.scenario, period - self.first_period) {
             facts.timing_evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
-        let timing_evidence = self.evidence.push_period(period, facts.timing_evidence);
+        let has_delay = facts.timing_evidence != TimingEvidence::default();
         let late_hops = Some(facts.timing_evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let select = |sets| select_loop(sets, index);
@@ -126,12 +137,17 @@ impl Liveness {
                 restarts: select(&facts.restarts),
                 has_stall_alarm: facts.stall_alarms.contains(index),
                 is_missed: !facts.applied.contains(index),
-                timing_evidence,
+                is_disturbed: self.loops[index].has_inconsistent_sources
+                    || facts.is_down[SENSOR_ROLE]
+                    || (has_delay && facts.timing_evidence.find_cause(condition.suspects).is_some()),
+                timing_evidence: self.loops[index].evidence.unite_evidence(period, facts.timing_evidence),
             };
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
             state.recovery.advance(shard, &loop_period, context);
-            let late_cause = late_hops.and_then(|hops| hops.find_cause(state.recovery.get_suspects(condition)));
+            let suspects = state.recovery.get_suspects(condition);
+            state.evidence.push_period(period, facts.timing_evidence, suspects);
+            let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
             context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
                 context.statistics.stalled_loops.insert(loop_id);
@@ -176,7 +192,7 @@ impl Liveness {
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
         match cause {
-            Some(MissCause::LiarAndRestart) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
+            Some(MissCause::UnverifiableCommit) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
                 context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
             }
             Some(_) => {}
@@ -217,7 +233,7 @@ impl Liveness {
             timing_evidence.find_cause(recovery.get_suspects(condition)),
             recovery.is_recovering().then_some(MissCause::Recovery),
             (period <= self.sensor_down_until).then_some(MissCause::SensorDown),
-            recovery.is_blocked_by_liar(condition).then_some(MissCause::LiarAndRestart),
+            recovery.may_have_unverifiable_commit(condition).then_some(MissCause::UnverifiableCommit),
         ];
         causes.into_iter().flatten().next()
     }

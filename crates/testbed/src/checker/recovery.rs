@@ -11,6 +11,9 @@ pub const REJOIN_PERIODS_MAX: i64 = 50;
 /// Periods from when 3 correct replicas are connected until a loop that was past the fault limit works again.
 pub const RECOVERY_PERIODS_MAX: i64 = 250;
 
+/// Periods for which a replica still counts as faulty after its fault has ended and it votes again.
+const HANDOVER_PERIODS: Period = 4;
+
 /// What is known about one loop in one period.
 pub struct LoopPeriod {
     pub period: Period,
@@ -19,6 +22,8 @@ pub struct LoopPeriod {
     pub restarts: ReplicaSet,
     pub has_stall_alarm: bool,
     pub is_missed: bool,
+    /// The replicas may have received different frames or commands, or a correct node was late in this period.
+    pub is_disturbed: bool,
     pub timing_evidence: TimingEvidence,
 }
 
@@ -43,12 +48,16 @@ pub struct Recovery {
     reported: ReplicaSet,
     /// By replica: the last period with a fault that it does not account for.
     excluded_at: [Period; REPLICA_COUNT],
-    /// As [`Condition::suspects`], over the periods that asynchrony affects, and with rejoining replicas as faulty.
+    /// As [`Condition::suspects`], over the last [`HANDOVER_PERIODS`], and with rejoining replicas as faulty.
     pub suspects: ReplicaSet,
     /// Runs from the last change while the loop was past the fault limit.
     outage: Option<Timer>,
     previous_condition: Condition,
     stall_alarm_at: Period,
+    /// The last periods with an application, with [`LoopPeriod::is_disturbed`], and in which each replica was impaired.
+    applied_at: Period,
+    disturbed_at: Period,
+    impaired_at: [Period; REPLICA_COUNT],
 }
 
 impl Recovery {
@@ -62,6 +71,9 @@ impl Recovery {
             outage: None,
             previous_condition: Condition::HEALTHY,
             stall_alarm_at: Period::MIN,
+            applied_at: Period::MIN,
+            disturbed_at: Period::MIN,
+            impaired_at: [Period::MIN; _],
         }
     }
 
@@ -78,9 +90,13 @@ impl Recovery {
         self.stall_alarm_at >= period - RECOVERY_PERIODS_MAX
     }
 
-    /// True if a liar may be stalling the loop by withholding the votes that a restarted replica cannot give.
-    pub fn is_blocked_by_liar(&self, condition: Condition) -> bool {
-        self.fenced.iter().any(|replica| !condition.liars.remove_replica(replica).is_empty())
+    /// True if the loop may rightly stall: one replica has forgotten its votes, another is faulty, and a third
+    /// disturbance may have left a commit that the remaining two cannot verify.
+    pub fn may_have_unverifiable_commit(&self, condition: Condition) -> bool {
+        let has_other_fault = |replica| !condition.get_impaired().remove_replica(replica).is_empty();
+        let first_period = self.applied_at.saturating_sub(ASYNCHRONY_PERIODS);
+        let impaired_count = self.impaired_at.iter().filter(|&&period| period > first_period).count();
+        self.fenced.iter().any(has_other_fault) && (impaired_count > 2 || self.disturbed_at > first_period)
     }
 
     /// Call once for each period, in order.
@@ -93,11 +109,18 @@ impl Recovery {
         let rejoining: ReplicaSet =
             (0..shard.replicas.len()).filter(|&replica| self.advance_rejoin(replica, facts, context)).collect();
         rejoining.iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
+        condition.get_impaired().iter().for_each(|replica| self.impaired_at[replica] = period);
+        if facts.is_disturbed {
+            self.disturbed_at = period;
+        }
+        if !facts.is_missed {
+            self.applied_at = period;
+        }
         for replica in (0..REPLICA_COUNT).filter(|&replica| !condition.suspects.contains(replica)) {
             self.excluded_at[replica] = period;
         }
         let was_within_limit = !self.suspects.is_empty();
-        self.suspects = ReplicaSet::from_predicate(|replica| self.excluded_at[replica] < period - ASYNCHRONY_PERIODS);
+        self.suspects = ReplicaSet::from_predicate(|replica| self.excluded_at[replica] < period - HANDOVER_PERIODS);
         self.advance_outage(facts, was_within_limit);
         rejoining.iter().for_each(|replica| self.check_rejoin_time(replica, facts, context));
     }
@@ -152,7 +175,7 @@ impl Recovery {
     fn check_rejoin_time(&mut self, replica: usize, facts: &LoopPeriod, context: &mut Context) {
         let Some(timer) = self.rejoins[replica] else { return };
         let is_stalled = facts.is_missed || self.has_recent_alarm(facts.period);
-        let is_excused = self.is_recovering() || is_stalled && self.is_blocked_by_liar(facts.condition);
+        let is_excused = self.is_recovering() || is_stalled && self.may_have_unverifiable_commit(facts.condition);
         if timer.undisturbed_count > REJOIN_PERIODS_MAX && !is_excused && !self.reported.contains(replica) {
             self.reported = self.reported.add_replica(replica);
             let elapsed = facts.period - timer.started_at;

@@ -44,14 +44,34 @@ impl TimingEvidence {
     }
 }
 
-/// The evidence of the current period and the [`ASYNCHRONY_PERIODS`] before it.
+/// One loop's evidence of the last [`ASYNCHRONY_PERIODS`].
 #[derive(Default)]
-pub struct EvidenceWindow([TimingEvidence; ASYNCHRONY_PERIODS as usize + 1]);
+pub struct EvidenceWindow {
+    periods: [TimingEvidence; ASYNCHRONY_PERIODS as usize],
+    /// From this period on, all of `periods` are empty.
+    empty_from: Period,
+}
 
 impl EvidenceWindow {
-    /// Call once for each period, in order.
-    pub fn push_period(&mut self, period: Period, evidence: TimingEvidence) -> TimingEvidence {
-        self.0[period as usize % self.0.len()] = evidence;
-        TimingEvidence(self.0.iter().fold(0, |bits, evidence| bits | u32::from_ne_bytes(evidence.0)).to_ne_bytes())
+    /// Returns the evidence of `period`, which is `current`, united with that of the window before it.
+    #[inline]
+    pub fn unite_evidence(&self, period: Period, current: TimingEvidence) -> TimingEvidence {
+        let earlier = if period < self.empty_from { &self.periods[..] } else { &[] };
+        let add_bits = |bits: u32, evidence: &TimingEvidence| bits | u32::from_ne_bytes(evidence.0);
+        TimingEvidence(earlier.iter().fold(add_bits(0, &current), add_bits).to_ne_bytes())
+    }
+
+    /// Call once for each period, in order. Delays that the replica which is faulty in `period` accounts for are not
+    /// kept, so they explain no miss after its repair.
+    #[inline]
+    pub fn push_period(&mut self, period: Period, evidence: TimingEvidence, suspects: ReplicaSet) {
+        let is_kept = evidence != TimingEvidence::default() && evidence.find_cause(suspects).is_some();
+        if is_kept {
+            self.empty_from = period + ASYNCHRONY_PERIODS + 1;
+        }
+        if period < self.empty_from {
+            self.periods[period as usize % self.periods.len()] =
+                if is_kept { evidence } else { TimingEvidence::default() };
+        }
     }
 }

@@ -9,7 +9,7 @@ use quorumloop_testbed::monitor::Monitor;
 use quorumloop_testbed::report::{Check, Report, Violation};
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
-use quorumloop_wire::{NodeId, Period, decode_floats};
+use quorumloop_wire::{Certificate, NodeId, Period, decode_floats};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -198,5 +198,14 @@ impl Trace {
 pub fn flip_bit(bytes: &[u8], index: usize) -> &'static [u8] {
     let mut bytes = bytes.to_vec();
     bytes[index] ^= 1;
+    bytes.leak()
+}
+
+/// Returns a copy of `certificate` with one bit flipped in each signature, so that no quorum of them is left.
+pub fn flip_signatures(certificate: &[u8]) -> &'static [u8] {
+    let mut bytes = certificate.to_vec();
+    for proof in Certificate::parse(certificate).unwrap().proofs.into_iter().flatten() {
+        bytes[proof.signature.as_ptr().addr() - certificate.as_ptr().addr() + 16] ^= 1;
+    }
     bytes.leak()
 }

@@ -1,6 +1,6 @@
 //! Each check fails on a run that is clean but for one planted violation.
 
-use crate::fixture::{Origin, PERIOD_NS, Trace, flip_bit, format_scenario};
+use crate::fixture::{Origin, PERIOD_NS, Trace, flip_bit, flip_signatures, format_scenario};
 use quorumloop_engine::{Clock, Decision, Record};
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_testbed::report::Check::*;
@@ -162,6 +162,23 @@ fn promise_2_rejects_an_epoch_from_a_state_that_the_loop_never_had() {
 }
 
 #[test]
+fn promise_2_rejects_an_epoch_that_carries_a_false_slot() {
+    let faults = ["kind = 'equivocate', node = 'replica0'", "at_ms = 20, kind = 'restart', node = 'replica1'"];
+    let trace = simulate_clean(300, &faults);
+    let edit_carried_slot = |edit: fn(&mut Decision)| {
+        trace.edit_records(|_, record| {
+            if let Record::Carried(decision) = record {
+                edit(decision)
+            }
+        })
+    };
+    trace.remove_records(|_, record| matches!(record, Record::Carried(_))).expect_violations(&[EpochOrigin]);
+    edit_carried_slot(|decision| decision.frames[0] ^= 1).expect_violations(&[FrameOrigin]);
+    // The step of another input does not give the state from which the epoch starts.
+    edit_carried_slot(|decision| decision.frames[0] = 0).expect_violations(&[EpochOrigin]);
+}
+
+#[test]
 fn promise_3_rejects_a_period_applied_twice() {
     let trace = HEALTHY.rewrite_records(|origin, record, writer| {
         let is_repeated = origin.period == PERIOD && matches!(record, Record::Applied { .. });
@@ -230,9 +247,9 @@ fn promise_4_rejects_holding_another_value_than_the_safe_default() {
 
 #[test]
 fn promise_5_rejects_a_certificate_with_a_false_signature_or_state() {
-    for index in [Checkpoint::ENCODED_SIZE + 20, Checkpoint::ENCODED_SIZE - 1] {
+    for falsify in [flip_signatures, |bytes: &[u8]| flip_bit(bytes, Checkpoint::ENCODED_SIZE - 1)] {
         let trace = RESTART.edit_records(|origin, record| match record {
-            Record::Installed { certificate } if origin.period > 0 => *certificate = flip_bit(certificate, index),
+            Record::Installed { certificate } if origin.period > 0 => *certificate = falsify(certificate),
             _ => {}
         });
         let report = trace.create_report();
@@ -299,10 +316,13 @@ fn promise_5_rejects_a_loop_that_stays_down_after_an_outage() {
 }
 
 #[test]
-fn promise_5_requires_an_alarm_when_a_liar_blocks_a_rejoin() {
+fn promise_5_allows_a_stall_beside_a_liar_and_a_restart_only_with_inconsistent_sources_and_an_alarm() {
     let faults = ["at_ms = 0, kind = 'withhold', node = 'replica0'", "at_ms = 20, kind = 'restart', node = 'replica1'"];
     // A partition stalls the loop as the worst liar would.
     let trace = Trace::simulate(700, &[PARTITION, faults[1]]);
+    let consistent = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &faults));
+    consistent.expect_violations(&[RecoveryTime, RejoinTime]);
+    let faults = [faults[0], faults[1], "at_ms = 16, duration_ms = 4, kind = 'divergent_sensor'"];
     let trace = trace.edit_manifest(|manifest| manifest.scenario = format_scenario(700, 1, &faults));
     assert_eq!(trace.expect_clean().alarms.stalled_loops, [0]);
     trace.remove_records(|_, record| matches!(record, Record::Stalled { .. })).expect_violations(&[StallAlarm]);

@@ -1,12 +1,11 @@
 //! `replay` on simulated runs and on edited copies of them.
 
-use crate::fixture::{Trace, create_registry, flip_bit, format_scenario};
+use crate::fixture::{Trace, create_registry, flip_bit, flip_signatures, format_scenario};
 use quorumloop_engine::Record;
 use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::replay::{Replay, Request, replay_directory};
 use quorumloop_testbed::report::MissCause;
 use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::Checkpoint;
 use serde_json::Value;
 use std::collections::HashMap;
 use std::path::Path;
@@ -135,8 +134,7 @@ fn a_recording_that_starts_mid_run_is_replayed_from_its_first_valid_checkpoint()
 
     let forged = trace.edit_records(|_, record| {
         if let Record::Certified { certificate } = record {
-            // The byte is in the first proof.
-            *certificate = flip_bit(certificate, Checkpoint::ENCODED_SIZE + 20);
+            *certificate = flip_signatures(certificate);
         }
     });
     assert_eq!(get_summary(&forged).skipped_count, 600);

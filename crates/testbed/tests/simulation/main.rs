@@ -8,6 +8,7 @@ mod failing_steps;
 mod fairness;
 mod fixture;
 mod lies;
+mod moving_faults;
 mod outages;
 mod overload;
 mod plan;

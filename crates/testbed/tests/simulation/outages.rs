@@ -116,3 +116,45 @@ fn the_alarm_of_one_isolated_replica_does_not_mark_the_loop_as_stalled() {
     assert!(run.get_records(get_replica_node(0)).any(|(_, record)| matches!(record, Record::Stalled { .. })), "{run}");
     assert!(run.report.alarms.stalled_loops.is_empty(), "{run}");
 }
+
+#[test]
+fn a_liar_beside_a_restart_costs_its_loop_one_epoch() {
+    let faults =
+        ["kind = 'equivocate', node = 'replica0', loops = [1]", "kind = 'restart', node = 'replica1', at_ms = 20"];
+    let run = simulate_outage(&faults, 20, MissCause::Recovery);
+    expect_lossless_epoch(&run, &[1]);
+    assert_eq!(run.get_setpoints(0).range(..270).count(), 270, "the other loop was affected");
+}
+
+#[test]
+fn a_liar_does_not_prevent_a_cold_start() {
+    let restarts =
+        (0..4).map(|replica| format!("kind = 'restart', node = 'replica{replica}', disk = 'empty', at_ms = 20"));
+    let faults = Vec::from_iter(restarts.chain(["kind = 'equivocate', node = 'replica0'".into()]));
+    assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 2);
+}
+
+#[test]
+fn a_liar_a_restart_and_a_cut_keep_agreement() {
+    let faults = [
+        "kind = 'equivocate', node = 'replica0', at_ms = 10",
+        "kind = 'partition', sides = [['replica3'], ['replica0', 'replica1', 'replica2']], at_ms = 100, duration_ms = 400",
+        "kind = 'restart', node = 'replica2', at_ms = 101",
+    ];
+    assert!(simulate_outage(&faults, 500, MissCause::LinkFault).report.missed_count > 0);
+}
+
+/// Replica 1 decides slots that replica 2 never sees, and no second replica is left to confirm them.
+#[test]
+fn an_unverifiable_commit_raises_an_alarm_until_a_fourth_replica_is_back() {
+    let faults = [
+        "kind = 'partition', sides = [['replica2'], ['replica0', 'replica1', 'replica3', 'sensors']], at_ms = 20, duration_ms = 20",
+        "kind = 'crash', node = 'replica0', at_ms = 39, duration_ms = 800",
+        "kind = 'restart', node = 'replica3', at_ms = 39",
+    ];
+    let run = simulate_outage(&faults, 839, MissCause::UnverifiableCommit);
+    assert_eq!(run.report.alarms.stalled_loops, [0, 1]);
+    let alarms =
+        run.get_records(get_replica_node(1)).filter(|(_, record)| matches!(record, Record::Stalled { loop_id: 1, .. }));
+    assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
+}

@@ -31,6 +31,43 @@ pub fn draw_lie(random: &mut Random, node: &str) -> String {
     }
 }
 
+/// A lie about later slots, which [`draw_later_lie`] can support.
+pub fn draw_future_checkpoint(random: &mut Random, node: &str) -> String {
+    let lead_periods_max = random.draw_item(&[8, 32, 32, 200, 1 << 40]);
+    let (lead_periods, is_new_epoch) = (random.draw_number(1..=lead_periods_max), random.draw_chance(30));
+    format!(
+        "kind = 'future_checkpoint', node = {node}, lead_periods = {lead_periods}, claims_new_epoch = {is_new_epoch}"
+    )
+}
+
+/// A lie of a replica that may have received another's earlier lies.
+pub fn draw_later_lie(random: &mut Random, node: &str) -> String {
+    match random.draw_index(6) {
+        0..3 => format!("kind = 'accomplice', node = {node}"),
+        3 => draw_future_checkpoint(random, node),
+        4 => draw_flood(random, node),
+        _ => draw_lie(random, node),
+    }
+}
+
+/// The rates lie around the budget of a link, and far above it.
+pub fn draw_flood(random: &mut Random, node: &str) -> String {
+    let rate_per_s = random.draw_item(&[10_000, 60_000, 200_000]);
+    match random.draw_index(3) {
+        0 => format!("kind = 'flood', node = {node}, rate_per_s = {rate_per_s}"),
+        choice => format!("kind = 'vote_flood', node = {node}, rate_per_s = {rate_per_s}, is_signed = {}", choice == 1),
+    }
+}
+
+/// Loses, delays or reorders the actuator's feedback, by up to 100 periods.
+pub fn draw_feedback_fault(random: &mut Random) -> String {
+    let impairment = match random.draw_chance(50) {
+        true => draw_impairment(random),
+        false => format!("kind = 'link', duplicate = 0.5, jitter_us = {}", random.draw_item(&[20_000, 200_000])),
+    };
+    format!("{impairment}, from = ['actuators'], to = ['sensors']")
+}
+
 /// A fault of the controller's execution.
 pub fn draw_step_fault(random: &mut Random, node: &str) -> String {
     match random.draw_index(3) {

@@ -3,13 +3,16 @@
 use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
-use quorumloop_protocol::READINGS_PERIODS;
+use quorumloop_protocol::{EVIDENCE_PERIODS, READINGS_PERIODS};
 use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
+/// The same in the families that test it: after a lie, and after a stop, which includes the simulator's rejoin.
+const LIE_HANDOVER_PERIODS: Period = 4;
+const STOP_HANDOVER_PERIODS: Period = 16;
 const RECOVERY_PERIODS: Period = 250;
 /// Periods at the end in which a recovered loop must not miss.
 const TRAILING_PERIODS: Period = 20;
@@ -34,11 +37,19 @@ pub enum Family {
     LargeShard,
     /// Clock steps of any set of nodes, some for good, with stops, network faults or a liar during and after them.
     Timeline,
+    /// Lies, floods and stops that move from replica to replica within a few periods, and support earlier lies. No
+    /// deadline may be missed.
+    MovingFault,
+    /// Floods of one replica, and feedback that is late, lost or reordered. No deadline may be missed.
+    ExcessInput,
+    /// A replica that lies or is down for good, and restarts of another, with consistent sources.
+    LastingFault,
 }
 
 impl Family {
     pub fn is_within_fault_limit(self) -> bool {
-        matches!(self, Self::SingleFault | Self::FaultPerLoop | Self::SensorDelay | Self::LargeShard)
+        use Family::*;
+        matches!(self, SingleFault | FaultPerLoop | SensorDelay | LargeShard | MovingFault | ExcessInput)
     }
 }
 
@@ -77,11 +88,16 @@ impl Case {
             Family::Devices => generator.add_device_faults(),
             Family::Clock => generator.add_clock_faults(),
             Family::Timeline => generator.add_timeline_faults(),
+            Family::MovingFault => generator.add_moving_fault(),
+            Family::ExcessInput => generator.add_excess_input(),
+            Family::LastingFault => generator.add_lasting_fault(),
             Family::SensorDelay => generator.add_sensor_delay(),
         }
         let is_within_limit = family.is_within_fault_limit();
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
-        generator.add_source_faults(recovered_period);
+        if family != Family::LastingFault {
+            generator.add_source_faults(recovered_period);
+        }
         generator.add_tight_timing();
         let recovered_period = generator.lead_periods + recovered_period;
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
@@ -179,6 +195,47 @@ impl Generator {
         }
     }
 
+    /// Each turn belongs to another replica than the one before. The last needs every other replica and a checkpoint.
+    fn add_moving_fault(&mut self) {
+        let mut replica = self.random.draw_index(REPLICA_COUNT);
+        let (turn_count, mut evidence_until) = (self.random.draw_number(3..=6), 0);
+        for turn in 0..turn_count {
+            replica = (replica + 1 + self.random.draw_index(REPLICA_COUNT - 1)) % REPLICA_COUNT;
+            let (node, start) = (&format_replica(replica), self.end_period + self.random.draw_item(&[0, 0, 0, 10]));
+            let (draw_keys, mut gap_periods): (fn(&mut Random, &str) -> String, _) = match turn {
+                0 => (draw_future_checkpoint, LIE_HANDOVER_PERIODS),
+                _ if turn + 1 == turn_count || self.random.draw_chance(20) => (draw_stop, STOP_HANDOVER_PERIODS),
+                _ => (draw_later_lie, LIE_HANDOVER_PERIODS),
+            };
+            let keys = draw_keys(&mut self.random, node);
+            // Two replicas that offer one false certificate within `EVIDENCE_PERIODS` are two simultaneous liars.
+            let is_accomplice = keys.contains("'accomplice'");
+            let start = if is_accomplice { start.max(evidence_until) } else { start };
+            self.add_fault(start..start + 1, |_| keys);
+            if is_accomplice {
+                evidence_until = self.end_period + EVIDENCE_PERIODS + LIE_HANDOVER_PERIODS;
+            }
+            if self.random.draw_chance(30) {
+                let (keys, at_us) = (draw_restart(&mut self.random, node), self.end_period * PERIOD_US);
+                self.faults.push(format!("{keys}, at_ms = {}", (self.lead_periods * PERIOD_US + at_us) / 1000));
+                gap_periods = STOP_HANDOVER_PERIODS;
+            }
+            self.end_period += gap_periods;
+        }
+    }
+
+    fn add_excess_input(&mut self) {
+        let [flooder, next, ..] = &self.draw_replicas().map(format_replica);
+        for _ in 0..=self.random.draw_index(2) {
+            self.add_fault(0..20, |random| draw_flood(random, flooder));
+        }
+        let start = self.end_period + LIE_HANDOVER_PERIODS;
+        self.add_fault(start..start + 25, |random| draw_stop(random, next));
+        for _ in 0..=self.random.draw_index(3) {
+            self.add_fault(0..start, draw_feedback_fault);
+        }
+    }
+
     fn add_sensor_delay(&mut self) {
         self.sensor_delay_us = self.random.draw_item(&[70, 200, 330, 400]);
         let key = self.random.draw_item(&["delay_us", "jitter_us"]);
@@ -227,6 +284,22 @@ impl Generator {
                 0 => self.add_fault(0..60, |_| format!("kind = 'pause', node = {node}")),
                 _ => self.add_fault(0..60, draw_network_fault),
             }
+        }
+    }
+
+    fn add_lasting_fault(&mut self) {
+        let [faulty, restarted, ..] = &self.draw_replicas().map(format_replica);
+        let at_ms = (self.lead_periods + self.random.draw_number(0..=20)) * PERIOD_US / 1000;
+        for _ in 0..=self.random.draw_index(3) {
+            let keys = match self.random.draw_index(10) {
+                0 => format!("kind = 'crash', node = {faulty}"),
+                1 => draw_future_checkpoint(&mut self.random, faulty),
+                _ => draw_lie(&mut self.random, faulty),
+            };
+            self.faults.push(format!("{keys}, at_ms = {at_ms}"));
+        }
+        for starts in [0..40, 40..200].into_iter().take(1 + self.random.draw_index(2)) {
+            self.add_fault(starts, |random| draw_restart(random, restarted));
         }
     }
 
