@@ -33,7 +33,7 @@ pub struct Inbox {
     /// Per link: the datagrams read, including those that were dropped.
     read_counts: [usize; LINK_COUNT_MAX],
     /// Per link: the earliest cause of its datagrams.
-    caused_at: [Time; LINK_COUNT_MAX],
+    pub caused_at: [Time; LINK_COUNT_MAX],
     /// The monotonic time at which the poll that read them began.
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.

@@ -1,17 +1,21 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
-use super::TimelineFollower;
+use super::{STARTUP_PERIODS, TimelineFollower};
 use crate::{Clock, ExecutionMode, Replica, Settings, Timing};
-use quorumloop_wire::{Period, ReplicaSet, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// Tells a new process when to call [`Replica::renew_fence`]: in every period until it has evidence that its clock is
 /// not behind the timeline.
 #[derive(Clone)]
 pub struct FenceGuard {
     timing: Timing,
-    /// The peers that have sent a message while their timeline was their wall clock.
-    unshifted_peers: ReplicaSet,
+    /// See [`Self::note_unshifted_peer`].
+    confirming_peers: ReplicaSet,
+    /// The monotonic time from which those count. Peers that have restarted too know no more than this process.
+    peers_count_at: Time,
+    /// Of the last check.
     period: Period,
+    offset: Time,
     /// The clock may have been behind at the last check.
     was_in_doubt: bool,
     is_active: bool,
@@ -21,8 +25,10 @@ impl FenceGuard {
     pub fn new(settings: &Settings, clock: Clock) -> Self {
         Self {
             timing: settings.timing,
-            unshifted_peers: ReplicaSet::EMPTY,
+            confirming_peers: ReplicaSet::EMPTY,
+            peers_count_at: clock.monotonic + settings.timing.get_tick(STARTUP_PERIODS),
             period: settings.timing.get_period(clock.now),
+            offset: clock.get_offset(),
             was_in_doubt: true,
             is_active: settings.mode != ExecutionMode::Unreplicated,
         }
@@ -34,9 +40,12 @@ impl FenceGuard {
         self.is_active
     }
 
-    /// Two such peers stand in for an actuator node that is down, or that does not keep a timeline.
-    pub fn note_unshifted_peer(&mut self, peer: usize) {
-        self.unshifted_peers = self.unshifted_peers.add_replica(peer);
+    /// `peer`, whose timeline is its wall clock, sent a message at its time `sent_at`. Two such peers that are not
+    /// ahead of `clock` stand in for an actuator node that is down, or that does not keep a timeline.
+    pub fn note_unshifted_peer(&mut self, peer: usize, sent_at: Time, clock: Clock) {
+        if sent_at < clock.now + self.timing.period_ns {
+            self.confirming_peers = self.confirming_peers.add_replica(peer);
+        }
     }
 
     /// Call with each reading of the shard's clock, before `replicas` get it.
@@ -44,12 +53,17 @@ impl FenceGuard {
         if !self.is_active {
             return false;
         }
+        if std::mem::replace(&mut self.offset, clock.get_offset()) > clock.get_offset() {
+            // The fence has moved back too. That is right only if the peers' timelines have not gone on.
+            (self.confirming_peers, self.was_in_doubt) = (ReplicaSet::EMPTY, true);
+        }
         let last_period = std::mem::replace(&mut self.period, self.timing.get_period(clock.now));
         let is_log_ahead = replicas.iter().any(|replica| replica.get_log_period() > last_period + 1);
         let needs_renewal = (self.was_in_doubt || is_log_ahead) && self.period != last_period;
         self.is_active = self.was_in_doubt || is_log_ahead || !replicas.iter().any(Replica::is_voting);
-        let has_evidence = timeline.is_confirmed() || self.unshifted_peers.len() >= WEAK_QUORUM_SIZE;
-        self.was_in_doubt = !has_evidence;
+        let have_peers_confirmed =
+            self.confirming_peers.len() >= WEAK_QUORUM_SIZE && clock.monotonic >= self.peers_count_at;
+        self.was_in_doubt = !timeline.is_confirmed() && !have_peers_confirmed;
         needs_renewal
     }
 }

@@ -1,6 +1,6 @@
 //! The timeline as a replica or a sensor node keeps it.
 
-use super::{CLOCK_REQUEST_PERIODS, compute_shift};
+use super::{CLOCK_REQUEST_PERIODS, STARTUP_PERIODS, compute_shift};
 use crate::{Clock, Timing};
 use quorumloop_wire::{ClockMessage, Period, Time};
 
@@ -26,13 +26,24 @@ pub struct TimelineFollower {
     token: Option<Time>,
     /// Monotonic.
     request_at: Time,
+    request_count: i64,
     is_confirmed: bool,
 }
 
 impl TimelineFollower {
     pub fn new(timing: Timing, kind: FollowerKind) -> Self {
         let (wall_offset, request_at) = (0, Time::MIN);
-        Self { timing, kind, wall_offset, shift: 0, bounds: None, token: None, request_at, is_confirmed: false }
+        Self {
+            timing,
+            kind,
+            wall_offset,
+            shift: 0,
+            bounds: None,
+            token: None,
+            request_at,
+            request_count: 0,
+            is_confirmed: false,
+        }
     }
 
     /// Returns the shard's clock.
@@ -94,9 +105,12 @@ impl TimelineFollower {
         if clock.monotonic < self.request_at {
             return None;
         }
+        self.request_count += 1;
+        let is_starting = !self.is_confirmed && self.request_count < STARTUP_PERIODS;
+        let interval = if is_starting { 1 } else { CLOCK_REQUEST_PERIODS };
         // In the last Δ of a period no vote is on its way.
-        let next_period = (self.timing.get_period(clock.now) + 1) / CLOCK_REQUEST_PERIODS + 1;
-        self.request_at = self.timing.get_hop_time(next_period * CLOCK_REQUEST_PERIODS, -1) - clock.get_offset();
+        let next_period = ((self.timing.get_period(clock.now) + 1) / interval + 1) * interval;
+        self.request_at = self.timing.get_hop_time(next_period, -1) - clock.get_offset();
         let token = *self.token.insert(clock.monotonic.max(1));
         Some(ClockMessage { time: clock.now, token, shift: self.shift.max(0), log_period: get_log_period() })
     }

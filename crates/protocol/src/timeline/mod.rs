@@ -18,6 +18,9 @@ use quorumloop_wire::{Period, Time};
 /// Periods between a follower's requests while nothing changes.
 pub const CLOCK_REQUEST_PERIODS: Period = 16;
 
+/// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer.
+const STARTUP_PERIODS: Period = 8;
+
 /// How far a follower may be behind the timeline before it adds a period. It is at least 2Δ.
 pub fn get_lag_tolerance(timing: Timing) -> Time {
     timing.period_ns / 4

@@ -215,16 +215,22 @@ fn a_new_process_stays_fenced_until_the_actuator_or_two_unshifted_peers_confirm_
         let replicas = [Replica::new(settings, 0, 0, 0, &vec![0; settings.state_size], clock)];
         let (mut guard, mut follower) = (FenceGuard::new(settings, clock), create_follower(0));
         let request = follower.take_request(clock, || 0).unwrap();
-        guard.note_unshifted_peer(3);
+        guard.note_unshifted_peer(3, clock.now, clock);
+        guard.note_unshifted_peer(2, clock.now + 2 * PERIOD, clock);
         for period in START + 1..START + 10 {
             assert!(guard.needs_renewal(&follower, create_clock(period, 0), &replicas));
         }
         let clock = create_clock(START + 10, 0);
         match is_actuator_heard {
             true => follower.store_message(&ClockMessage { time: clock.now, ..request }, clock),
-            false => guard.note_unshifted_peer(1),
+            false => guard.note_unshifted_peer(1, clock.now, clock),
         }
         assert!(guard.needs_renewal(&follower, clock, &replicas));
         assert!(!guard.needs_renewal(&follower, create_clock(START + 11, 0), &replicas));
+        // The peers' word was for the clock before this step.
+        for period in START + 12..START + 15 {
+            let clock = Clock { now: TIMING.get_tick(period - 5), ..create_clock(period, 0) };
+            assert!(guard.needs_renewal(&follower, clock, &replicas) || is_actuator_heard);
+        }
     }
 }

@@ -28,6 +28,10 @@ struct PeriodRecord {
 pub struct LivenessChecker<'a> {
     schedule: &'a Schedule<'a>,
     pub maxima: Maxima,
+    /// How far the actuator's timeline is ahead of true time.
+    pub period_shift: Period,
+    /// The time and the period of the last call of the actuator's device.
+    last_call: Option<(Time, Period)>,
     periods: BTreeMap<Period, PeriodRecord>,
     rejoining_since: [Option<Time>; REPLICA_COUNT],
     /// When each replica last executed a slot or installed a checkpoint.
@@ -48,6 +52,8 @@ impl<'a> LivenessChecker<'a> {
         Self {
             schedule,
             maxima: Maxima::default(),
+            period_shift: 0,
+            last_call: None,
             periods: BTreeMap::new(),
             rejoining_since: [None; _],
             advanced_at: [schedule.started_at; _],
@@ -87,6 +93,23 @@ impl<'a> LivenessChecker<'a> {
         }
     }
 
+    /// An application comes at most a period early, and the next miss a period after that one's deadline.
+    pub fn check_device_call(&mut self, now: Time, period: Period) -> Result<(), Violation> {
+        let Some((called_at, last_period)) = self.last_call.replace((now, period)) else { return Ok(()) };
+        let is_regular = now - called_at <= 2 * self.schedule.get_period_ns() && period > last_period;
+        check_property!(
+            is_regular,
+            "a call per period",
+            "period={period} follows {last_period} after {} ns",
+            now - called_at
+        );
+        Ok(())
+    }
+
+    pub fn record_actuator_restart(&mut self) {
+        self.last_call = None;
+    }
+
     pub fn record_application(&mut self, period: Period, applied_at: Time) {
         self.periods.entry(period).or_default().applied_at = Some(applied_at);
     }
@@ -108,8 +131,10 @@ impl<'a> LivenessChecker<'a> {
         safety: &SafetyChecker,
     ) -> Result<Option<Ending>, Violation> {
         let (schedule, record) = (self.schedule, self.periods.remove(&period).unwrap_or_default());
-        let elapsed = period - schedule.settings.timing.get_period(schedule.faults_end_at);
-        if !matches!(schedule.scenario.node_fault, NodeFault::Actuator | NodeFault::ClockSkew) {
+        let elapsed = period - self.period_shift - schedule.settings.timing.get_period(schedule.faults_end_at);
+        if !matches!(schedule.scenario.node_fault, NodeFault::Actuator | NodeFault::ClockSkew)
+            && !schedule.scenario.has_timeline()
+        {
             let is_exclusive = record.applied_at.is_some() != record.is_signalled;
             check_property!(is_exclusive, "applied or signalled", "period={period}, signalled={}", record.is_signalled);
         }

@@ -3,6 +3,7 @@
 //! A [`Scenario`] is a family of faults with the promises that hold under them. A seed selects one schedule from it.
 
 mod adversary;
+mod clocks;
 mod early_votes;
 mod epochs;
 mod liveness;

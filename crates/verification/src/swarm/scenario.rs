@@ -43,6 +43,10 @@ pub enum NodeFault {
     /// One clock steps by 1 ms to 1 h, either way, and is corrected later.
     ClockStep,
     ClockStepAndRestart,
+    /// The clocks of any set of nodes step by whole periods, and replicas or the actuator may restart meanwhile.
+    AnyClockSteps,
+    /// All clocks step by whole periods. Afterwards this many replicas restart.
+    CommonClockStep(usize),
     /// Clocks differ by up to 3 periods for the whole run.
     ClockSkew,
     /// One replica's steps flip a bit of the state.
@@ -72,6 +76,8 @@ impl NodeFault {
             Restarts(..)
                 | ClockStep
                 | ClockStepAndRestart
+                | AnyClockSteps
+                | CommonClockStep(_)
                 | Corruption
                 | FailedSteps
                 | Repair
@@ -123,7 +129,18 @@ impl Scenario {
     /// True if a Byzantine replica meets one that has lost its votes.
     pub fn has_voter_attacks(&self) -> bool {
         self.is_byzantine()
-            && matches!(self.node_fault, NodeFault::Restarts(..) | NodeFault::ClockStep | NodeFault::FailedSteps)
+            && matches!(
+                self.node_fault,
+                NodeFault::Restarts(..)
+                    | NodeFault::CommonClockStep(1..)
+                    | NodeFault::ClockStep
+                    | NodeFault::FailedSteps
+            )
+    }
+
+    /// True if the nodes exchange clock messages.
+    pub fn has_timeline(&self) -> bool {
+        matches!(self.node_fault, NodeFault::AnyClockSteps | NodeFault::CommonClockStep(_))
     }
 
     pub fn has_moving_fault(&self) -> bool {
@@ -207,6 +224,12 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("clock-down", Crash(100), Net::None, Node::ClockStepAndRestart, 100, 0, Recovers(150)),
         ("clock-byzantine", Byzantine, Net::Asynchrony, Node::ClockStep, 30, 0, Recovers(250)),
         ("clock-byzantine-long", Byzantine, Net::Asynchrony, Node::ClockStep, 100, 100, Recovers(250)),
+        ("timeline", CORRECT, Net::None, Node::AnyClockSteps, 60, 0, Recovers(150)),
+        ("timeline-async", Crash(30), Net::Asynchrony, Node::AnyClockSteps, 60, 0, Recovers(150)),
+        ("timeline-byzantine-sync", Byzantine, Net::None, Node::CommonClockStep(0), 30, 0, Recovers(150)),
+        ("timeline-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(0), 30, 0, Recovers(250)),
+        ("timeline-restart-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(1), 12, 30, Recovers(250)),
+        ("timeline-restart-all", CORRECT, Net::Asynchrony, Node::CommonClockStep(4), 12, 30, Recovers(150)),
         ("corruption", CORRECT, Net::None, Node::Corruption, 20, 0, Masked),
         ("corruption-down", Crash(100), Net::Asynchrony, Node::Corruption, 30, 0, Recovers(150)),
         ("failed-steps", CORRECT, Net::None, Node::FailedSteps, 20, 0, Masked),

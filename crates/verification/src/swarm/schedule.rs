@@ -216,6 +216,20 @@ impl<'a> Schedule<'a> {
                 let time = random.draw_item(&[before, stepped_at, between, between, self.faults_end_at]);
                 self.faults.extend(random.draw_chance(50).then_some((time, Fault::Restart(affected))));
             }
+            NodeFault::AnyClockSteps => {
+                self.draw_common_step(random.draw_item(&[50, 80, 100]), random);
+                // Periods can repeat if the actuator and the replicas lose the timeline together.
+                let has_actuator_restart = random.draw_chance(30);
+                self.draw_restarts(random.draw_index(if has_actuator_restart { 2 } else { 5 }), random);
+                self.faults.extend(has_actuator_restart.then_some((self.faults_end_at, Fault::RestartActuator)));
+            }
+            NodeFault::CommonClockStep(restart_count) => {
+                self.draw_common_step(100, random);
+                for replica in self.select_replicas(restart_count).iter() {
+                    let time = random.draw_number(self.onset_ends_at..=self.faults_end_at);
+                    self.faults.push((time, Fault::Restart(replica)));
+                }
+            }
             NodeFault::Corruption => self.faults.push((self.onset_ends_at, Fault::CorruptSteps(affected))),
             NodeFault::FailedSteps => self.faults.push((self.onset_ends_at, Fault::FailSteps(affected))),
             NodeFault::Repair => {
@@ -276,6 +290,23 @@ impl<'a> Schedule<'a> {
         self.faults.push((time, Fault::StepClock { node, error }));
         self.faults.push((self.faults_end_at, Fault::StepClock { node, error: 0 }));
         time
+    }
+
+    /// Steps each clock with a chance of `percent`, all by the same periods, during the onset. A step of all clocks may
+    /// be permanent. Any other is corrected when the faults end.
+    fn draw_common_step(&mut self, percent: u32, random: &mut Random) {
+        let period_count_max = random.draw_item(&[2, 8, 40, 500, CLOCK_STEP_MAX / self.get_period_ns()]);
+        let error = random.draw_number(1..=period_count_max) * self.get_period_ns() * random.draw_item(&[-1, 1]);
+        let (common_time, is_permanent) = (self.draw_onset_time(random), percent == 100 && random.draw_chance(60));
+        let is_simultaneous = random.draw_chance(50);
+        for node in 0..NODE_COUNT {
+            if random.draw_chance(percent) {
+                let time = if is_simultaneous { common_time } else { self.draw_onset_time(random) };
+                self.faults.push((time, Fault::StepClock { node, error }));
+                self.faults
+                    .extend((!is_permanent).then_some((self.faults_end_at, Fault::StepClock { node, error: 0 })));
+            }
+        }
     }
 
     /// Some outlast the slot window.

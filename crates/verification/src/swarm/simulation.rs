@@ -1,6 +1,7 @@
 //! The event loop of one schedule.
 
 use super::adversary::{Adversary, SystemView};
+use super::clocks::{Clocks, MONOTONIC_ORIGIN, read_true_clock};
 use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
@@ -15,13 +16,10 @@ use crate::Violation;
 use crate::proposal::{ABSENT, get_readings};
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, Clock, Replica, RestartCause, TimelineOwner};
+use quorumloop_protocol::{Action, Actuator, Replica, RestartCause};
 use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
-const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
 
 enum Event {
     Tick(Period),
@@ -48,12 +46,11 @@ pub struct Simulation<'a> {
     /// By time, then in order of creation.
     events: BTreeMap<(Time, u64), Event>,
     event_count: u64,
-    clock_errors: [Time; NODE_COUNT],
+    clocks: Clocks<'a>,
     /// None for a crashed or Byzantine replica.
     processes: [Option<Process<'a>>; REPLICA_COUNT],
     /// The replicas that have had a reason to stop voting.
     disrupted: ReplicaSet,
-    timeline: TimelineOwner,
     actuator: Actuator,
     actuator_due_at: Time,
     sensors: Sensors<'a>,
@@ -68,16 +65,12 @@ pub struct Simulation<'a> {
     packet_hash: u64,
 }
 
-fn create_clock(now: Time, offset: Time) -> Clock {
-    Clock { now: now + offset, monotonic: now - MONOTONIC_ORIGIN }
-}
-
 impl<'a> Simulation<'a> {
     pub fn new(schedule: &'a Schedule, is_tracing: bool) -> Self {
         let (mut random, now) = (Random::new(schedule.seed), schedule.started_at);
         let byzantine = schedule.find_byzantine_replica();
         let processes = std::array::from_fn(|index| {
-            let clock = create_clock(now, schedule.clock_offsets[index]);
+            let clock = read_true_clock(schedule, index, now);
             (Some(index) != byzantine).then(|| Process::start_voting(schedule, index, clock, random.fork()))
         });
         let mut simulation = Self {
@@ -86,11 +79,10 @@ impl<'a> Simulation<'a> {
             now,
             events: BTreeMap::new(),
             event_count: 0,
-            clock_errors: [0; _],
+            clocks: Clocks::new(schedule),
             processes,
             disrupted: ReplicaSet::EMPTY,
-            timeline: TimelineOwner::new(&schedule.settings, create_clock(now, schedule.clock_offsets[ACTUATOR])),
-            actuator: Actuator::new(&schedule.settings, create_clock(now, schedule.clock_offsets[ACTUATOR])),
+            actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now)),
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork()),
             network: Network::new(schedule, random.fork()),
@@ -118,6 +110,7 @@ impl<'a> Simulation<'a> {
                 let event = entry.remove();
                 self.handle_event(event)?;
             }
+            self.clocks.exchange_messages(self.now, &mut self.processes);
             for replica in 0..REPLICA_COUNT {
                 self.poll_process(replica)?;
             }
@@ -133,12 +126,11 @@ impl<'a> Simulation<'a> {
             }
             let due_times = self.processes.iter().flatten().map(Process::get_due_time);
             let next_event_at = self.events.first_key_value().map(|(key, _)| key.0);
-            self.now = due_times.chain(next_event_at).fold(self.actuator_due_at, Time::min).max(self.now);
+            self.now = due_times
+                .chain(next_event_at)
+                .fold(self.actuator_due_at.min(self.clocks.get_due_time()), Time::min)
+                .max(self.now);
         }
-    }
-
-    fn get_clock(&self, node: usize) -> Clock {
-        create_clock(self.now, self.schedule.clock_offsets[node] + self.clock_errors[node])
     }
 
     fn push_event(&mut self, time: Time, event: Event) {
@@ -157,11 +149,12 @@ impl<'a> Simulation<'a> {
             Event::Fault(fault) => self.inject_fault(fault),
             Event::Arrival(ACTUATOR, vote) => {
                 self.safety.record_vote(&vote);
-                let clock = self.timeline.convert_clock(self.get_clock(ACTUATOR));
+                let clock = self.clocks.read_clock(ACTUATOR, self.now);
                 _ = self.actuator.store_vote(vote.sender, &vote.decode_vote(), clock);
                 self.actuator_due_at = self.now;
             }
             Event::Arrival(replica, packet) => {
+                self.clocks.note_packet(packet.sender, replica, self.now);
                 trace!(self, "receive to={replica} {packet:?}");
                 self.processes[replica].iter_mut().for_each(|process| process.receive_packet(self.now, packet.clone()));
             }
@@ -175,10 +168,13 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    fn start_period(&mut self, period: Period) -> Result<(), Violation> {
-        self.push_tick(period + 1);
-        let frames = self.sensors.draw_frames();
-        self.safety.frames.insert(period, frames);
+    fn start_period(&mut self, true_period: Period) -> Result<(), Violation> {
+        self.push_tick(true_period + 1);
+        let [sensor_shift, period_shift] =
+            [SENSOR, ACTUATOR].map(|node| self.clocks.read_shift(node, self.now) / self.schedule.get_period_ns());
+        let (period, frames) = (true_period + sensor_shift, self.sensors.draw_frames());
+        // A source sends the same frames if its timeline returns to a period.
+        let frames = *self.safety.frames.entry(period).or_insert(frames);
         for (source, frames) in frames.iter().enumerate() {
             for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
                 let sample = Sample { loop_id: LOOP_ID, period, source, values: get_readings(frame.variant) };
@@ -187,14 +183,16 @@ impl<'a> Simulation<'a> {
                 self.send_packet(replica, &packet, delay);
             }
         }
-        if period < self.schedule.first_period + 2 {
+        if true_period < self.schedule.first_period + 2 {
             return Ok(());
         }
         let running = ReplicaSet::from_predicate(|replica| self.processes[replica].is_some());
         let is_healthy = |process: &Process| process.replica.is_voting() && !process.outbox.corrupts_steps;
         let are_all_voting = self.processes.iter().flatten().all(is_healthy);
         let (health, was_repaired) = ((are_all_voting, self.may_stall()), self.liveness.is_repair_due);
-        self.ending = self.liveness.check_period(self.now, period - 2, running, health, &self.safety)?;
+        self.liveness.period_shift = period_shift;
+        self.ending =
+            self.liveness.check_period(self.now, true_period + period_shift - 2, running, health, &self.safety)?;
         if self.liveness.is_repair_due && !was_repaired {
             self.inject_fault(Fault::RepairByzantine);
         }
@@ -217,7 +215,7 @@ impl<'a> Simulation<'a> {
                 self.processes[replica].iter_mut().for_each(|process| process.paused_until = until);
             }
             Fault::StepClock { node, error } => {
-                self.clock_errors[node] = error;
+                self.clocks.errors[node] = error;
                 self.disrupted = self.disrupted.iter().chain((node < REPLICA_COUNT).then_some(node)).collect();
             }
             Fault::CorruptSteps(replica) | Fault::FailSteps(replica) => {
@@ -227,14 +225,17 @@ impl<'a> Simulation<'a> {
                 self.disrupted = self.disrupted.add_replica(replica);
             }
             Fault::RestartActuator => {
-                let (settings, clock) = (&self.schedule.settings, self.get_clock(ACTUATOR));
-                (self.timeline, self.actuator) = (TimelineOwner::new(settings, clock), Actuator::new(settings, clock));
+                self.actuator = Actuator::new(&self.schedule.settings, self.clocks.restart_node(ACTUATOR, self.now));
+                self.liveness.record_actuator_restart();
+                if self.schedule.scenario.has_timeline() {
+                    // A move of the timeline that only one replica has heard of is taken back.
+                    self.disrupted = ReplicaSet::ALL;
+                }
             }
             Fault::RepairByzantine => {
                 let Some(replica) = self.processes.iter().position(Option::is_none) else { return };
-                let random = self.random.fork();
-                let process =
-                    Process::start_from_first_checkpoint(self.schedule, replica, self.get_clock(replica), random);
+                let (clock, random) = (self.clocks.restart_node(replica, self.now), self.random.fork());
+                let process = Process::start_from_first_checkpoint(self.schedule, replica, clock, random);
                 (self.evicted_adversary, self.processes[replica]) = (self.adversary.take(), Some(process));
                 self.disrupted = self.disrupted.add_replica(replica);
                 self.safety.record_restart(replica);
@@ -252,7 +253,7 @@ impl<'a> Simulation<'a> {
 
     /// The old process loses its jobs, and stops between any two sends of its last broadcasts.
     fn restart_process(&mut self, replica: usize) {
-        let clock = self.get_clock(replica);
+        let clock = self.clocks.restart_node(replica, self.now);
         self.processes[replica].iter_mut().for_each(|process| process.restart(clock));
         self.disrupted = self.disrupted.add_replica(replica);
         self.safety.record_restart(replica);
@@ -279,10 +280,11 @@ impl<'a> Simulation<'a> {
     }
 
     fn poll_process(&mut self, replica: usize) -> Result<(), Violation> {
-        let (now, clock) = (self.now, self.get_clock(replica));
+        let (now, clock) = (self.now, self.clocks.read_clock(replica, self.now));
         let Some(process) = self.processes[replica].as_mut().filter(|process| process.get_due_time() <= now) else {
             return Ok(());
         };
+        self.clocks.prepare_process(replica, process, clock);
         process.poll(now, clock);
         check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
@@ -349,7 +351,7 @@ impl<'a> Simulation<'a> {
             Effect::Claimed(proposal) => self.safety.check_frames(proposal)?,
             Effect::Executed(executed) => {
                 trace!(self, "execute replica={replica} {executed:?}");
-                self.safety.check_execution(self.now, replica, executed)?;
+                self.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
                 self.liveness.record_execution(self.now, replica, executed);
             }
             Effect::Carried(executed) => {
@@ -390,7 +392,9 @@ impl<'a> Simulation<'a> {
                 let message = packet.decode_message();
                 let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
                 let value = find_observation(&message.body).expect("the packet is an observation");
-                self.safety.check_observation(sender, slot, value, self.clock_errors[sender] == 0)?;
+                let is_common_step = matches!(self.schedule.scenario.node_fault, NodeFault::CommonClockStep(_));
+                let has_true_clock = is_common_step || self.clocks.errors[sender] == 0;
+                self.safety.check_observation(sender, slot, value, has_true_clock)?;
             }
             Some(Class::Status) => {
                 let is_stall = self.schedule.scenario.node_fault == NodeFault::Stalls;
@@ -405,9 +409,10 @@ impl<'a> Simulation<'a> {
     fn run_adversary(&mut self, act: impl FnOnce(&mut Adversary, &SystemView)) {
         let Some(adversary) = &mut self.adversary else { return };
         let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
-        act(adversary, &SystemView { now: self.now, replicas, history: &self.safety });
+        let shift = self.clocks.read_shift(ACTUATOR, self.now);
+        act(adversary, &SystemView { now: self.now + shift, replicas, history: &self.safety });
         for (time, recipient, packet) in std::mem::take(&mut adversary.outbox) {
-            self.push_event(time, Event::Arrival(recipient, packet));
+            self.push_event(time - shift, Event::Arrival(recipient, packet));
         }
     }
 
@@ -415,16 +420,18 @@ impl<'a> Simulation<'a> {
         if self.now < self.actuator_due_at {
             return Ok(());
         }
-        let clock = self.timeline.convert_clock(self.get_clock(ACTUATOR));
-        let true_time = self.now + self.schedule.clock_offsets[ACTUATOR];
+        let clock = self.clocks.read_clock(ACTUATOR, self.now);
+        let true_time = self.now + self.schedule.clock_offsets[ACTUATOR] + self.clocks.read_shift(ACTUATOR, self.now);
         while let Some(action) = self.actuator.poll_action(clock) {
             trace!(self, "actuator {action:?}");
             match action {
                 Action::Apply { epoch, period, setpoints, voters } => {
                     self.safety.check_application(true_time, epoch, period, setpoints, voters)?;
+                    self.liveness.check_device_call(self.now, period)?;
                     self.liveness.record_application(period, true_time);
                 }
                 Action::SignalMiss { first_period, period_count } => {
+                    self.liveness.check_device_call(self.now, first_period)?;
                     (first_period..first_period + period_count).for_each(|period| self.liveness.record_miss(period));
                 }
             }

@@ -44,7 +44,7 @@ impl ReplicaShard {
     fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
         for (index, link) in lane.links.iter().enumerate() {
             if let (Role::Replica(peer), 1) = (link.role, inbox.unshifted_links >> index & 1) {
-                self.fence_guard.note_unshifted_peer(peer);
+                self.fence_guard.note_unshifted_peer(peer, inbox.caused_at[index], clock);
             }
         }
         if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replicas) {
