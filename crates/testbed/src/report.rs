@@ -202,6 +202,7 @@ pub enum Check {
     StaleFeedback,
     Reexecution,
     EpochOrigin,
+    CommandLost,
     PeriodOrder,
     Deadline,
     MissSignal,
@@ -219,7 +220,8 @@ impl Check {
         use Check::*;
         match self {
             VoteSignature | VoteQuorum | DecidedOutput => 1,
-            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin => 2,
+            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin
+            | CommandLost => 2,
             PeriodOrder => 3,
             Deadline | MissSignal | SafeDefault | UnexplainedMiss => 4,
             Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,

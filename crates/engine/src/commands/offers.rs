@@ -12,8 +12,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 struct LoopCommands {
     /// A copy of the mailbox's list, so that a thread that holds its lock cannot delay an offer.
     pending: Vec<Command>,
-    /// The effect period of the newest certified command.
+    /// The effect periods of the newest certified command, and of the newest one recorded as saved.
     certified_period: Option<Period>,
+    saved_period: Option<Period>,
 }
 
 pub(crate) struct CommandOffers {
@@ -28,8 +29,11 @@ pub(crate) struct CommandOffers {
 impl CommandOffers {
     pub fn new(node: &Node, shard: &Shard) -> Self {
         let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
-        let create_loop =
-            |_| LoopCommands { pending: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1), certified_period: None };
+        let create_loop = |_| LoopCommands {
+            pending: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1),
+            certified_period: None,
+            saved_period: None,
+        };
         Self {
             cluster: node.cluster.clone(),
             mailbox: mailbox.clone(),
@@ -54,7 +58,7 @@ impl CommandOffers {
     pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> LoopSet {
         let (period, mut offered_loops) = (self.cluster.settings.timing.get_period(clock.now), LoopSet::EMPTY);
         if self.mailbox.has_any_change.swap(false, SeqCst) {
-            (0..self.loops.len()).for_each(|index| self.read_change(index, period));
+            (0..self.loops.len()).for_each(|index| self.read_change(index, period, effects));
         }
         if self.offered_period.replace(period) == Some(period) {
             return offered_loops;
@@ -82,8 +86,8 @@ impl CommandOffers {
         offered_loops
     }
 
-    fn read_change(&mut self, index: usize, period: Period) {
-        let has_change = &self.mailbox.has_change[index];
+    fn read_change(&mut self, index: usize, period: Period, effects: &mut VisitEffects) {
+        let (has_change, loop_id) = (&self.mailbox.has_change[index], self.get_loop_id(index));
         if !has_change.load(SeqCst) {
             return;
         }
@@ -93,6 +97,11 @@ impl CommandOffers {
         let commands = &mut self.loops[index];
         commands.pending.clone_from(&status.pending);
         self.pending_loops.set_member(index, !commands.pending.is_empty());
+        if let Some(saved) = status.saved.find_newest()
+            && commands.saved_period.replace(saved.effect_period) != Some(saved.effect_period)
+        {
+            effects.record_saved_command(loop_id, saved);
+        }
     }
 
     /// Queues a loop's new `certificate` for the disk. If its commands have changed, publishes them and asks for an

@@ -24,6 +24,12 @@ pub enum Record<'a> {
     },
     /// A replica offered this operator command as input. The values are its frame.
     Command(Sample<'a>),
+    /// This is now the newest operator command in the certified state on a replica's disk.
+    CommandSaved {
+        loop_id: LoopId,
+        effect_period: Period,
+        sequence: u64,
+    },
     /// A replica executed a decided slot, at the block's time.
     Decision(Decision<'a>),
     /// A replica signed a `RESET` for the state after this slot, which it has not decided.

@@ -101,6 +101,11 @@ impl<'a> Block<'a> {
                 failure: StepFailure::ALL[reader.read_index("failure", StepFailure::ALL.len())?],
                 cause: reader.read_sized_bytes()?,
             },
+            19 => Record::CommandSaved {
+                loop_id: reader.read_u32()?,
+                effect_period: reader.read_number("effect_period")?,
+                sequence: u64::from_le_bytes(reader.read_array()?),
+            },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
         };
         self.reader = remainder;

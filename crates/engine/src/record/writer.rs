@@ -91,6 +91,9 @@ impl BlockWriter {
                 .put(period.to_le_bytes())
                 .put([failure as u8])
                 .put_sized(cause),
+            Record::CommandSaved { loop_id, effect_period, sequence } => {
+                self.put([19]).put(loop_id.to_le_bytes()).put(effect_period.to_le_bytes()).put(sequence.to_le_bytes())
+            }
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
             Record::Health { loop_id, supporters, liars, ages } => {

@@ -3,6 +3,7 @@
 use super::loop_set::LoopSet;
 use super::outbox::Outbox;
 use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
+use quorumloop_controller::AcceptedCommand;
 use quorumloop_controller::Program;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution};
 use quorumloop_wire::{Body, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
@@ -37,6 +38,11 @@ impl<'a> VisitEffects<'a> {
     #[cold]
     pub fn record_shifted_frame(&mut self, index: usize, sample: Sample) {
         self.block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(index) });
+    }
+
+    pub fn record_saved_command(&mut self, loop_id: LoopId, saved: &AcceptedCommand) {
+        let (effect_period, sequence) = (saved.effect_period, saved.command.sequence);
+        self.block.push_record(&Record::CommandSaved { loop_id, effect_period, sequence });
     }
 
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.

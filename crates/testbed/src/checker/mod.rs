@@ -6,6 +6,7 @@
 mod actuation;
 mod attribution;
 mod clocks;
+mod commands;
 mod coverage;
 mod digest_cache;
 mod epoch_log;

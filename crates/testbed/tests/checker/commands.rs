@@ -103,3 +103,82 @@ fn a_trip_stays_latched_through_a_new_epoch_from_old_disks_and_an_actuator_resta
         assert!(last.is_applied && last.setpoints[2] == TRIP, "{last:?}");
     }
 }
+
+/// Kills all replicas at `at_ms`. Each restarts with its entry of `disks`.
+fn format_power_loss(at_ms: u32, disks: [&str; 4]) -> Vec<String> {
+    let format_restart =
+        |(replica, disk)| format!("kind = 'restart', node = 'replica{replica}', at_ms = {at_ms}, disk = '{disk}'");
+    disks.into_iter().enumerate().map(format_restart).collect()
+}
+
+fn simulate_commands(duration_ms: u32, faults: &[String], commands: &[&str]) -> Trace {
+    Trace::simulate_text(&format_commands(
+        duration_ms,
+        &faults.iter().map(String::as_str).collect::<Vec<_>>(),
+        commands,
+    ))
+}
+
+/// Returns the distinct modes that the actuator applied from `first_period` on.
+fn list_applied_modes(trace: &Trace, first_period: i64) -> Vec<f32> {
+    let actuations = trace.get_actuations();
+    let applied = actuations.iter().filter(|actuation| actuation.is_applied && actuation.period >= first_period);
+    let mut modes: Vec<_> = applied.map(|actuation| actuation.setpoints[2]).collect();
+    modes.dedup();
+    modes
+}
+
+const STANDBY_AT_40_MS: &str = "at_ms = 40, values = [0, 0, 0]";
+
+#[test]
+fn a_command_survives_a_power_loss_12_ms_later_with_one_lost_disk() {
+    for disk in ["intact", "empty", "old", "corrupt"] {
+        let trace =
+            simulate_commands(500, &format_power_loss(52, [disk, "intact", "intact", "intact"]), &[STANDBY_AT_40_MS]);
+        assert_eq!(trace.expect_clean().discontinuities.len(), 1, "{disk}");
+        assert_eq!(list_applied_modes(&trace, 27), [STANDBY], "{disk}");
+    }
+}
+
+#[test]
+fn a_lost_command_is_not_delivered_again_and_is_a_violation_if_the_disks_were_intact() {
+    let trace = simulate_commands(500, &format_power_loss(52, ["old"; 4]), &[STANDBY_AT_40_MS]);
+    trace.expect_clean();
+    assert_eq!(list_applied_modes(&trace, 27).last(), Some(&RUN));
+    let edited = trace.edit_manifest(|manifest| manifest.scenario = manifest.scenario.replacen("'old'", "'intact'", 3));
+    assert_eq!(edited.expect_violations(&[Check::CommandLost]).violation_count, 1);
+}
+
+#[test]
+fn a_command_that_no_disk_has_saved_was_never_confirmed() {
+    let full_disks = (0..4).map(|replica| format!("kind = 'full_disk', node = 'replica{replica}', duration_ms = 100"));
+    let faults: Vec<_> = full_disks.chain(format_power_loss(52, ["intact"; 4])).collect();
+    let trace = simulate_commands(500, &faults, &[STANDBY_AT_40_MS]);
+    trace.expect_clean();
+    assert_eq!(list_applied_modes(&trace, 27).last(), Some(&RUN));
+}
+
+#[test]
+fn an_expired_command_returns_to_the_one_before_it() {
+    let commands = ["at_ms = 20, values = [0, 0, 0]", "at_ms = 40, duration_ms = 30, values = [-200, 0, 1]"];
+    assert_eq!(find_mode_changes(100, &[], &commands), [(0, RUN), (10, STANDBY), (20, RUN), (35, STANDBY)]);
+}
+
+#[test]
+fn a_trip_takes_effect_whatever_is_issued_while_it_is_pending() {
+    let trip = "at_ms = 40, sequence = 1, values = [0, 0, 3]";
+    for (at_ms, trip_period) in [(38, 20), (40, 21), (42, 20)] {
+        let other = format!("at_ms = {at_ms}, sequence = 2, values = [100, 0, 1]");
+        let changes = find_mode_changes(100, &[], &[trip, &other]);
+        assert_eq!(changes, [(0, RUN), (trip_period, TRIP)], "{at_ms}");
+    }
+}
+
+#[test]
+fn a_command_takes_effect_after_all_clocks_have_stepped_back() {
+    let nodes = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
+    let faults = nodes.map(|node| format!("kind = 'clock_offset', node = '{node}', at_ms = 20, offset_us = -1000000"));
+    let trace = simulate_commands(2200, &faults, &["at_ms = 2000, values = [0, 0, 0]"]);
+    trace.expect_clean();
+    assert_eq!(list_applied_modes(&trace, 0).last(), Some(&STANDBY));
+}

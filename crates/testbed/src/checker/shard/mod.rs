@@ -6,6 +6,7 @@ mod replica_records;
 mod sensor_records;
 
 use super::actuation::Actuation;
+use super::commands::CommandDurability;
 use super::faults::{affects_sensors, find_role};
 use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
@@ -32,6 +33,7 @@ struct LoopState {
     history: History,
     replicas: [ReplicaState; REPLICA_COUNT],
     actuation: Actuation,
+    commands: CommandDurability,
     /// `None` if a fault of the scenario alters the frames, or separates their periods from the actuator's.
     feedback: Option<FeedbackCheck>,
 }
@@ -106,6 +108,7 @@ impl ShardChecker {
             LoopState {
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
                 replicas: Default::default(),
+                commands: CommandDurability::default(),
                 actuation: Actuation::new(cluster),
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }

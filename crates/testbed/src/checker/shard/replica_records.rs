@@ -2,6 +2,7 @@
 
 use super::{LoopState, ShardChecker, Visit};
 use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
+use crate::checker::commands::is_shifted_command;
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::{ACTUATOR_ROLE, Statistics};
@@ -25,7 +26,13 @@ impl ShardChecker {
                 self.loops[index].history.store_carried_slot(decision.position, Outcome::new(decision));
             }
             // A scenario lists its commands, which is better evidence than a replica's word.
-            Record::Command(_) if self.reporter.setup.manifest.deployment.is_none() => {}
+            Record::Command(sample)
+                if self.reporter.setup.manifest.deployment.is_none()
+                    && !is_shifted_command(&self.reporter.setup.scenario, sample.loop_id, sample.values) => {}
+            Record::CommandSaved { loop_id, effect_period, sequence } => {
+                let index = self.get_loop_index(loop_id)?;
+                self.loops[index].commands.note_saved_command(visit.role, effect_period, sequence);
+            }
             Record::Command(sample) | Record::Frame { sample, .. } => {
                 self.store_frame(&sample, &Digest::compute_for_frame(sample.period, sample.source, sample.values))?
             }
@@ -150,7 +157,10 @@ impl ShardChecker {
             state.history.positions[replica] = certificate.checkpoint.id;
         }
         match certificate.filter(|certificate| self.verifier.verify_certificate(certificate)) {
-            Some(certificate) => state.history.store_certificate(&certificate, context),
+            Some(certificate) => {
+                state.commands.check_installation(&certificate, &self.shard.replicas, context);
+                state.history.store_certificate(&certificate, context)
+            }
             None => {
                 let detail = format_args!("replica {replica} installed a checkpoint without a valid certificate");
                 context.report_violation(Check::Certificate, visit.period, detail);
