@@ -232,8 +232,7 @@ impl EpochLog {
         let readings = find_input(outcome, frames, &mut command, context)?;
         let mut state = self.executed.state.clone().filter(|_| self.executed.slot + 1 == slot)?;
         let step = create_step_context(slot, outcome.period, self.executed.period, context);
-        let mut setpoints = vec![0.0; context.cluster.settings.setpoint_count];
-        _ = context.cluster.program.execute_step(&step, &readings, &mut state, &mut setpoints);
+        repeat_step(&step, &readings, &mut state, &mut Vec::new(), context);
         Some(hash_state(&state))
     }
 
@@ -249,16 +248,8 @@ impl EpochLog {
         let readings = find_input(&outcome, frames, &mut command, context);
         let mut reexecution = Reexecution::Skipped;
         if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
-            let (program, step) =
-                (&context.cluster.program, create_step_context(index, period, previous_period, context));
-            self.setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
-            let failure = find_common_failure(context.scenario, step.loop_id, period - context.periods.start);
-            if failure.is_some_and(|failure| !failure.is_abort()) {
-                program.execute_failed_step(&step, &readings, state);
-                self.setpoints.clear();
-            } else if program.execute_step(&step, &readings, state, &mut self.setpoints).is_err() {
-                self.setpoints.clear();
-            }
+            let step = create_step_context(index, period, previous_period, context);
+            repeat_step(&step, &readings, state, &mut self.setpoints, context);
             self.setpoint_bytes.clear();
             encode_floats(&self.setpoints, &mut self.setpoint_bytes);
             let expected =
@@ -339,4 +330,18 @@ fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut 
         context.report_absence(Check::FrameOrigin, period, detail);
     }
     frame
+}
+
+/// Executes a step as the replicas did, with any failure that the scenario injects into all of them. `setpoints` is empty
+/// after a failure.
+fn repeat_step(step: &StepContext, frames: &[&[u8]], state: &mut [u8], setpoints: &mut Vec<f32>, context: &Context) {
+    let program = &context.cluster.program;
+    setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
+    let failure = find_common_failure(context.scenario, step.loop_id, step.period - context.periods.start);
+    if failure.is_some_and(|failure| !failure.is_abort()) {
+        program.execute_failed_step(step, frames, state);
+        setpoints.clear();
+    } else if program.execute_step(step, frames, state, setpoints).is_err() {
+        setpoints.clear();
+    }
 }

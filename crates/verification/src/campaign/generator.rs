@@ -2,7 +2,7 @@
 
 use super::faults::*;
 use crate::random::Random;
-use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, StepFailure};
 use quorumloop_protocol::{EVIDENCE_PERIODS, READINGS_PERIODS};
 use quorumloop_wire::{Period, REPLICA_COUNT};
 use std::ops::Range;
@@ -44,6 +44,8 @@ pub enum Family {
     ExcessInput,
     /// A replica that lies or is down for good, and restarts of another, with consistent sources.
     LastingFault,
+    /// Steps that fail in every way on all replicas or on some, beside one faulty replica.
+    FailingSteps,
 }
 
 impl Family {
@@ -83,6 +85,7 @@ impl Case {
         match family {
             Family::SingleFault | Family::LargeShard => generator.add_single_faults(),
             Family::FaultPerLoop => generator.add_faults_per_loop(),
+            Family::FailingSteps => generator.add_failing_steps(),
             Family::Outage => generator.add_outage(),
             Family::Liar => generator.add_liar(),
             Family::Devices => generator.add_device_faults(),
@@ -261,6 +264,21 @@ impl Generator {
                 8 => self.add_overload(),
                 _ => self.add_fault(0..100, draw_network_fault),
             }
+        }
+    }
+
+    fn add_failing_steps(&mut self) {
+        for _ in 0..=self.random.draw_index(3) {
+            let loops = format!("loops = [{}]", self.random.draw_index(self.loop_count));
+            let failure = self.random.draw_item(&StepFailure::ALL);
+            // A panic on some replicas only would make each of them a liar.
+            let is_common = !failure.is_abort() || self.random.draw_chance(50);
+            let node =
+                if is_common { String::new() } else { format!(", node = {}", format_replica(self.draw_replicas()[0])) };
+            self.add_fault(0..60, |_| format!("kind = 'fail_step', failure = '{}', {loops}{node}", failure.get_name()));
+        }
+        if self.random.draw_chance(70) {
+            self.add_faulty_replica(0..60);
         }
     }
 
