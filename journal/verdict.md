@@ -17,6 +17,12 @@ Changing the constant from 24 to 4 would have changed nothing. A late hop explai
 replica's own late hops would have become evidence as soon as it counted as correct. That had hidden the backlog of a
 flood: its last 5 misses were put down to `late_hop`. Evidence is now filtered per loop in the period in which it occurs.
 
+## Two accomplices
+
+The campaign family `moving-fault` first let any lie follow another after 4 periods. 8 of 150 seeds adopted a forged
+checkpoint, all with two accomplices whose offers of it were 4 to 19 periods apart. A replica keeps an offer for 32 periods,
+so those are two simultaneous liars. The family now keeps accomplices 36 periods apart, and all other lies 4.
+
 ## A false violation of agreement
 
 A replica's state was corrupted in slot 10, and a clock step restarted it. It replayed from slot 2, matched its peers for
