@@ -51,6 +51,10 @@ pub struct Manifest {
     pub sensor_delay_ns: Time,
     /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
     pub monotonic_offset: Option<Time>,
+    /// Blocks have times on their shard's timeline. Those of version 0.1.0 have the wall clock's, which an actuator did
+    /// not always use after a step.
+    #[serde(default)]
+    pub has_timeline: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deployment: Option<Deployment>,
 }
@@ -114,6 +118,7 @@ impl Manifest {
             shard_size: scenario.shard_size,
             sensor_delay_ns: scenario.timing.sensor_delay_ns,
             monotonic_offset,
+            has_timeline: true,
             deployment: None,
         }
     }

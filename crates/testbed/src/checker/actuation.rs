@@ -44,18 +44,29 @@ impl Actuation {
         support
     }
 
-    /// `latency` is the time from the tick of `period`, on the actuator's timeline.
+    /// `latency` is the time from the tick of `period`, on the actuator's timeline, if the recording shows it.
     #[inline]
-    pub fn check_application(&mut self, period: Period, setpoints: &[u8], latency: Time, context: &mut Context) {
+    pub fn check_application(
+        &mut self,
+        period: Period,
+        setpoints: &[u8],
+        latency: Option<Time>,
+        context: &mut Context,
+    ) {
         if period <= self.applied_period {
             let distance = self.applied_period - period;
             let detail = format_args!("applied again or out of order, {distance} periods behind the last application");
             context.report_violation(Check::PeriodOrder, period, detail);
         }
-        let (period_ns, latency_us) = (context.cluster.settings.timing.period_ns, latency / 1000);
-        let detail = format_args!("applied {latency_us} us from the tick, expected 0 to {} us", period_ns / 1000);
-        if !(0..period_ns).contains(&latency) {
-            context.report_violation(Check::Deadline, period, detail);
+        let period_ns = context.cluster.settings.timing.period_ns;
+        match latency {
+            Some(latency) if !(0..period_ns).contains(&latency) => {
+                let (latency_us, period_us) = (latency / 1000, period_ns / 1000);
+                let detail = format_args!("applied {latency_us} us from the tick, expected 0 to {period_us} us");
+                context.report_violation(Check::Deadline, period, detail);
+            }
+            Some(_) => {}
+            None => context.count_unverified(),
         }
         self.applied_period = self.applied_period.max(period);
         if !self.held.apply_setpoints(decode_floats(setpoints)) {

@@ -83,3 +83,16 @@ fn replay_gives_the_time_of_day_of_the_wall_clock() {
     assert_eq!(explain_period(&trace, 55), explain_period(&trace, 5));
     assert_ne!(explain_period(&trace, 56), explain_period(&trace, 5));
 }
+
+#[test]
+fn a_recording_with_wall_clock_times_has_unverified_deadlines_instead_of_violations() {
+    let trace = Trace::simulate(100, &["at_ms = 20, kind = 'clock_offset', node = 'actuators', offset_us = -5000"]);
+    let trace = trace.rewrite_records(|origin, record, writer| {
+        if origin.node == ACTUATOR_NODE && origin.period >= 10 && writer.find_block().is_none() {
+            writer.start_block(Clock { now: origin.clock.now - 5_000_000, ..origin.clock });
+        }
+        writer.push_record(&record);
+    });
+    assert!(trace.create_report().violation_count > 0);
+    assert!(trace.edit_manifest(|manifest| manifest.has_timeline = false).expect_violations(&[]).unverified_count > 0);
+}

@@ -88,7 +88,12 @@ impl ShardChecker {
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
         let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
         let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
-        state.actuation.check_application(period, statement.setpoints, latency, context);
+        state.actuation.check_application(
+            period,
+            statement.setpoints,
+            self.knows_deadlines.then_some(latency),
+            context,
+        );
         if let Some(feedback) = &mut state.feedback {
             feedback.note_report(&self.feedback_layout, period, statement.setpoints, context);
         }

@@ -18,6 +18,7 @@ use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
 use super::{ACTUATOR_ROLE, Coverage, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, StepMeter, get_true_time};
 use crate::manifest::Setup;
+use crate::scenario::{Fault, FaultKind};
 use anyhow::{Context as _, Result, bail};
 use nodes::NodeState;
 use quorumloop_engine::{Block, Clock, LoopSet, Record, Shard, Timing};
@@ -83,6 +84,8 @@ pub struct ShardChecker {
     shard: Shard,
     timing: Timing,
     step_meter: StepMeter,
+    /// The actuator's blocks have the times on which it acted.
+    knows_deadlines: bool,
     reporter: Reporter,
     verifier: SignatureVerifier,
     feedback_layout: FeedbackLayout,
@@ -113,10 +116,13 @@ impl ShardChecker {
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }
         });
-        let findings = Findings::new(setup.manifest.monotonic_offset.is_none());
+        let is_step = |fault: &Fault| matches!(fault.kind, FaultKind::ClockOffset(_));
+        let knows_deadlines = setup.manifest.has_timeline || !scenario.faults.iter().any(is_step);
+        let findings = Findings::new(setup.manifest.monotonic_offset.is_none() || !knows_deadlines);
         Ok(Self {
             shard: shard.clone(),
             timing: scenario.timing,
+            knows_deadlines,
             step_meter: StepMeter::new(setup),
             reporter: Reporter {
                 setup: setup.clone(),

@@ -174,7 +174,7 @@ impl ShardChecker {
             return;
         }
         let previous_shift = std::mem::replace(&mut self.reporter.period_shift, visit.period_shift);
-        if regression > get_lag_tolerance(self.timing) && !is_new_process {
+        if regression > get_lag_tolerance(self.timing) && !is_new_process && self.knows_deadlines {
             let detail = format_args!("the actuator extended its deadlines by {} us", regression / 1000);
             let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
             context.report_violation(Check::Deadline, visit.period, detail);
