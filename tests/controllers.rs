@@ -72,8 +72,9 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
         let output = run_binary(directory, &format!("{command} output"), 2);
         assert!(output.contains("--controller-library") && !output.contains("LOADED"), "{output}");
     }
-    let output = run_binary(directory, "check output --controller-library site/libpressure.so", 2);
-    assert!(output.contains("has changed since the recording was made") && output.contains("LOADED"), "{output}");
+    let output = run_binary(directory, "check output --controller-library site/libpressure.so", 0);
+    assert!(output.contains("has changed since this recording was made") && output.contains("LOADED"), "{output}");
+    assert!(output.contains("violations 0"), "{output}");
 }
 
 #[test]

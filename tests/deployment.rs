@@ -10,6 +10,8 @@ mod health;
 mod hosts;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
+#[path = "deployment/stored_state.rs"]
+mod stored_state;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -7,6 +7,7 @@ mod deployment;
 mod dispatch;
 mod operations;
 mod progress;
+mod recordings;
 mod replay;
 mod testbed;
 

@@ -1,8 +1,8 @@
 //! The commands `status`, `preflight`, `replace` and `merge`.
 
-use super::deployment::{ConfigurationArguments, start_logging};
-use super::testbed::LibraryArguments;
-use crate::merge::merge_recordings;
+use super::deployment::ConfigurationArguments;
+use super::recordings::{DefaultParts, RecordingArguments};
+use crate::merge::merge_part;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_controller::Registry;
@@ -11,7 +11,7 @@ use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_operations::status::{FleetStatus, fetch_status};
 use quorumloop_operations::{Configuration, replace_replica};
 use std::io::{IsTerminal, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -71,7 +71,7 @@ pub struct MergeArguments {
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
     #[command(flatten)]
-    library: LibraryArguments,
+    recording: RecordingArguments,
 }
 
 fn format_status(status: &FleetStatus, is_json: bool) -> Result<String> {
@@ -135,31 +135,17 @@ pub fn replace_host(arguments: ReplaceArguments, registry: &Registry) -> Result<
 }
 
 pub fn merge_directory(arguments: MergeArguments, registry: &Registry) -> Result<ExitCode> {
-    let MergeArguments { directory, output_directory, library } = arguments;
-    let registry = &library.select_registry(registry)?;
+    let MergeArguments { directory, output_directory, recording } = arguments;
+    let registry = &recording.select_registry(registry)?;
     let recordings = find_node_recordings(&directory);
     ensure!(!recordings.is_empty(), "{} holds no data directory with a recording", directory.display());
     std::fs::create_dir_all(&output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
-    start_logging();
-    merge_recordings(&recordings, &output_directory, registry)?;
-    println!("Merged {} recordings into {}.", recordings.len(), output_directory.display());
+    recording.visit_parts(&recordings, registry, DefaultParts::Last, &mut std::io::stdout(), |part, notes| {
+        merge_part(part, &output_directory)?;
+        let recording_count = part.segments.len() + part.device_segments.len();
+        _ = writeln!(notes, "Merged {recording_count} recordings into {}.", output_directory.display());
+        Ok(())
+    })?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Passes `directory` to `read_directory` or, if it holds the data directories of deployed nodes, a temporary merge.
-pub fn with_recording<T>(
-    directory: &Path,
-    registry: &Registry,
-    read_directory: impl FnOnce(&Path) -> Result<T>,
-) -> Result<T> {
-    let is_merged = directory.join(quorumloop_files::recording::FILE_NAME).exists();
-    let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
-    if recordings.is_empty() {
-        return read_directory(directory);
-    }
-    let merged = tempfile::tempdir().context("cannot create a temporary directory for the merged recording")?;
-    start_logging();
-    merge_recordings(&recordings, merged.path(), registry)?;
-    read_directory(merged.path())
 }

@@ -1,7 +1,6 @@
 //! The command `replay`.
 
-use super::operations::with_recording;
-use super::testbed::LibraryArguments;
+use super::recordings::{DefaultParts, RecordingArguments};
 use anyhow::Result;
 use clap::Args;
 use quorumloop_controller::Registry;
@@ -26,18 +25,22 @@ pub struct ReplayArguments {
     #[arg(long = "csv", value_name = "FILE")]
     csv_path: Option<PathBuf>,
     #[command(flatten)]
-    library: LibraryArguments,
+    recording: RecordingArguments,
 }
 
 pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReplayArguments { directory, loop_id, period, csv_path, library } = arguments;
-    let registry = &library.select_registry(registry)?;
+    let ReplayArguments { directory, loop_id, period, csv_path, recording } = arguments;
+    let registry = &recording.select_registry(registry)?;
     let request = Request { loop_id, period, csv_path: csv_path.as_deref() };
-    let Replay { summary, explanation } =
-        with_recording(&directory, registry, |directory| replay_directory(directory, registry, request))?;
-    let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
-    match writeln!(io::stdout(), "{explanation}{summary}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::from(u8::from(summary.difference_count > 0))),
-    }
+    let mut has_difference = false;
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+        let Replay { summary, explanation } = replay_directory(directory, registry, request)?;
+        let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
+        has_difference = summary.difference_count > 0;
+        match writeln!(io::stdout(), "{explanation}{summary}") {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    })?;
+    Ok(ExitCode::from(u8::from(has_difference)))
 }

@@ -1,11 +1,11 @@
 //! The commands `run`, `simulate`, `check` and `export`.
 
 use super::get_default_controller;
-use super::operations::with_recording;
 use super::progress::ProgressDisplay;
+use super::recordings::{DefaultParts, RecordingArguments};
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumloop_controller::{Registration, Registry, TRACE_EVENT_KIND};
+use quorumloop_controller::{Registry, TRACE_EVENT_KIND};
 use quorumloop_node::count_cores;
 use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::launcher::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count, run_scenario};
@@ -48,29 +48,12 @@ pub struct SimulateArguments {
 }
 
 #[derive(Args)]
-pub struct LibraryArguments {
-    /// The C controller that the recording was made with. Loading it runs its code, so a recording cannot select it
-    #[arg(long, value_name = "LIBRARY")]
-    controller_library: Option<PathBuf>,
-}
-
-impl LibraryArguments {
-    /// Returns the controllers that a recording may use: the library if one is named, and otherwise `registry`.
-    pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
-        let Some(path) = &self.controller_library else { return Ok(registry.clone()) };
-        let mut registry = Registry::default();
-        registry.insert(Registration::load_library(path)?)?;
-        Ok(registry)
-    }
-}
-
-#[derive(Args)]
 pub struct CheckArguments {
     /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     #[command(flatten)]
-    library: LibraryArguments,
+    recording: RecordingArguments,
 }
 
 #[derive(Args)]
@@ -82,7 +65,7 @@ pub struct ExportArguments {
     #[arg(long, value_delimiter = ',')]
     loops: Option<Vec<LoopId>>,
     #[command(flatten)]
-    library: LibraryArguments,
+    recording: RecordingArguments,
 }
 
 impl OutputArguments {
@@ -169,16 +152,21 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
 }
 
 pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
-    let registry = &arguments.library.select_registry(registry)?;
-    let report = with_recording(&arguments.directory, registry, |directory| check_directory(directory, registry))?;
-    Ok(print_report(&report, None))
+    let CheckArguments { directory, recording } = arguments;
+    let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
+    recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
+        let part_status = print_report(&check_directory(directory, registry)?, None);
+        status = if status == ExitCode::SUCCESS { part_status } else { status };
+        Ok(())
+    })?;
+    Ok(status)
 }
 
 pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
-    let registry = &arguments.library.select_registry(registry)?;
-    let (directory, loops) = (&arguments.directory, arguments.loops.as_deref());
-    with_recording(directory, registry, |directory| {
-        export_directory(directory, registry, loops, std::io::stdout().lock())
+    let ExportArguments { directory, loops, recording } = arguments;
+    let registry = &recording.select_registry(registry)?;
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut std::io::stderr(), |directory| {
+        export_directory(directory, registry, loops.as_deref(), std::io::stdout().lock())
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,45 +1,40 @@
 //! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
 
+mod parts;
 mod source;
 
+pub use parts::{Part, split_recordings};
+
 use anyhow::{Context, Result, bail, ensure};
-use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
-use quorumloop_files::recording::{RecordingWriter, decode_entries};
-use quorumloop_operations::{Configuration, NodeKind, init};
-use quorumloop_testbed::manifest::{Deployment, Driver, Manifest, NodeKeys};
+use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
+use quorumloop_operations::{Configuration, NodeKind};
+use quorumloop_testbed::manifest::{self, Deployment, Driver, Manifest};
 use quorumloop_testbed::scenario::Scenario;
-use quorumloop_wire::{NodeId, Period, Time};
+use quorumloop_wire::{Period, Time};
 use source::{Source, TimedEntry};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 /// The keys that mean the same in a configuration and in a scenario.
 const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
 
-/// Returns one of the segments' configurations, and each other key that a node has in any of them.
-fn read_configurations(
-    recordings: &[Vec<PathBuf>],
-    registry: &Registry,
-) -> Result<(Configuration, Vec<(NodeId, NodeKeys)>)> {
-    let paths = recordings.iter().flatten().map(|segment| segment.join(init::FILE_NAME));
-    let texts: BTreeMap<_, _> = paths.filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path))).collect();
-    let mut configurations = texts.iter().map(|(text, path)| Configuration::parse(text, path, registry));
-    let first = configurations.next().context("there is no recording of a deployed node")??;
-    let mut alternative_keys = Vec::new();
-    for other in configurations {
-        let other = other?;
-        if let Some(name) = first.find_incompatibility(&other) {
-            bail!("{} and {} cannot be merged: {name} differs", first.path.display(), other.path.display());
-        }
-        let changed_nodes = other.nodes.iter().filter(|node| node.public_key != first.get_node(node.id).public_key);
-        alternative_keys.extend(changed_nodes.map(|node| (node.id, node.public_key.into())));
+/// The error of a part whose recordings cannot be checked, because the nodes never controlled a loop together.
+#[derive(Debug)]
+pub struct NothingApplied;
+
+impl fmt::Display for NothingApplied {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("the recordings share no time in which an actuator node applied setpoints")
     }
-    Ok((first, alternative_keys))
 }
+
+impl std::error::Error for NothingApplied {}
 
 /// Two copies of a recording would distort the report without any sign of the cause.
 fn check_for_copies(recordings: &[Vec<PathBuf>], sources: &mut [Source]) -> Result<()> {
@@ -93,7 +88,8 @@ impl Merger<'_> {
         self.writer.push_entry(&entry)
     }
 
-    fn merge_sources(&mut self, sources: &mut [Source]) -> Result<()> {
+    /// Ends with the last entry of the first `leading_count` sources.
+    fn merge_sources(&mut self, sources: &mut [Source], leading_count: usize) -> Result<()> {
         let mut heads = BinaryHeap::new();
         let mut advanced: Vec<_> = (0..sources.len()).collect();
         loop {
@@ -106,7 +102,10 @@ impl Merger<'_> {
                         .map(|order| Reverse((order, index))),
                 );
             }
-            let Some(Reverse((_, index))) = heads.pop() else { return Ok(()) };
+            if !heads.iter().any(|&Reverse((_, index))| index < leading_count) {
+                return Ok(());
+            }
+            let Reverse((_, index)) = heads.pop().expect("a source has a head");
             let entry = sources[index].take_entry().expect("the source has a head");
             decode_entries(&entry.bytes, |entry| self.write_entry(entry))?;
             advanced.push(index);
@@ -116,24 +115,41 @@ impl Merger<'_> {
 
 /// Writes `manifest.json` and `recording.bin`. They cover the time from when every recording has started until the
 /// last record of an actuator node. A node counts as stopped wherever it has no records.
-pub fn merge_recordings(recordings: &[Vec<PathBuf>], output_directory: &Path, registry: &Registry) -> Result<()> {
-    let (configuration, alternative_keys) = &read_configurations(recordings, registry)?;
+///
+/// Files of those names are replaced only once both new ones are complete.
+pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
+    let describe_failure = || format!("cannot write in {}", output_directory.display());
+    let staging =
+        tempfile::Builder::new().prefix(".merge").tempdir_in(output_directory).with_context(describe_failure)?;
+    write_merged_files(part, staging.path())?;
+    let move_file = |name| std::fs::rename(staging.path().join(name), output_directory.join(name));
+    let names = [recording::FILE_NAME, manifest::FILE_NAME];
+    (names.iter().try_for_each(|name| File::open(staging.path().join(name))?.sync_all()))
+        .and_then(|()| names.into_iter().try_for_each(move_file))
+        .with_context(describe_failure)
+}
+
+fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
+    let Part { configuration, alternative_keys, segments, device_segments, .. } = part;
+    let recordings: &Vec<_> = &segments.values().chain(device_segments.values()).cloned().collect();
     let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
     check_for_copies(recordings, &mut sources)?;
     let truncated = sources.iter_mut().filter_map(Source::peek_entry).filter(|first| !first.is_creation);
     let truncated: BTreeMap<_, _> = truncated.map(|first| (first.node, first.time)).collect();
-    let start_time = truncated.values().copied().max().unwrap_or(0);
+    // The recording of a device with another build of the controller also spans other parts.
+    let part_start_time = if device_segments.is_empty() { 0 } else { part.start_time };
+    let start_time = truncated.values().copied().fold(part_start_time, Time::max);
     let writer = RecordingWriter::create(output_directory, u64::MAX >> 20)?;
     let mut merger = Merger { configuration, writer, start_time, first_period: None, last_actuator_period: 0 };
     for node in configuration.nodes.iter().filter(|node| !truncated.contains_key(&node.id)) {
         merger.write_entry(Entry::Process { node: node.id, change: ProcessChange::Killed, at: 0 })?;
     }
-    merger.merge_sources(&mut sources)?;
+    merger.merge_sources(&mut sources, segments.len())?;
     merger.write_entry(Entry::End(Usage::default()))?;
     merger.writer.flush_chunk()?;
 
     let period_count = merger.first_period.map_or(0, |first_period| merger.last_actuator_period - first_period);
-    ensure!(period_count > 0, "the recordings share no time in which an actuator node applied setpoints");
+    ensure!(period_count > 0, NothingApplied);
     let scenario =
         Scenario::parse_recorded(&format_scenario(configuration, period_count)?, &configuration.registration)?;
     let cluster = &configuration.cluster;
@@ -146,6 +162,8 @@ pub fn merge_recordings(recordings: &[Vec<PathBuf>], output_directory: &Path, re
     let manifest = Manifest {
         nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),
         deployment: Some(deployment),
+        controller: part.controller.as_ref().map(|file| file.description.clone()),
+        controller_fingerprint: part.controller.as_ref().map_or([0; _], |file| file.fingerprint),
         ..Manifest::new(Driver::Run, &scenario, cluster.id, &[], 1, None)
     };
     manifest.write_to(output_directory)

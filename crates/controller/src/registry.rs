@@ -89,11 +89,6 @@ impl Registry {
         self.registrations.get(&format!("{name}-{nominal_frequency_hz}hz"))
     }
 
-    /// Returns the controller whose [`Program::get_fingerprint`] is `fingerprint`.
-    pub fn find_fingerprint(&self, fingerprint: u64) -> Option<&Registration> {
-        self.registrations.values().find(|registration| registration.program.get_fingerprint() == fingerprint)
-    }
-
     /// Returns the registered names in alphabetical order.
     pub fn get_names(&self) -> impl Iterator<Item = &str> {
         self.registrations.keys().map(String::as_str)

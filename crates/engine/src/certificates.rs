@@ -6,7 +6,7 @@
 use crate::roots::RootCache;
 use crate::{Cluster, DropReason, Layout, Node};
 use arrayvec::ArrayVec;
-use quorumloop_controller::{Conversion, ConversionError, Retention};
+use quorumloop_controller::{Conversion, ConversionError, Retention, STATE_SIZE_MAX};
 use quorumloop_wire::{
     Certificate, Checkpoint, CheckpointId, Digest, LoopId, MerkleTree, NodeId, PublicKey, REPLICA_COUNT, ReplicaSet,
     VerifyingKey,
@@ -44,6 +44,11 @@ impl EarlierLayouts {
             layouts: layouts.iter().map(open_layout).collect(),
             is_accepted: (0..loop_count).map(|_| true.into()).collect(),
         }
+    }
+
+    /// 0 if there is no earlier layout.
+    pub(crate) fn get_state_size_max(&self) -> usize {
+        self.layouts.iter().map(|earlier| earlier.layout.state_size.min(STATE_SIZE_MAX)).max().unwrap_or(0)
     }
 
     pub fn are_accepted_for(&self, loop_id: LoopId) -> bool {

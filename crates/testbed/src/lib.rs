@@ -11,6 +11,7 @@ pub mod manifest;
 pub mod monitor;
 mod operator;
 mod orchestration;
+pub mod recorded_controller;
 mod recorder;
 pub mod replay;
 pub mod report;

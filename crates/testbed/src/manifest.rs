@@ -1,16 +1,17 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
-use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
+use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
+use crate::scenario::{ACTUATOR_NODE, DEFAULT_CONTROLLER, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
 use anyhow::{Context, Result, ensure};
-use quorumloop_controller::{Registration, Registry};
+use quorumloop_controller::{Description, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Shard, Sites, place_loops};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, Time};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const VERSION: u32 = 1;
-const FILE_NAME: &str = "manifest.json";
+const VERSION: u32 = 2;
+pub const FILE_NAME: &str = "manifest.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -38,6 +39,8 @@ pub struct Manifest {
     /// Another controller would re-execute the recorded inputs differently.
     #[serde(with = "hex")]
     pub controller_fingerprint: [u8; 8],
+    /// `None` if version 0.1.0 made the recording. Its fingerprints were computed differently.
+    pub controller: Option<Description>,
     #[serde(with = "hex")]
     pub cluster_id: ClusterId,
     /// Public keys by node id.
@@ -94,6 +97,7 @@ pub struct Setup {
     pub scenario: Arc<Scenario>,
     pub cluster: Arc<Cluster>,
     pub registration: Registration,
+    pub controller_match: ControllerMatch,
 }
 
 impl Manifest {
@@ -112,6 +116,7 @@ impl Manifest {
             scenario: scenario.text.clone(),
             scenario_directory: scenario.directory.clone(),
             controller_fingerprint: scenario.registration.program.get_fingerprint().to_be_bytes(),
+            controller: Some(scenario.registration.program.get_description().clone()),
             cluster_id,
             nodes,
             shard_count_min,
@@ -128,8 +133,23 @@ impl Manifest {
         let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let manifest: Self =
             serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
-        ensure!(manifest.version == VERSION, "{}: version is {}, expected {VERSION}", path.display(), manifest.version);
+        let version = manifest.version;
+        ensure!((1..=VERSION).contains(&version), "{}: version is {version}, expected 1 to {VERSION}", path.display());
         Ok(manifest)
+    }
+
+    /// Version 1 names the controller only in the scenario, which need not name a library's.
+    fn find_version_1_controller(&self, registry: &Registry) -> Result<String> {
+        let table: toml::Table = self.scenario.parse().context("cannot parse the recorded scenario")?;
+        let library_name = registry.get_names().next().filter(|_| registry.get_names().count() == 1);
+        Ok(match table.get("controller").and_then(toml::Value::as_str) {
+            Some(name) => name,
+            None if table.contains_key("controller_library") => {
+                library_name.context("the recorded controller is a library, which only --controller-library loads")?
+            }
+            None => DEFAULT_CONTROLLER,
+        }
+        .into())
     }
 
     pub fn write_to(&self, directory: &Path) -> Result<()> {
@@ -141,19 +161,17 @@ impl Manifest {
 
 impl Setup {
     /// Interprets the manifest of a recording, which anyone may have made. It opens no file that the manifest names,
-    /// so `registry` must have the controller.
+    /// so `registry` must have a controller of the recorded name.
     pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
-        let registration = registry.find_fingerprint(u64::from_be_bytes(manifest.controller_fingerprint));
-        let registration = registration.with_context(|| {
-            format!(
-                "none of the controllers {:?} has the recorded fingerprint {}: either the controller has changed since \
-                 the recording was made, or it is a library, which only --controller-library loads",
-                registry.get_names().collect::<Vec<_>>(),
-                hex::encode(manifest.controller_fingerprint)
-            )
-        })?;
-        let scenario = Scenario::parse_recorded(&manifest.scenario, registration)?;
-        Self::from_scenario(manifest, scenario)
+        let (registration, controller_match) = match &manifest.controller {
+            Some(description) => select_recorded_controller(registry, description, manifest.controller_fingerprint)?,
+            None => {
+                let name = manifest.find_version_1_controller(registry)?;
+                (select_named_controller(registry, &name)?.clone(), ControllerMatch::Unknown)
+            }
+        };
+        let scenario = Scenario::parse_recorded(&manifest.scenario, &registration)?;
+        Self::from_scenario(manifest, scenario, controller_match)
     }
 
     /// As [`Self::new`], for the manifest in `directory`.
@@ -169,7 +187,14 @@ impl Setup {
             &manifest.scenario_directory,
             registry,
         )?;
-        Self::from_scenario(manifest, scenario)
+        let fingerprint = scenario.registration.program.get_fingerprint();
+        ensure!(
+            fingerprint.to_be_bytes() == manifest.controller_fingerprint,
+            "controller {:?} has changed since the run was started: its fingerprint is {fingerprint:016x}, expected {}",
+            scenario.controller,
+            hex::encode(manifest.controller_fingerprint)
+        );
+        Self::from_scenario(manifest, scenario, ControllerMatch::Same)
     }
 
     /// Returns the shard of a loop that a user has named.
@@ -191,16 +216,9 @@ impl Setup {
         keys.filter(move |(owner, _)| *owner == node).map(|(_, keys)| keys)
     }
 
-    fn from_scenario(manifest: Manifest, mut scenario: Scenario) -> Result<Self> {
+    fn from_scenario(manifest: Manifest, mut scenario: Scenario, controller_match: ControllerMatch) -> Result<Self> {
         scenario.timing.sensor_delay_ns = manifest.sensor_delay_ns;
         let registration = scenario.registration.clone();
-        ensure!(
-            registration.program.get_fingerprint().to_be_bytes() == manifest.controller_fingerprint,
-            "controller {:?} has changed since the recording was made: its fingerprint is {:016x}, expected {}",
-            scenario.controller,
-            registration.program.get_fingerprint(),
-            hex::encode(manifest.controller_fingerprint)
-        );
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");
         let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
@@ -247,6 +265,6 @@ impl Setup {
             }
             None => cluster,
         };
-        Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration })
+        Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match })
     }
 }

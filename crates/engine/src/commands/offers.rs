@@ -111,6 +111,10 @@ impl CommandOffers {
         if !host.save_certificate(self.get_loop_id(index), certificate) {
             return false;
         }
+        if !self.cluster.is_current_certificate(self.get_loop_id(index), certificate) {
+            // Its state is not converted. The certificate of the next epoch has the same commands.
+            return true;
+        }
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
         let certified_period = self.cluster.program.find_accepted_command(state).map(|newest| newest.effect_period);
         if certified_period != self.loops[index].certified_period {

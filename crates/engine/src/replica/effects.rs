@@ -2,11 +2,10 @@
 
 use super::loop_set::LoopSet;
 use super::outbox::Outbox;
-use crate::{BlockWriter, Decision, Record, Shard, hash_state, truncate_digest};
+use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state, truncate_digest};
 use quorumloop_controller::AcceptedCommand;
-use quorumloop_controller::Program;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution};
-use quorumloop_wire::{Body, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
+use quorumloop_wire::{Body, Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
 
 /// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
 const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
@@ -15,15 +14,15 @@ pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,
     block: &'a mut BlockWriter,
     shard: &'a Shard,
-    program: &'a Program,
+    cluster: &'a Cluster,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
     pub fetch_count: usize,
 }
 
 impl<'a> VisitEffects<'a> {
-    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, program: &'a Program) -> Self {
-        Self { outbox, block, shard, program, outputs: LoopSet::EMPTY, fetch_count: 0 }
+    pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, cluster: &'a Cluster) -> Self {
+        Self { outbox, block, shard, cluster, outputs: LoopSet::EMPTY, fetch_count: 0 }
     }
 
     pub fn push_record(&mut self, record: &Record) {
@@ -46,12 +45,14 @@ impl<'a> VisitEffects<'a> {
     }
 
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.
-    pub fn record_certificate(&mut self, certificate: &[u8]) {
-        let checkpoint = certificate.get(..Checkpoint::ENCODED_SIZE).and_then(|bytes| Checkpoint::parse(bytes).ok());
+    pub fn record_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) {
+        let checkpoint = Certificate::parse_checkpoint(certificate).ok();
         let get_phase = |checkpoint: Checkpoint| {
             (checkpoint.period / CHECKPOINT_PERIODS + i64::from(checkpoint.loop_id)) % RECORDED_CHECKPOINT_STRIDE
         };
-        if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0) {
+        if checkpoint.is_some_and(|checkpoint| get_phase(checkpoint) == 0)
+            && self.cluster.is_current_certificate(loop_id, certificate)
+        {
             self.block.push_record(&Record::Certified { certificate });
         }
     }
@@ -89,7 +90,7 @@ impl Effects for VisitEffects<'_> {
         self.outputs.set_member(loop_index, execution.is_output);
         self.block.push_record(&Record::Decision(describe_execution(execution, &mut self.outbox.scratch)));
         if let Some(evidence) = execution.evidence {
-            let ages = self.program.get_channel_ages(execution.state);
+            let ages = self.cluster.program.get_channel_ages(execution.state);
             let ages = if ages.iter().fold(0, |bits, byte| bits | byte) == 0 { &[] } else { ages };
             let (supporters, liars) = (evidence.agreeing, evidence.faulty);
             self.block.push_record(&Record::Health { loop_id: execution.loop_id, supporters, liars, ages });
@@ -98,6 +99,8 @@ impl Effects for VisitEffects<'_> {
 
     fn report_event(&mut self, loop_id: LoopId, event: Event) {
         self.block.push_record(&match event {
+            // Its numbers are those of another configuration. The certificate of the next epoch has the converted state.
+            Event::Installed(certificate) if !self.cluster.is_current_certificate(loop_id, certificate) => return,
             Event::Installed(certificate) => Record::Installed { certificate },
             Event::Carried(execution) => Record::Carried(describe_execution(execution, &mut self.outbox.scratch)),
             Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },

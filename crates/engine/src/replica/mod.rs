@@ -73,6 +73,7 @@ pub fn create_replica_workers<'a>(
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
+            replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
             let may_verify = &mut || {
                 host.note_work(Work::Verify);
                 true
@@ -209,7 +210,7 @@ impl ReplicaService {
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
-        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster.program);
+        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster);
         state.guard_fences(lane, inbox, clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams(lane, inbox, clock, effects, host);

@@ -35,6 +35,13 @@ impl Replica {
         Self::create_for_loops(settings, loop_id..loop_id + 1, index, checkpoint_phase, write_state, clock).remove(0)
     }
 
+    /// Lets peers send certificates with states of `state_size` bytes, which the caller converts. It may allocate.
+    pub fn accept_stored_state_size(&mut self, state_size: usize) {
+        if state_size > self.settings.state_size {
+            self.transfers.fill(Transfer::new(Certificate::get_size_max(state_size)));
+        }
+    }
+
     /// As [`Self::new`] for each of `loops`. What they use in every period is allocated side by side.
     pub fn create_for_loops(
         settings: &Settings,

@@ -2,6 +2,7 @@
 
 use super::findings::Context;
 use super::votes::{Support, Vote, VoteStore};
+use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_engine::Cluster;
@@ -89,7 +90,10 @@ impl Actuation {
             let held: Vec<_> = decode_floats(setpoints).collect();
             let detail = format_args!("the actuator holds {held:?} after a miss, expected {expected:?}");
             // The safe values depend on the last application, whose record may be lost.
-            context.report_absence(Check::SafeDefault, first_period, detail);
+            match context.controller_match {
+                ControllerMatch::Same => context.report_absence(Check::SafeDefault, first_period, detail),
+                _ => context.count_unverified(),
+            }
             if context.cluster.ride_through.is_none() {
                 self.held.apply_setpoints(decode_floats(setpoints));
             }

@@ -5,6 +5,7 @@ use super::frames::FrameStore;
 use super::probe::{Reexecution, Step};
 use super::votes::hash_output;
 use crate::faults::step_failure::find_common_failure;
+use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, StepContext};
 use quorumloop_engine::{Decision, hash_state, truncate_digest};
@@ -188,11 +189,11 @@ impl EpochLog {
             let detail = format_args!("the certified state of slot {slot} is not the one that correct replicas have");
             return context.report_violation(Check::Certificate, period, detail);
         }
-        let snapshot = || Snapshot { slot, period, state: Some(state.to_vec()) };
         if slot > self.executed.slot {
-            self.checkpoint = Some(snapshot());
+            self.checkpoint = Some(Snapshot { slot, period, state: Some(state.to_vec()) });
         } else if self.executed.state.is_none() && self.executed.slot - slot <= GAP_SLOT_COUNT {
-            self.executed = snapshot();
+            let state = context.controller_match.import_state(context.cluster, context.loop_id, state);
+            self.executed = Snapshot { slot, period, state };
         }
     }
 
@@ -230,7 +231,11 @@ impl EpochLog {
     ) -> Option<u64> {
         let mut command = CommandFrame::new();
         let readings = find_input(outcome, frames, &mut command, context)?;
-        let mut state = self.executed.state.clone().filter(|_| self.executed.slot + 1 == slot)?;
+        let mut state = self
+            .executed
+            .state
+            .clone()
+            .filter(|_| self.executed.slot + 1 == slot && context.controller_match == ControllerMatch::Same)?;
         let step = create_step_context(slot, outcome.period, self.executed.period, context);
         repeat_step(&step, &readings, &mut state, &mut Vec::new(), context);
         Some(hash_state(&state))
@@ -255,14 +260,18 @@ impl EpochLog {
             let expected =
                 Outcome { output_hash: hash_output(&self.setpoint_bytes), state_hash: hash_state(state), ..outcome };
             reexecution = Reexecution::Reproduced;
-            if expected != outcome {
+            if context.controller_match == ControllerMatch::Unknown {
+                reexecution =
+                    if expected.output_hash == outcome.output_hash { reexecution } else { Reexecution::Skipped };
+            } else if expected != outcome {
                 reexecution = Reexecution::Differs;
                 let field = expected.name_difference(&outcome);
                 let detail = format_args!("re-executing slot {index} does not reproduce the recorded {field}");
                 context.report_violation(Check::Reexecution, period, detail);
                 self.slots[position].outcome = expected;
             }
-        } else {
+        }
+        if reexecution == Reexecution::Skipped {
             self.executed.state = None;
             context.count_unverified();
         }

@@ -1,6 +1,7 @@
 //! One shard's violations, and the context in which a check reports one.
 
 use super::statistics::{Statistics, add_examples};
+use crate::recorded_controller::ControllerMatch;
 use crate::report::{Check, EXAMPLE_COUNT_MAX, Violation};
 use crate::scenario::Scenario;
 use quorumloop_engine::Cluster;
@@ -83,6 +84,7 @@ impl Findings {
 pub struct Context<'a> {
     pub cluster: &'a Cluster,
     pub scenario: &'a Scenario,
+    pub controller_match: ControllerMatch,
     pub loop_id: LoopId,
     /// The periods that figures count.
     pub periods: Range<Period>,

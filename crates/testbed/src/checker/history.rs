@@ -4,6 +4,7 @@ use super::epoch_log::{EpochLog, Outcome, Slot};
 use super::findings::Context;
 use super::frames::FrameStore;
 use super::votes::Vote;
+use crate::recorded_controller::ControllerMatch;
 use crate::report::{Check, Discontinuity, Stage};
 use quorumloop_engine::{Cluster, ExecutionMode, hash_state};
 use quorumloop_wire::{Certificate, CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
@@ -232,6 +233,10 @@ impl History {
         let certified_states = self.certified_states.iter().copied().filter(|&(_, period)| epoch > period);
         let origin = states.chain(certified_states).chain([initial_state]).find(|&(hash, _)| hash == start_hash);
         let Some(origin @ (_, origin_period)) = origin.or_else(|| self.find_carried_state(start_hash, context)) else {
+            if context.controller_match != ControllerMatch::Same {
+                // Only the recorded controller has the initial state, and the result of a carried value.
+                return context.count_unverified();
+            }
             let detail = format_args!("a new epoch starts from a state that the loop never had");
             return context.report_absence(Check::EpochOrigin, epoch, detail);
         };

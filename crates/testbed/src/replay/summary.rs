@@ -74,7 +74,10 @@ impl fmt::Display for Summary {
             write!(formatter, " (the first in period {period})")?;
         }
         if skipped_count > 0 {
-            write!(formatter, ", {skipped_count} skipped for lack of a recorded state or frame")?;
+            write!(
+                formatter,
+                ", {skipped_count} skipped for lack of a recorded state or frame, or of the recorded controller"
+            )?;
         }
         if !self.is_complete {
             write!(formatter, "\nwarning: the recording ends early")?;

@@ -177,7 +177,7 @@ impl ReplicaShard {
             self.early_outputs.loops.set_member(index, replica.has_early_output());
             if replica.take_background_notice() {
                 replica.save_certificate(|bytes| {
-                    effects.record_certificate(bytes);
+                    effects.record_certificate(self.first_loop_id + index as LoopId, bytes);
                     self.commands.save_certificate(index, bytes, host)
                 });
                 self.update_pending_background_work(index);

@@ -71,6 +71,7 @@ impl Reporter {
         Context {
             cluster,
             scenario: &self.setup.scenario,
+            controller_match: self.setup.controller_match,
             loop_id,
             periods,
             first_periods: &self.first_periods,
@@ -255,6 +256,7 @@ impl ShardChecker {
             let context = &mut Context {
                 cluster,
                 scenario: &setup.scenario,
+                controller_match: setup.controller_match,
                 loop_id: 0,
                 first_periods: &[],
                 periods,

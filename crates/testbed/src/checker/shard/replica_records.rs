@@ -6,6 +6,8 @@ use crate::checker::commands::is_shifted_command;
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::{ACTUATOR_ROLE, Statistics};
+use crate::manifest::Setup;
+use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, LoopSet, Record, RestartCause, StepFailure};
@@ -143,14 +145,17 @@ impl ShardChecker {
     }
 
     fn parse_certificate<'a>(&self, bytes: &'a [u8]) -> Option<Certificate<'a>> {
-        let state_size = self.reporter.setup.cluster.settings.state_size;
-        Certificate::parse(bytes).ok().filter(|certificate| certificate.state.len() == state_size)
+        let Setup { cluster, controller_match, .. } = &self.reporter.setup;
+        Certificate::parse(bytes).ok().filter(|Certificate { checkpoint, state, .. }| {
+            *controller_match != ControllerMatch::Same || cluster.has_current_binding(checkpoint.loop_id, state)
+        })
     }
 
     fn check_installation(&mut self, visit: &Visit, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
         let certificate = self.parse_certificate(bytes);
         let loop_id = certificate.map_or(self.shard.loops.start, |certificate| certificate.checkpoint.loop_id);
         let (index, replica) = (self.get_loop_index(loop_id)?, visit.role);
+        let is_deployment = self.reporter.setup.manifest.deployment.is_some();
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(loop_id, statistics));
         if let Some(certificate) = &certificate {
             state.replicas[replica].note_installation(certificate);
@@ -160,6 +165,12 @@ impl ShardChecker {
             Some(certificate) => {
                 state.commands.check_installation(&certificate, &self.shard.replicas, context);
                 state.history.store_certificate(&certificate, context)
+            }
+            // It may have been signed with keys that no recorded configuration has.
+            None if is_deployment
+                && certificate.is_some_and(|stored| !context.periods.contains(&stored.checkpoint.period)) =>
+            {
+                context.count_unverified()
             }
             None => {
                 let detail = format_args!("replica {replica} installed a checkpoint without a valid certificate");

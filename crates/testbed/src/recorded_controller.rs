@@ -1,0 +1,90 @@
+//! Selects the controller with which a recording is read, and says how much of it can be re-executed.
+
+use anyhow::{Context, Result};
+use quorumloop_controller::{
+    Controller, ControllerIdentity, Conversion, Description, Input, Program, Registration, Registry,
+};
+use quorumloop_engine::Cluster;
+use quorumloop_wire::LoopId;
+
+/// How the controller that reads a recording relates to the one that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ControllerMatch {
+    Same,
+    /// The fingerprints differ, so no step is re-executed.
+    Changed,
+    /// The recording is of format version 1, whose states have another layout. Steps are re-executed if the controller
+    /// takes those states, but only their setpoints are compared, and a difference proves nothing.
+    Unknown,
+}
+
+impl ControllerMatch {
+    /// Returns the state from which re-execution can go on, given a `recorded` one.
+    pub(crate) fn import_state(self, cluster: &Cluster, loop_id: LoopId, recorded: &[u8]) -> Option<Vec<u8>> {
+        match self {
+            Self::Same => Some(recorded.into()),
+            Self::Changed => None,
+            Self::Unknown => {
+                let (program, period_ns) = (&cluster.program, cluster.settings.timing.period_ns);
+                let stored_controller = &ControllerIdentity { revision: None, ..program.get_identity() };
+                let conversion =
+                    Conversion { loop_id, stored_controller, stored_period_ns: period_ns, period_ns, retention: None };
+                let mut state = vec![0; program.get_state_size()];
+                program.convert_state(&conversion, recorded, &mut state).ok().map(|()| state)
+            }
+        }
+    }
+
+    /// Says what a reader cannot do with the recording of the controller `name`.
+    pub fn describe_limitation(self, name: &str) -> Option<String> {
+        let rest = "Signatures, agreement, order and deadlines are checked as usual";
+        match self {
+            Self::Same => None,
+            Self::Changed => Some(format!(
+                "The controller {name:?} has changed since this recording was made, so no step is re-executed and no \
+                 held setpoint is checked; those count as unverified. {rest}."
+            )),
+            Self::Unknown => Some(format!(
+                "quorumloop 0.1.0 made this recording. Its steps are re-executed only as far as today's {name:?} takes \
+                 their states and gives their setpoints; the others count as unverified. {rest}."
+            )),
+        }
+    }
+}
+
+/// Gives names and sizes to the records of a controller whose code is not available.
+struct DescribedController(Description);
+
+impl Controller for DescribedController {
+    type State = ();
+    const TRIAL_STEP_COUNT: u32 = 0;
+
+    fn get_description(&self) -> Description {
+        self.0.clone()
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) {}
+
+    fn step(&self, _state: &mut (), _input: &Input, _setpoints: &mut [f32]) {
+        unreachable!("the checker executes no step of a changed controller");
+    }
+}
+
+/// Returns the registered controller `name`, for a recording of format version 1.
+pub fn select_named_controller<'a>(registry: &'a Registry, name: &str) -> Result<&'a Registration> {
+    registry.get(name).context("cannot read the recording; if its controller is a library, pass --controller-library")
+}
+
+/// Returns the controller with `fingerprint`, or else one with the recorded `description` that cannot execute.
+pub fn select_recorded_controller(
+    registry: &Registry,
+    description: &Description,
+    fingerprint: [u8; 8],
+) -> Result<(Registration, ControllerMatch)> {
+    let mut registration = select_named_controller(registry, &description.name)?.clone();
+    if registration.program.get_fingerprint().to_be_bytes() == fingerprint {
+        return Ok((registration, ControllerMatch::Same));
+    }
+    registration.program = Program::new(DescribedController(description.clone()))?;
+    Ok((registration, ControllerMatch::Changed))
+}

@@ -1,0 +1,108 @@
+//! Opens the recording that `check`, `export`, `replay` or `merge` is given, which for a deployment may have parts.
+
+use super::deployment::start_logging;
+use crate::merge::{NothingApplied, Part, merge_part, split_recordings};
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use quorumloop_controller::{Registration, Registry};
+use quorumloop_operations::recording::find_node_recordings;
+use quorumloop_testbed::manifest::Setup;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+#[derive(Args)]
+pub struct RecordingArguments {
+    /// The C controller that the recording was made with. Loading it runs its code, so a recording cannot select it
+    #[arg(long, value_name = "LIBRARY")]
+    controller_library: Option<PathBuf>,
+    /// If the deployment's settings or controller changed: the part to read, from 1 [default: all for check, else the
+    /// last in which setpoints were applied]
+    #[arg(long, value_name = "N")]
+    part: Option<usize>,
+}
+
+/// The parts that a command reads unless the user selects one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DefaultParts {
+    All,
+    Last,
+}
+
+impl RecordingArguments {
+    /// Returns the controllers that a recording may use: the library if one is named, and otherwise `registry`.
+    pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
+        let Some(path) = &self.controller_library else { return Ok(registry.clone()) };
+        let mut registry = Registry::default();
+        registry.insert(Registration::load_library(path)?)?;
+        Ok(registry)
+    }
+
+    /// Calls `merge` for the selected parts of `recordings`, and passes over those without an applied setpoint.
+    /// `notes` gets the name of each part, if there are several.
+    pub fn visit_parts(
+        &self,
+        recordings: &[Vec<PathBuf>],
+        registry: &Registry,
+        default_parts: DefaultParts,
+        notes: &mut dyn Write,
+        mut merge: impl FnMut(&Part, &mut dyn Write) -> Result<()>,
+    ) -> Result<()> {
+        start_logging();
+        let parts = split_recordings(recordings, registry)?;
+        let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());
+        if let Some(number) = self.part {
+            ensure!(numbers.contains(&number), "--part is {number}, expected 1 to {part_count}");
+            numbers = vec![number];
+        } else if default_parts == DefaultParts::Last {
+            numbers.reverse();
+        }
+        let mut has_merged = false;
+        for number in numbers {
+            if part_count > 1 {
+                _ = writeln!(notes, "Part {number} of {part_count}: {}", parts[number - 1]);
+            }
+            match merge(&parts[number - 1], notes) {
+                Err(error) if part_count > 1 && error.is::<NothingApplied>() => {
+                    _ = writeln!(notes, "Skipped: {error}.")
+                }
+                Err(error) => return Err(error),
+                Ok(()) if default_parts == DefaultParts::Last => return Ok(()),
+                Ok(()) => has_merged = true,
+            }
+        }
+        if !has_merged {
+            bail!(NothingApplied);
+        }
+        Ok(())
+    }
+
+    /// Passes `directory` to `read_directory` or, if it holds the data directories of deployed nodes, a temporary merge
+    /// of each selected part. `notes` first gets what the controller in `registry` cannot re-execute.
+    pub fn read_recording(
+        &self,
+        directory: &Path,
+        registry: &Registry,
+        default_parts: DefaultParts,
+        notes: &mut dyn Write,
+        mut read_directory: impl FnMut(&Path) -> Result<()>,
+    ) -> Result<()> {
+        let mut read_merged = |directory: &Path, notes: &mut dyn Write| {
+            let setup = Setup::read_from(directory, registry)?;
+            if let Some(limitation) = setup.controller_match.describe_limitation(&setup.scenario.controller) {
+                _ = writeln!(notes, "{limitation}");
+            }
+            read_directory(directory)
+        };
+        let is_merged = directory.join(quorumloop_files::recording::FILE_NAME).exists();
+        let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
+        if recordings.is_empty() {
+            ensure!(self.part.is_none_or(|number| number == 1), "{} has only one part", directory.display());
+            return read_merged(directory, notes);
+        }
+        self.visit_parts(&recordings, registry, default_parts, notes, |part, notes| {
+            let merged = tempfile::tempdir().context("cannot create a temporary directory for the merged recording")?;
+            merge_part(part, merged.path())?;
+            read_merged(merged.path(), notes)
+        })
+    }
+}
