@@ -102,14 +102,16 @@ fn a_command_that_is_in_force_but_not_saved_says_so() {
 }
 
 #[test]
-fn neither_a_high_sequence_number_nor_a_later_command_keeps_a_command_from_its_effect() {
+fn a_pending_trip_outlasts_the_highest_sequence_number_a_later_command_and_a_restart() {
     let mut site = Site::new(1);
     site.start_nodes();
     site.run_command(&format_dispatch(&format!("--all --sequence {}", u64::MAX), 100, RUN), 0);
-    let trip = site.create_command(&format_dispatch("--all --delay-ms 3000", 0, TRIP)).stdout(Stdio::piped()).spawn();
+    let trip = site.create_command(&format_dispatch("--all --delay-ms 6000", 0, TRIP)).stdout(Stdio::piped()).spawn();
     let count_acceptances = || fs::read_to_string(site.get_path("replica0.log")).unwrap().matches("accepted a").count();
     wait_until("the trip is pending", || count_acceptances() == 2);
     let run_period = parse_effect_period(&site.run_command(&format_dispatch("--all", 200, RUN), 0));
+    site.stop_replicas(Signal::KILL);
+    site.start_replicas();
 
     let trip = trip.unwrap().wait_with_output().unwrap();
     assert!(trip.status.success());

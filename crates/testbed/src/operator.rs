@@ -1,6 +1,6 @@
 //! The simulated operator: gives a replica node the scenario's commands, as its management channel would.
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, ScheduledCommand};
 use quorumloop_engine::{Host, Node, Poll, Worker};
 use quorumloop_wire::{Period, Time};
 use std::sync::Arc;
@@ -38,28 +38,38 @@ impl OperatorWorker {
         });
         Self { inner, node: node.clone(), scenario: scenario.clone(), first_period, clock_offset, next_index }
     }
+
+    /// `first_period` is that of time 0 and `period` the current one, both in true time.
+    fn submit_command(&self, scheduled: &ScheduledCommand, first_period: Period, period: Period) {
+        for shard in self.node.get_shards().filter(|_| scheduled.recipients.contains(&self.node.get_id())) {
+            // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
+            let offset = self.node.timelines[usize::from(shard.id)].get_offset();
+            let shift = if offset == 0 { 0 } else { self.scenario.timing.round_to_periods(offset - self.clock_offset) };
+            let command = scheduled.create_command(first_period + shift);
+            for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
+                // A scenario may list a command in order to show that it is refused.
+                _ = self.node.command_mailbox.submit_command(loop_id, &command, period + shift);
+            }
+        }
+    }
 }
 
 impl Worker for OperatorWorker {
     fn poll(&mut self, host: &mut dyn Host) -> Poll {
-        let timing = self.scenario.timing;
-        while let Some(scheduled) = self.scenario.commands.get(self.next_index)
+        let remaining = &self.scenario.commands[self.next_index..];
+        if !remaining.is_empty()
             && let Some(first_period) = (self.first_period)()
-            && let period = timing.get_period(host.read_clock().monotonic + self.clock_offset)
-            && period >= first_period + scheduled.get_start() - LEAD_PERIOD_COUNT
         {
-            self.next_index += 1;
-            let shards = self.node.get_shards().filter(|_| scheduled.recipients.contains(&self.node.get_id()));
-            for shard in shards {
-                // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
-                let offset = self.node.timelines[usize::from(shard.id)].get_offset();
-                let shift = if offset == 0 { 0 } else { timing.round_to_periods(offset - self.clock_offset) };
-                let command = scheduled.create_command(first_period + shift);
-                for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
-                    // A scenario may list a command in order to show that it is refused.
-                    _ = self.node.command_mailbox.submit_command(loop_id, &command, period + shift);
-                }
-            }
+            let period = self.scenario.timing.get_period(host.read_clock().monotonic + self.clock_offset);
+            let due_count = remaining
+                .partition_point(|scheduled| first_period + scheduled.get_start() - LEAD_PERIOD_COUNT <= period);
+            // Of two commands with one activation and sequence number, the replica keeps the first. That must be the
+            // later table, which overrides the earlier.
+            remaining[..due_count]
+                .iter()
+                .rev()
+                .for_each(|scheduled| self.submit_command(scheduled, first_period, period));
+            self.next_index += due_count;
         }
         self.inner.poll(host)
     }

@@ -92,7 +92,8 @@ impl Session {
             deliveries.retain(|&(index, replica)| {
                 let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
                 let (is_open, is_due) = (tracker.result.is_none(), now >= tracker.activates_at);
-                if is_open && (!view.has_answered() || (view.has_accepted && !is_due && now >= resubmit_at)) {
+                let may_have_restarted = view.has_accepted && (now >= resubmit_at || view.failure.is_some());
+                if is_open && (!view.has_answered() || (may_have_restarted && !is_due)) {
                     submissions.push((index, replica));
                 } else if is_open && is_due && tracker.views.iter().any(|view| view.has_accepted) {
                     polls.push((index, replica));

@@ -182,3 +182,9 @@ fn a_command_takes_effect_after_all_clocks_have_stepped_back() {
     trace.expect_clean();
     assert_eq!(list_applied_modes(&trace, 0).last(), Some(&STANDBY));
 }
+
+#[test]
+fn a_later_table_overrides_an_earlier_one_of_the_same_time() {
+    let commands = ["at_ms = 40, values = [100, 0, 1]", "at_ms = 40, loops = [0], values = [0, 0, 0]"];
+    assert_eq!(find_mode_changes(60, &[], &commands), [(0, RUN), (20, STANDBY)]);
+}
