@@ -52,6 +52,9 @@ other on without end. Here a follower ends up less than 3/4 of a period ahead of
 - **That last case is narrowed, not closed.** The swarm's scenario with 4 restarts loses clock messages at random, but no longer cuts
   a replica off from the actuator; the scenarios with a liar still do. Closing it means that replicas never start without the actuator
   node, which would stop every shard whose actuator node keeps no timeline. `docs/promises.md` states the limit.
+- **An actuator node that started an hour ahead moved the timeline by two.** This showed only in a trial on real daemons. To undo the
+  delay of a request, a new owner added the replicas' shift to its own wall clock, but that shift was their reaction to its own
+  announcement. The correction is now limited to 40 periods.
 - **The first limits for the new swarm scenarios, 9 and 50 misses, were guesses.** A jump can land in a long ballot of 16 periods, and a
   replica that was ahead alone restarts itself, which beside a liar needs a new epoch. They now have the limits of the other scenarios with
   lost votes. The maxima over 5,000 schedules each were 31 and 107.

@@ -119,7 +119,7 @@ def test_the_replicas_follow_an_actuator_whose_clock_was_ahead(cluster, sensor_f
     sensor = cluster.start_process(*create_wrong_clock_command("sensor.py", 0, -HOUR_NS, patch))
     actuator = cluster.start_actuator(*create_wrong_clock_command("actuator.py", HOUR_NS, -HOUR_NS))
     cluster.wait_until(0, lambda output: output.valve > 0)
-    assert cluster.last_periods[0] * 50_000_000 > time.time_ns() + HOUR_NS // 2
+    assert abs(cluster.last_periods[0] * 50_000_000 - time.time_ns() - HOUR_NS) < HOUR_NS // 10
 
     for process in [actuator, sensor] if sensor_follows else [actuator]:
         process.send_signal(signal.SIGUSR1)

@@ -110,7 +110,9 @@ class OwnedTimeline(Timeline):
 
     def store_report(self, replica_id: int, request: ClockMessage) -> None:
         own_time, now, had_quorum = self.read_time(), read_elapsed_time(), self.has_heard_quorum()
-        reported_time = request.time if had_quorum else max(request.time, now + self.wall_offset + request.shift)
+        reported_time, delay = request.time, now + self.wall_offset + request.shift - request.time
+        if not had_quorum and 0 <= delay <= REPORT_PERIODS * self.period_ns:
+            reported_time += delay
         if request.log_period > max(reported_time, own_time) // self.period_ns + 1:
             reported_time = (request.log_period + CHECKPOINT_PERIODS) * self.period_ns + CHECKPOINT_AGE_MAX_NS
         if reported_time < TIME_MAX_NS:

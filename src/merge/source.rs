@@ -8,7 +8,7 @@ use quorumloop_wire::{NodeId, Time};
 use std::collections::VecDeque;
 use std::path::PathBuf;
 
-/// An encoded entry, with its time on the node's clock.
+/// An encoded entry, with its time on the node's timeline.
 pub struct TimedEntry {
     pub time: Time,
     pub node: NodeId,
@@ -22,11 +22,13 @@ pub struct Source {
     entries: VecDeque<TimedEntry>,
     /// The node and the time of the last entry, unless that ended the process.
     running: Option<(NodeId, Time)>,
+    last_block_at: Time,
 }
 
 impl Source {
     pub fn new(segments: impl IntoIterator<Item = PathBuf>) -> Self {
-        Self { segments: segments.into_iter().collect(), reader: None, entries: VecDeque::new(), running: None }
+        let segments = segments.into_iter().collect();
+        Self { segments, reader: None, entries: VecDeque::new(), running: None, last_block_at: 0 }
     }
 
     pub fn peek_entry(&mut self) -> Option<&TimedEntry> {
@@ -56,9 +58,15 @@ impl Source {
         Ok(())
     }
 
-    fn push_entry(&mut self, entry: Entry) -> Result<()> {
+    fn push_entry(&mut self, mut entry: Entry) -> Result<()> {
+        match &mut entry {
+            Entry::Block { bytes, .. } => self.last_block_at = Block::parse(bytes)?.clock.now,
+            // A process change has its time on the wall clock, which is behind a shifted timeline.
+            Entry::Process { at, .. } => *at = self.last_block_at.max(*at),
+            _ => {}
+        }
         let (node, time, change) = match entry {
-            Entry::Block { node, bytes, .. } => (node, Block::parse(bytes)?.clock.now, None),
+            Entry::Block { node, .. } => (node, self.last_block_at, None),
             Entry::Process { node, change, at } => (node, at, Some(change)),
             Entry::Lost { node, .. } if let Some((_, time)) = self.running => (node, time, None),
             _ => return Ok(()),

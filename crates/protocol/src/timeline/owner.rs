@@ -66,9 +66,11 @@ impl TimelineOwner {
     pub fn store_report(&mut self, replica: usize, request: &ClockMessage, wall: Clock) {
         let timing = self.timing;
         let mut time = request.time;
-        if !self.has_heard_quorum {
-            // A delayed request understates the timeline, and a setpoint would be late by that delay.
-            time = time.max(wall.now.saturating_add(request.shift));
+        // A delayed request understates the timeline, and a setpoint would be late by that delay. A larger difference
+        // means that the wall clocks disagree.
+        let undelayed_time = wall.now.saturating_add(request.shift);
+        if !self.has_heard_quorum && (0..=timing.get_tick(REPORT_PERIODS)).contains(&(undelayed_time - time)) {
+            time = undelayed_time;
         }
         if request.log_period > timing.get_period(time.max(wall.monotonic + self.offset)) + 1 {
             // The nodes that knew the timeline have restarted. They may have used periods that no disk holds.

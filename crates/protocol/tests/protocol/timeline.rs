@@ -181,6 +181,17 @@ fn a_restarted_node_learns_the_timeline_even_from_delayed_messages() {
 }
 
 #[test]
+fn an_owner_that_starts_ahead_moves_the_timeline_only_once() {
+    let mut shard = Shard::start();
+    shard.clock_errors[ACTUATOR] = HOUR;
+    for _ in 0..3 {
+        shard.restart_node(ACTUATOR);
+        shard.run_periods(20);
+        assert_eq!(shard.get_offsets(), [HOUR; _]);
+    }
+}
+
+#[test]
 fn after_a_restart_of_all_nodes_the_timeline_passes_the_saved_logs() {
     let mut shard = Shard::start();
     (shard.clock_errors, shard.log_period) = ([-HOUR; _], START);

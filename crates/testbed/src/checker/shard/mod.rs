@@ -181,9 +181,6 @@ impl ShardChecker {
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, block.clock, time, statistics);
-        if self.reporter.setup.manifest.monotonic_offset.is_none() {
-            self.nodes[role].wall_shift = block.shift;
-        }
         let mut frames = FrameBatch::new();
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.

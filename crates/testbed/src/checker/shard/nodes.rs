@@ -28,8 +28,6 @@ pub struct NodeState {
     /// Of the last block, and the true period in which it last changed.
     pub clock_offset: Time,
     stepped_period: Period,
-    /// Of the last block of a deployed node, whose process changes have times on its wall clock.
-    pub wall_shift: Time,
     /// Neither the scenario nor the machine has stepped the clock.
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
@@ -62,7 +60,6 @@ impl ShardChecker {
 
     pub fn note_process_change(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
         let Some(role) = find_role(&self.shard, node) else { return };
-        let at = at.saturating_add(self.nodes[role].wall_shift);
         self.advance_time(at, statistics);
         let is_simulated = self.is_simulated();
         let state = &mut self.nodes[role];
