@@ -78,3 +78,16 @@ fn samples_of_different_steps_do_not_add_up() {
     let step = |state: &mut u64, _: &Input, _: &mut [f32]| *state = recurse(u64::MAX - 1000);
     (0..20_000).for_each(|_| assert!(execute_once(Duration::from_millis(1), step).is_ok()));
 }
+
+/// While its signals are blocked, the thread runs no handler, just as while it is preempted or stopped.
+#[test]
+fn pauses_far_above_the_timeout_do_not_end_a_step() {
+    let pauses = "sigset_t all, previous; sigfillset(&all);
+        for (int index = 0; index < 3; index++) {
+            sigprocmask(SIG_SETMASK, &all, &previous); usleep(50000); sigprocmask(SIG_SETMASK, &previous, NULL);
+        }";
+    let source = EXAMPLE.replace(STEP_START, &format!("{pauses} {STEP_START}"));
+    let source = format!("#define _DEFAULT_SOURCE\n#include <signal.h>\n#include <unistd.h>\n{source}");
+    let mut closed_loop = create_loop(&load_source(&source).unwrap());
+    assert_eq!(with_step_timeout(Duration::from_millis(8), || closed_loop.run_period()), Ok(()));
+}
