@@ -32,16 +32,19 @@ no verification is left.
 
 The first version of the fault `vote_flood` voted for the next period. With valid signatures it then cost nearly
 nothing, because the actuator suspected it after one period. It now votes 3 periods ahead, which is never stored.
+Its bursts also repeated 8 batches, which the actuator's cache of 8 digests absorbed, so they now have 10.
 
 Simulated, with 200 loops in 4 shards, one worker per node and 60,000 datagrams per second and shard:
 
-| Fault | Missed | p50 | Maximum |
-|---|---|---|---|
-| None | 0 | 646 us | 956 us |
-| Invalid signatures | 0 | 670 us | 986 us |
-| Valid signatures | 0 | 685 us | 1,065 us |
+| Signatures | p50, with the budgets | Maximum | p50, without them | Maximum |
+|---|---|---|---|---|
+| No fault, one seed | 676 us | 913 us | | |
+| Invalid, 8 seeds | 651 to 691 us | 935 to 973 us | 858 to 899 us | 1,356 to 1,474 us |
+| Valid, 8 seeds | 687 to 703 us | 1,115 to 1,306 us | 714 to 749 us | 1,392 to 1,572 us |
 
-These figures precede the smaller datagram budget of the actuator.
+No run missed a deadline. What remains with valid signatures is the burst of 6 verifications per shard, which is 1.5 times
+what a correct replica may send. A first test allowed the maximum 300 us above that without a fault. That lay within
+the spread of the seeds, so the test now bounds the median, and the maximum by that burst.
 
 ## The backlog
 

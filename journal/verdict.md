@@ -11,17 +11,21 @@ late hop, but a reader took it for a pass. The checker also had allowances that 
 |---|---|---|
 | Misses with a cause | Make them violations; or state them first | State them first. The promises allow them, and a busy machine would fail every run |
 | The start of a process | Excuse it as a stall; or count it | Count it. One rule now serves `run` and `simulate`. Delays of the other nodes still stop the timer, and the verdict reports every rejoin over 50 periods anyway |
-| The time between two replicas' faults | 24 periods; or 4 | 4, which is how long a replica suspects a proven liar |
+| The time between two replicas' faults | 24 periods; 4; or 8 | 8; see below |
 
-Changing the constant from 24 to 4 would have changed nothing. A late hop explains the next 24 periods, so the faulty
+Changing the constant alone would have changed nothing. A late hop explains the next 24 periods, so the faulty
 replica's own late hops would have become evidence as soon as it counted as correct. That had hidden the backlog of a
 flood: its last 5 misses were put down to `late_hop`. Evidence is now filtered per loop in the period in which it occurs.
+
+The first guess was 4 periods, which is how long a replica suspects a proven liar. With it, 5 of 500 seeds of the campaign
+family `moving-fault` missed deadlines. The one that was examined had a false vote for a slot that lay ahead, so the
+suspicion began only when that slot was decided, and its misses ended 8 periods after the lie. With 8, 2,000 seeds missed none.
 
 ## Two accomplices
 
 The campaign family `moving-fault` first let any lie follow another after 4 periods. 8 of 150 seeds adopted a forged
 checkpoint, all with two accomplices whose offers of it were 4 to 19 periods apart. A replica keeps an offer for 32 periods,
-so those are two simultaneous liars. The family now keeps accomplices 36 periods apart, and all other lies 4.
+so those are two simultaneous liars. The family now keeps accomplices 36 periods apart.
 
 ## A false violation of agreement
 

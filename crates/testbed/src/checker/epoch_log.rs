@@ -19,7 +19,7 @@ use std::num::NonZeroU32;
 const GAP_SLOT_COUNT: SlotIndex = 32;
 
 /// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
-const ORIGIN_SLOT_COUNT: SlotIndex = 64;
+pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
 
 /// A binary search for keys that are mostly consecutive and mostly near the end.
 #[inline(always)]

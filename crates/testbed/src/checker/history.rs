@@ -1,6 +1,6 @@
 //! The one history that all correct replicas of a loop must share, and that every applied value must come from.
 
-use super::epoch_log::{EpochLog, Outcome, Slot};
+use super::epoch_log::{EpochLog, ORIGIN_SLOT_COUNT, Outcome, Slot};
 use super::findings::Context;
 use super::frames::FrameStore;
 use super::votes::Vote;
@@ -152,6 +152,10 @@ impl History {
         }
         self.decided_periods = Some((first_period, last_period.max(period)));
 
+        // Without an application nothing else checks the origins, and the frames of a carried slot are about to go.
+        if slot == ORIGIN_SLOT_COUNT {
+            (0..=index).for_each(|index| self.check_origin(index, context));
+        }
         let (log, positions) = (&mut self.epochs[index], &self.positions);
         let epoch = log.epoch;
         log.insert_slot(slot, outcome);
@@ -268,8 +272,7 @@ impl History {
     pub fn check_application(&mut self, application: Application, context: &mut Context) {
         let Application { vote, voters, latency, .. } = application;
         if let Some(index) = self.epochs.iter().rposition(|log| log.epoch == vote.epoch && !log.is_origin_checked) {
-            // An earlier epoch may have had no application, and its frames are about to be discarded.
-            (0..=index).for_each(|index| self.check_origin(index, context));
+            self.check_origin(index, context);
         }
         let Some(slot) = self.find_voted_slot(vote) else { return self.defer_application(application, context) };
         if slot.outcome.output_hash != vote.output_hash {

@@ -11,8 +11,9 @@ pub const REJOIN_PERIODS_MAX: i64 = 50;
 /// Periods from when 3 correct replicas are connected until a loop that was past the fault limit works again.
 pub const RECOVERY_PERIODS_MAX: i64 = 250;
 
-/// Periods for which a replica still counts as faulty after its fault has ended and it votes again.
-const HANDOVER_PERIODS: Period = 4;
+/// Periods for which a replica still counts as faulty after its fault has ended and it votes again. A false vote
+/// can be for a slot that is decided 3 periods later, and its peers suspect it for 4 periods after that.
+const HANDOVER_PERIODS: Period = 8;
 
 /// What is known about one loop in one period.
 pub struct LoopPeriod {

@@ -9,8 +9,8 @@ use quorumloop_wire::{BATCH_SIZE_MAX, Kind, OutputStatement, PAYLOAD_SIZE_MAX, P
 
 /// One send, which the actuator's kernel can deliver in one read.
 const BURST_DATAGRAM_COUNT: usize = 40;
-/// More than the actuator verifies at once. The rest of a burst repeats these batches.
-const BURST_BATCH_COUNT: usize = 8;
+/// More than the actuator verifies at once, and than it keeps the digests of. The rest of a burst repeats these batches.
+const BURST_BATCH_COUNT: usize = 10;
 /// The counts and the signature of a batch that fits one datagram.
 const BATCH_OVERHEAD: usize = 68;
 

@@ -117,7 +117,7 @@ fn a_late_hop_from_the_faulty_replica_explains_nothing() {
 }
 
 #[test]
-fn a_fault_and_its_late_hops_explain_no_miss_from_the_fifth_period_after_its_end() {
+fn a_fault_and_its_late_hops_explain_no_miss_from_the_ninth_period_after_its_end() {
     let simulate_handover = |gap_periods: Period| {
         let end_ms = 2 * (MISSED_PERIOD - gap_periods);
         let first = format!("at_ms = 10, duration_ms = {}, kind = 'withhold', node = 'replica1'", end_ms - 10);
@@ -125,8 +125,8 @@ fn a_fault_and_its_late_hops_explain_no_miss_from_the_fifth_period_after_its_end
         let trace = plant_miss(&Trace::simulate(140, &[&first, &second]));
         plant_late_hop(&trace, MISSED_PERIOD - gap_periods - 1, 1, 201_000)
     };
-    assert_eq!(get_causes(&simulate_handover(3).expect_clean()), [MissCause::Recovery]);
-    simulate_handover(4).expect_violations(&[Check::UnexplainedMiss]);
+    assert_eq!(get_causes(&simulate_handover(7).expect_clean()), [MissCause::Recovery]);
+    simulate_handover(8).expect_violations(&[Check::UnexplainedMiss]);
 }
 
 #[test]

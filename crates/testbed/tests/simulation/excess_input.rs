@@ -1,6 +1,7 @@
 //! Input that is too old or too much.
 
 use crate::fixture::{NO_FAULT, Run};
+use quorumloop_testbed::report::Latency;
 
 const COMMANDS: &str = "command = [{ values = [500, 0, 1] }, { at_ms = 2000, values = [-1000, 0, 1] }]";
 const FEEDBACK_LINK: &str = "kind = 'link', from = ['actuators'], to = ['sensors']";
@@ -31,13 +32,15 @@ fn reordered_and_duplicated_feedback_is_never_used_when_it_is_stale() {
 #[test]
 fn a_flood_of_votes_takes_little_of_an_actuator_with_one_worker_for_4_shards() {
     let keys = "duration_ms = 100; loop_count = 200; worker_count = 1; shard_count = 4";
-    let latency_us = Run::simulate(keys, NO_FAULT).expect_no_miss().report.latency_us.max;
+    let usual = Run::simulate(keys, NO_FAULT).expect_no_miss().report.latency_us;
     for is_signed in [false, true] {
         let fault = format!("kind = 'vote_flood', node = 'replica3', is_signed = {is_signed}");
         let run = Run::simulate(keys, &[fault]).expect_no_miss();
         assert!(run.count_drops("over_budget") > 4 * 50 * 50, "{run}");
         assert_eq!(run.count_drops("invalid_signature") == 0, is_signed, "{run}");
-        assert!(run.report.latency_us.max < latency_us + 300, "latency_us={latency_us}\n{run}");
+        // The burst of one shard's budget is 6 verifications of 25 us, and 25 us of hashing.
+        let Latency { p50, max, .. } = run.report.latency_us;
+        assert!(p50 < usual.p50 + 100 && max < usual.max + 4 * (6 * 25 + 25), "usual={usual:?}\n{run}");
     }
 }
 

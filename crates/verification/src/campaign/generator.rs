@@ -10,8 +10,9 @@ use std::ops::Range;
 const PERIOD_US: i64 = 2000;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
-/// The same in the families that test it: after a lie, and after a stop, which includes the simulator's rejoin.
-const LIE_HANDOVER_PERIODS: Period = 4;
+/// The same in the families that test it: after a flood, a lie and a stop, which includes the simulator's rejoin.
+const FLOOD_HANDOVER_PERIODS: Period = 4;
+const LIE_HANDOVER_PERIODS: Period = 8;
 const STOP_HANDOVER_PERIODS: Period = 16;
 const RECOVERY_PERIODS: Period = 250;
 /// Periods at the end in which a recovered loop must not miss.
@@ -216,7 +217,7 @@ impl Generator {
             let start = if is_accomplice { start.max(evidence_until) } else { start };
             self.add_fault(start..start + 1, |_| keys);
             if is_accomplice {
-                evidence_until = self.end_period + EVIDENCE_PERIODS + LIE_HANDOVER_PERIODS;
+                evidence_until = self.end_period + EVIDENCE_PERIODS + 4;
             }
             if self.random.draw_chance(30) {
                 let (keys, at_us) = (draw_restart(&mut self.random, node), self.end_period * PERIOD_US);
@@ -232,7 +233,7 @@ impl Generator {
         for _ in 0..=self.random.draw_index(2) {
             self.add_fault(0..20, |random| draw_flood(random, flooder));
         }
-        let start = self.end_period + LIE_HANDOVER_PERIODS;
+        let start = self.end_period + FLOOD_HANDOVER_PERIODS;
         self.add_fault(start..start + 25, |random| draw_stop(random, next));
         for _ in 0..=self.random.draw_index(3) {
             self.add_fault(0..start, draw_feedback_fault);
