@@ -68,6 +68,7 @@ struct Generator {
     loop_count: usize,
     worker_count: usize,
     sensor_delay_us: i64,
+    replica_node_count_max: usize,
     faults: Vec<String>,
     loads: Vec<String>,
     /// Fault-free periods at the start. All other periods of the generator count from their end.
@@ -124,6 +125,7 @@ impl Generator {
             loop_count,
             worker_count,
             sensor_delay_us: 0,
+            replica_node_count_max: usize::MAX,
             faults: Vec::new(),
             loads: Vec::new(),
             lead_periods: 0,
@@ -343,6 +345,8 @@ impl Generator {
     }
 
     fn add_timeline_faults(&mut self) {
+        // A permanent step must reach every replica node, or the clocks never agree again.
+        self.replica_node_count_max = REPLICA_COUNT;
         let replicas = self.draw_replicas().map(format_replica);
         let [sensors, actuators] = ["'sensors'", "'actuators'"].map(String::from);
         let nodes: Vec<_> = [&actuators, &sensors].into_iter().chain(&replicas).collect();
@@ -405,7 +409,7 @@ impl Generator {
             ("execution", random.draw_item(&["'eager'", "'eager'", "'eager'", "'sequential'"]).into()),
             ("early_votes", random.draw_chance(50).to_string()),
             ("candidate_limit", random.draw_item(&[1, 2, 8, 8]).to_string()),
-            ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).to_string()),
+            ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).min(self.replica_node_count_max).to_string()),
             ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
             ("shard_size", SHARD_SIZE_MAX.to_string()),
             ("short_votes", (seed % 5 != 4).to_string()),
