@@ -45,10 +45,12 @@ impl OperatorWorker {
             // After a clock step, the shard's periods are ahead of true time. The offset is 0 before the first visit.
             let offset = self.node.timelines[usize::from(shard.id)].get_offset();
             let shift = if offset == 0 { 0 } else { self.scenario.timing.round_to_periods(offset - self.clock_offset) };
-            let command = scheduled.create_command(first_period + shift);
+            let (command, mailbox) = (scheduled.create_command(first_period + shift), &self.node.command_mailbox);
             for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
                 // A scenario may list a command in order to show that it is refused.
-                _ = self.node.command_mailbox.submit_command(loop_id, &command, period + shift);
+                if scheduled.has_default_sequence || mailbox.check_sequence(loop_id, &command, period + shift).is_ok() {
+                    _ = mailbox.submit_command(loop_id, &command, period + shift);
+                }
             }
         }
     }

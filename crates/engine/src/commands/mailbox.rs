@@ -103,10 +103,9 @@ impl CommandMailbox {
         self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
     }
 
-    /// Adds `command` to the pending ones, in the current `period`. The caller must have verified it. No command
-    /// displaces another.
+    /// Adds `command` to the pending ones, in the current `period`. No command displaces another. The caller must
+    /// have verified it, and applies [`Self::check_sequence`].
     pub fn submit_command(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), CommandRefusal> {
-        self.check_sequence(loop_id, command, period)?;
         let (shard, index) = self.find_shard(loop_id).ok_or(CommandRefusal::UnknownLoop(loop_id))?;
         let (program, mut status) = (&self.cluster.program, shard.lock_status(index));
         status.drop_finished_commands(program, period);

@@ -26,6 +26,8 @@ pub struct CommandTable {
 pub struct ScheduledCommand {
     /// Its periods count from time 0.
     command: Command,
+    /// The table gives no sequence number. Like the default of `dispatch`, the chosen one is never refused.
+    pub has_default_sequence: bool,
     pub loops: Loops,
     /// The nodes that it reaches.
     pub recipients: Vec<NodeId>,
@@ -78,7 +80,8 @@ impl Scenario {
         if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && find_replica_number(id).is_none()) {
             return Err(format!("to lists {:?}, which is not a replica", get_node_name(node_id)));
         }
-        Ok(ScheduledCommand { command, loops: self.convert_loops(table.loops)?, recipients })
+        let has_default_sequence = table.sequence.is_none();
+        Ok(ScheduledCommand { command, has_default_sequence, loops: self.convert_loops(table.loops)?, recipients })
     }
 
     /// True if the operator resets the ride-through latch in `period`, counted from time 0.

@@ -188,3 +188,9 @@ fn a_later_table_overrides_an_earlier_one_of_the_same_time() {
     let commands = ["at_ms = 40, values = [100, 0, 1]", "at_ms = 40, loops = [0], values = [0, 0, 0]"];
     assert_eq!(find_mode_changes(60, &[], &commands), [(0, RUN), (20, STANDBY)]);
 }
+
+#[test]
+fn no_sequence_number_locks_out_a_command_without_one() {
+    let commands = ["at_ms = 20, sequence = 9223372036854775807, values = [0, 0, 0]", "at_ms = 40, values = [0, 0, 1]"];
+    assert_eq!(find_mode_changes(60, &[], &commands), [(0, RUN), (10, STANDBY), (20, RUN)]);
+}
