@@ -27,11 +27,15 @@ A replaced key is one more earlier layout. A list of retired keys in the configu
 valid until someone edits the file. Now it lapses per loop, at the first new certificate.
 
 The operator's decision is in the configuration, not in a command that rewrites a file, because all replicas must convert
-alike. A first version keyed it by the former settings alone. A line left in the file would then have decided a later, different
-change from the same settings, so the key hashes both.
+alike. Keyed by the former settings alone, a line left in the file would decide a later, different change from the same
+settings, so the key hashes both.
 
 Carrying a changed controller's state by default whenever its size is equal was rejected: a changed gain and a reordered
 state look the same from outside. Resetting by default would clear a latched trip.
+
+Two faults showed only on real processes. The code that publishes saved commands read the state from the end of a
+certificate, which crashed every replica on a version 1 file. And after `"commands"`, a loop without a command has exactly
+the initial state, which raised the alarm for lost state.
 
 ## The trial run
 

@@ -162,6 +162,7 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
     let manifest = Manifest {
         nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),
         deployment: Some(deployment),
+        has_timeline: part.controller.is_some(),
         controller: part.controller.as_ref().map(|file| file.description.clone()),
         controller_fingerprint: part.controller.as_ref().map_or([0; _], |file| file.fingerprint),
         ..Manifest::new(Driver::Run, &scenario, cluster.id, &[], 1, None)

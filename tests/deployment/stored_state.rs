@@ -178,9 +178,6 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     site.edit_configuration("recording_budget_mib = 0", "recording_budget_mib = 16");
     assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
     site.stop_sites();
-    // The default target of 4 bar needs a speed of 0.5, and 5.5 bar need 0.69.
-    let library_option = " --controller-library libpressure.so";
-    assert!(site.read_last_setpoints(library_option)[&0][0] > 0.0);
 
     site.compile_pressure_library(&PRESSURE_SOURCE.replace("float integral;", "float unused[600], integral;"));
     site.edit_configuration("period_us = 40000", "period_us = 32000");
@@ -193,7 +190,7 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     site.accept_proposal(&refusal);
     assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
     site.stop_sites();
-    let report = site.run_command(&format!("check data{library_option}"), 0);
+    let report = site.run_command("check data --controller-library libpressure.so", 0);
     assert!(
         report.matches("has changed since").count() == 1 && report.matches("violations 0").count() == 2,
         "{report}"

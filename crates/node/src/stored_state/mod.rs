@@ -23,7 +23,7 @@ pub struct StoredState {
     pub file: CheckpointFile,
     /// Why the file gave no state for some loops.
     pub loss: Option<StateLoss>,
-    /// The loops that the file shows to have had a state, other than those that the operator has discarded.
+    /// The loops that the file shows to have had a state to lose: not the initial one, nor one that the operator discards.
     pub started_loops: BTreeSet<LoopId>,
 }
 
@@ -110,7 +110,14 @@ impl Loader<'_> {
     fn load_certificate(&mut self, loop_id: LoopId, bytes: &[u8]) {
         let state = &mut vec![0; self.current.state_size];
         match self.opener.open_certificate(self.node, loop_id, bytes, state, &mut || true) {
-            Ok(_) => _ = self.stored.file.certificates.insert(loop_id, bytes.into()),
+            Ok(_) => {
+                self.stored.file.certificates.insert(loop_id, bytes.into());
+                let initial_state = &mut vec![0; state.len()];
+                self.node.cluster.program.write_initial_state(loop_id, initial_state);
+                if state == initial_state {
+                    return;
+                }
+            }
             Err(OpenError::Discarded) => return,
             Err(OpenError::Invalid(_)) => self.invalid_count += 1,
             Err(OpenError::NotConverted(index, error)) => {
@@ -143,7 +150,7 @@ impl Loader<'_> {
         let own_key = self.current.signing_keys.get(&self.node.get_id());
         for loop_id in self.node.get_shards().flat_map(|shard| shard.loops.clone()) {
             let name = self.node.cluster.get_loop_name(loop_id);
-            if !self.stored.started_loops.contains(&loop_id)
+            if !self.stored.file.certificates.contains_key(&loop_id)
                 && let Some(stored_id) = writer.sites.find_loop(name)
                 && writer.get_replicas(stored_id).iter().all(|node_id| writer.signing_keys.get(node_id) != own_key)
                 && has_moved(writer, stored_id, self.current, loop_id)

@@ -236,3 +236,13 @@ fn a_damaged_file_is_reported_and_kept() {
     let mut entries = fs::read_dir(deployment.get_data_directory("replica0")).unwrap();
     assert!(entries.any(|entry| fs::read(entry.unwrap().path()).unwrap() == b"damaged"));
 }
+
+#[test]
+fn a_state_that_the_operator_has_reset_does_not_count_as_lost() {
+    let mut deployment = Deployment::new(4, 1, 1);
+    assert_eq!(deployment.start_replica("replica0").unwrap().1.started_loops, [0].into());
+    deployment.edit_configuration("\"droop\"", "\"droop-50hz\"");
+    let refusal = deployment.expect_refusal("replica0", "the controller was");
+    deployment.carry_over(&refusal, "nothing");
+    assert_eq!(deployment.start_replica("replica0").unwrap().1.started_loops, [].into());
+}

@@ -106,7 +106,9 @@ impl Explanation<'_> {
         let result = match step.reexecution {
             Reexecution::Reproduced => "re-execution reproduces the recorded setpoints and state",
             Reexecution::Differs => "re-execution DIFFERS from the recorded result",
-            Reexecution::Skipped => "not re-executed, because its previous state or a frame is not in the recording",
+            Reexecution::Skipped => {
+                "not re-executed, because its previous state, a frame or the recorded controller is not available"
+            }
         };
         writeln!(formatter, "\nslot {}: {result}", step.position.slot)?;
         let description = self.subject.setup.cluster.program.get_description();
