@@ -39,19 +39,21 @@ impl Slot {
         let find_commit = |replica: usize| context.histories[replica]?.commit;
         let own_commit = find_commit(context.index);
         let ballot_min = own_commit.map_or(0, |(ballot, _)| ballot + 1);
-        let is_supported = |ballot, value: &Value| {
-            let supporters = ReplicaSet::from_predicate(|replica| {
+        let find_supporters = |ballot, value: &Value| {
+            ReplicaSet::from_predicate(|replica| {
                 find_decided(replica) == Some(value)
                     || context.histories[replica].is_some_and(|history| history.supports_commit(ballot, value))
-            });
-            supporters.len() >= WEAK_QUORUM_SIZE
+            })
         };
+        let is_supported = |ballot, value: &Value| find_supporters(ballot, value).len() >= WEAK_QUORUM_SIZE;
         let find_credible_claim = |peer: usize| {
             let (rank, value) = find_decided(peer).map(|&value| (DECIDED_RANK, value)).or(find_commit(peer))?;
             // If another replica only pretends to have restarted, `peer` is correct. If it has restarted, losing the slot
             // is allowed, but a forged frame is not.
             let is_trusted = !context.restarted.remove_replica(peer).is_empty()
-                && (context.has_received_frames(&value) || is_supported(0, &value));
+                && (context.has_received_frames(&value)
+                    || is_supported(0, &value)
+                    || find_supporters(0, &value).contains(context.index));
             let is_credible = rank >= ballot_min
                 && (self.previous_period + 1..=context.period).contains(&value.period)
                 && (is_supported(ballot_min, &value) || is_trusted);

@@ -37,10 +37,15 @@ impl Retransmission {
     #[inline]
     pub fn note_decision(&mut self, period: Period, clock: Clock) {
         if clock.now <= self.timing.get_hop_time(period, 4) {
-            (self.fetch_at, self.fetch_interval) = (Time::MIN, 2 * self.timing.delay_bound_ns);
+            self.reset_backoff();
         } else {
             self.note_vote(clock);
         }
+    }
+
+    #[inline]
+    pub fn reset_backoff(&mut self) {
+        (self.fetch_at, self.fetch_interval) = (Time::MIN, 2 * self.timing.delay_bound_ns);
     }
 
     /// While this replica still casts votes, nothing that it needs has been lost. Under load, a `FETCH` for a slot

@@ -16,9 +16,11 @@ pub const CHECKPOINT_PERIODS: Period = 16;
 pub const STALL_PERIODS: Period = 64;
 /// Periods between `RESET`s, so that slow replicas still sign the same one.
 pub const RESET_PERIODS: Period = 8;
-/// Periods after which a peer's stored votes, signatures and offers are dropped, because it may have been repaired since.
+/// Periods after which a peer's stored votes and signatures are dropped, because it may have been repaired since.
 /// A correct peer repeats what is still needed in its replies to `FETCH`.
 pub const EVIDENCE_PERIODS: Period = 32;
+/// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
+pub const OFFER_PERIODS: Period = 8;
 /// Periods for which a `REPORT` counts. Three may be lost in a row.
 pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
 /// Periods without a decision after which a loop raises the stall alarm. A new epoch usually takes fewer.

@@ -3,7 +3,7 @@
 //! Signatures outlive the fault of their signer, so replicas that are faulty one after the other could assemble a false
 //! certificate. A certificate therefore counts only while 2 replicas stand behind it. See `journal/expiring-evidence.md`.
 
-use crate::EVIDENCE_PERIODS;
+use crate::OFFER_PERIODS;
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Checkpoint, CheckpointId, Digest, Period, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet, Time,
@@ -50,9 +50,10 @@ impl Vouchers {
         self.offers[peer].take_if(|(checkpoint, _)| checkpoint.id > certified);
     }
 
-    pub fn find_offer(&self, peer: usize, now: Time) -> Option<Checkpoint> {
+    /// Returns the offer of `peer` if it is at most `age_max` periods old.
+    pub fn find_offer(&self, peer: usize, age_max: Period, now: Time) -> Option<Checkpoint> {
         let (checkpoint, received_at) = self.offers[peer]?;
-        (now - received_at <= EVIDENCE_PERIODS * self.period_ns).then_some(checkpoint)
+        (now - received_at <= age_max * self.period_ns).then_some(checkpoint)
     }
 
     pub fn store_own_checkpoint(&mut self, checkpoint: Checkpoint, certified: Checkpoint) {
@@ -87,6 +88,8 @@ impl Vouchers {
             && self.reset_periods.contains(&checkpoint.period)
             && self.reset_states.contains(&checkpoint.state_digest);
         let is_own = is_own_reset || self.own_checkpoints.contains(checkpoint);
-        ReplicaSet::from_predicate(|i| if i == index { is_own } else { self.find_offer(i, now) == Some(*checkpoint) })
+        ReplicaSet::from_predicate(|i| {
+            if i == index { is_own } else { self.find_offer(i, OFFER_PERIODS, now) == Some(*checkpoint) }
+        })
     }
 }

@@ -4,8 +4,8 @@
 use super::Replica;
 use crate::reports::{Reports, StoredReport};
 use crate::{
-    CarryContext, Effects, Event, Execution, LocalFrames, Milestones, RESET_PERIODS, RestartCause, STALL_PERIODS,
-    allocate_vector,
+    CarryContext, EVIDENCE_PERIODS, Effects, Event, Execution, LocalFrames, Milestones, RESET_PERIODS, RestartCause,
+    STALL_PERIODS, allocate_vector,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -234,8 +234,9 @@ impl Replica {
         let mut newest = self.checkpoints.certified;
         if attempt.restarted.contains(self.index) {
             let senders = if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() };
-            let offers =
-                senders.iter().filter_map(|peer| self.checkpoints.vouchers.find_offer(peer, self.clock.monotonic));
+            let offers = senders
+                .iter()
+                .filter_map(|peer| self.checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
             newest =
                 offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, |checkpoint| checkpoint.id));
             let is_offer_pending = self.get_reports(attempt.reporters).any(|report| report.certified > newest.id);

@@ -147,6 +147,13 @@ impl Replica {
         let Checkpoint { id, period, .. } = self.checkpoints.certified;
         self.executor.install_state(id, period, self.checkpoints.get_certified_state());
         if id > self.window.head {
+            // The signers of a `RESET` keep trying until a slot is decided, because one of them may have signed a later one.
+            if self.checkpoints.vouchers.get_last_reset_period() <= self.window.head_period {
+                self.note_progress(self.period - period);
+            }
+            if id.epoch > self.window.head.epoch {
+                self.retransmission.reset_backoff();
+            }
             self.window.move_head(id, period);
             self.window.drop_unreachable_slots(self.period);
             self.log.clear(id.slot);

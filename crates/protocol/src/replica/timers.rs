@@ -58,10 +58,10 @@ impl Replica {
     }
 
     /// A slot that stays open keeps its votes, and those of a repaired peer could combine with those of the next faulty one.
-    /// They are dropped once per [`EVIDENCE_PERIODS`], between the end of one long ballot and the start of the next.
+    /// They are dropped once per [`EVIDENCE_PERIODS`], between two long ballots and just after an attempt at a new epoch.
     #[cold]
     fn expire_votes(&mut self, last_period: Period) {
-        let get_interval = |period| (period + RESET_PERIODS) / EVIDENCE_PERIODS;
+        let get_interval = |period| (period + RESET_PERIODS - 1) / EVIDENCE_PERIODS;
         if get_interval(self.period) != get_interval(last_period) {
             self.leave_fast_path();
             self.window.forget_peer_votes(self.index, self.executor.get_candidate_values());

@@ -1,7 +1,7 @@
 //! What a faulty peer leaves behind must not help the next one.
 
 use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, encode_certificate};
-use quorumloop_protocol::EVIDENCE_PERIODS;
+use quorumloop_protocol::{EVIDENCE_PERIODS, OFFER_PERIODS};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX};
 
 #[test]
@@ -22,7 +22,7 @@ fn a_certificate_from_one_peer_is_not_installed() {
 
 #[test]
 fn an_offer_ends_with_time_or_when_its_sender_names_an_older_checkpoint() {
-    for (delay, fetched_slot, expected_slot) in [(EVIDENCE_PERIODS, 16, 16), (EVIDENCE_PERIODS + 1, 16, 0), (1, 0, 0)] {
+    for (delay, fetched_slot, expected_slot) in [(OFFER_PERIODS, 16, 16), (OFFER_PERIODS + 1, 16, 0), (1, 0, 0)] {
         let mut node = Node::start_at(0, EPOCH + 20, 0);
         node.receive_certificate(&[3], &create_certificate(16));
         node.set_time(EPOCH + 20 + delay, 0);

@@ -19,6 +19,8 @@ pub struct SafetyChecker<'a> {
     pub epochs: EpochChecker<'a>,
     /// The replicas that are or have been Byzantine.
     pub liars: ReplicaSet,
+    /// The period in which a correct process replaced the first Byzantine replica.
+    pub repaired_in: Period,
     pub frames: BTreeMap<Period, PeriodFrames>,
     decisions: BTreeMap<CheckpointId, Proposal>,
     pub results: BTreeMap<Period, Executed>,
@@ -41,6 +43,7 @@ impl<'a> SafetyChecker<'a> {
             schedule,
             epochs: EpochChecker::new(schedule, checkpoint.id),
             liars: schedule.find_byzantine_replica().into_iter().collect(),
+            repaired_in: Period::MAX,
             frames: BTreeMap::new(),
             decisions: BTreeMap::new(),
             results: BTreeMap::new(),
@@ -110,7 +113,9 @@ impl<'a> SafetyChecker<'a> {
     pub fn check_frames(&self, proposal: Proposal) -> Result<(), Violation> {
         let is_sent = |(source, &variant): (usize, &u8)| {
             let frames = self.frames.get(&proposal.period).into_iter().flat_map(|frames| frames[source]);
-            let is_correct = |replica| !self.schedule.is_byzantine_in(replica, proposal.period);
+            let is_correct = |replica| {
+                Some(replica) != self.schedule.find_byzantine_replica() || proposal.period >= self.repaired_in - 1
+            };
             variant == ABSENT || frames.enumerate().any(|(i, frame)| frame.variant == variant && is_correct(i))
         };
         check_property!(proposal.variants.iter().enumerate().all(is_sent), "no forged frame", "value={proposal:?}");

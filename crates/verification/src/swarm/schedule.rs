@@ -141,14 +141,6 @@ impl<'a> Schedule<'a> {
         self.scenario.is_byzantine().then_some(self.roles[0])
     }
 
-    /// True if the Byzantine replica is `replica`, and no correct process of it can receive a frame of `period`.
-    pub fn is_byzantine_in(&self, replica: usize, period: Period) -> bool {
-        let repaired_in = self.settings.timing.get_period(self.onset_ends_at);
-        let is_repaired = (self.scenario.node_fault == NodeFault::Repair || self.scenario.has_moving_fault())
-            && period >= repaired_in - 1;
-        Some(replica) == self.find_byzantine_replica() && !is_repaired
-    }
-
     /// Returns `count` replicas, the permanently faulty one last.
     pub fn select_replicas(&self, count: usize) -> ReplicaSet {
         self.roles.iter().cycle().skip(1).take(count).copied().collect()

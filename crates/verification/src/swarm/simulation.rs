@@ -239,6 +239,8 @@ impl<'a> Simulation<'a> {
                 (self.evicted_adversary, self.processes[replica]) = (self.adversary.take(), Some(process));
                 self.disrupted = self.disrupted.add_replica(replica);
                 self.safety.record_restart(replica);
+                let period = self.schedule.settings.timing.get_period(self.now);
+                self.safety.repaired_in = self.safety.repaired_in.min(period);
             }
             // A replica counts as faulty until it has caught up.
             Fault::TurnByzantine(_) if self.processes.iter().flatten().any(|x| x.replica.has_forgotten_votes()) => {}
