@@ -136,6 +136,12 @@ impl Checkpoints {
         self.certify_snapshot();
     }
 
+    /// Vouches for a state that this replica has computed, without signing it.
+    pub fn vouch_for_state(&mut self, id: CheckpointId, period: Period, state: &[u8]) {
+        let checkpoint = Checkpoint { id, period, state_digest: Digest::compute(&[state]), ..self.certified };
+        self.vouchers.store_own_checkpoint(checkpoint, self.certified);
+    }
+
     fn get_snapshot_checkpoint(&mut self) -> Checkpoint {
         let snapshot = &mut self.snapshot;
         let is_new = snapshot.digest.is_none();

@@ -119,6 +119,9 @@ pub struct Executor {
     pub position: CheckpointId,
     pub period: Period,
     current: StepResult,
+    /// The state before the last executed slot, and its period unless `current` was installed.
+    previous_state: Box<[u8]>,
+    previous_period: Option<Period>,
     /// One more than the candidate limit, for a decided value that was not a candidate.
     candidates: Box<[Box<Candidate>]>,
     candidate_count: usize,
@@ -138,6 +141,8 @@ impl Executor {
             position: CheckpointId::default(),
             period: 0,
             current: StepResult::new(settings),
+            previous_state: allocate_bytes(settings.state_size),
+            previous_period: None,
             candidates: candidates.into(),
             candidate_count: 0,
             decided: None,
@@ -151,6 +156,11 @@ impl Executor {
         &self.current.state
     }
 
+    /// The period and the state of the slot before the last executed one.
+    pub fn find_previous_state(&self) -> Option<(Period, &[u8])> {
+        Some((self.previous_period?, &self.previous_state))
+    }
+
     /// The setpoints of the last executed slot, unless its step failed.
     pub fn get_setpoints(&self) -> &[f32] {
         &self.current.setpoints
@@ -158,6 +168,7 @@ impl Executor {
 
     pub fn install_state(&mut self, position: CheckpointId, period: Period, state: &[u8]) {
         (self.position, self.period, self.candidate_count, self.decided) = (position, period, 0, None);
+        self.previous_period = None;
         self.current.state.copy_from_slice(state);
     }
 
@@ -245,7 +256,9 @@ impl Executor {
         };
         let execution_count =
             self.get_candidates().iter().filter(|candidate| candidate.progress != Progress::Queued).count();
+        std::mem::swap(&mut self.current.state, &mut self.previous_state);
         std::mem::swap(&mut self.current, &mut self.candidates[index].result);
+        self.previous_period = Some(self.period);
         (self.position.slot, self.period) = (self.position.slot + 1, value.period);
         (self.candidate_count, self.decided) = (0, None);
         Outcome::Applied { was_candidate, execution_count, failure }

@@ -123,6 +123,10 @@ impl Replica {
         }
         if self.epoch_change.idle_head.replace(head) != Some(head) {
             self.epoch_change.local_values = self.local_frames.get_values().collect();
+            // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
+            if let Some((period, state)) = self.executor.find_previous_state() {
+                self.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, period, state);
+            }
             if head > self.checkpoints.get_newest_id() && !self.has_forgotten_votes() {
                 self.checkpoints.store_snapshot(
                     head,
