@@ -156,13 +156,21 @@ fn clocks_that_disagree_by_parts_of_a_period_do_not_drive_the_timeline_on() {
 
 #[test]
 fn one_replica_cannot_move_the_timeline() {
-    for number in [0, START, TIMING.get_tick(2 * START), NUMBER_MAX] {
+    let (past, future) = (ClockMessage { token: 1, ..ClockMessage::default() }, TIMING.get_tick(2 * START));
+    let lies = [
+        past,
+        ClockMessage { time: future, ..past },
+        ClockMessage { time: future, shift: future / 2, ..past },
+        ClockMessage { log_period: 2 * START, ..past },
+        ClockMessage { time: NUMBER_MAX, shift: NUMBER_MAX, log_period: NUMBER_MAX, ..past },
+    ];
+    for lie in lies {
         let mut shard = Shard::start();
-        shard.lie = Some(ClockMessage { time: number, token: 1, shift: number, log_period: number });
+        shard.lie = Some(lie);
         shard.run_periods(40);
         shard.restart_node(ACTUATOR);
         shard.run_periods(40);
-        assert_eq!(shard.get_offsets(), [0; _], "number={number}");
+        assert_eq!(shard.get_offsets(), [0; _], "{lie:?}");
     }
 }
 
