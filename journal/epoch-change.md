@@ -34,6 +34,12 @@ Removing that rotation is the mutation `no-replica-left-out`.
 - **That shortcut then skipped the first rotation,** so a restarted replica took a single offer too early, and stolen signatures forged a
   state beside one restart. 2 of 600 schedules. The level now counts from the replica's own first attempt, and a replica does not vouch for
   a state that only one peer offered.
+- **A replica's own prepare did not count.** It had prepared the value from a peer's readings, so it lacked the frames, and the other
+  supporter was the restarted replica. Its own prepare already proves that a correct replica received the frames.
+- **Two checkpoints one slot apart.** The liar let only A decide the last slot, and cosigned the idle checkpoints of A and of B. Each
+  replaced the common one, so lagging C found one voucher for each and never caught up (`links`, seed 2). Two correct replicas are always
+  within one slot of the last decision, so it is enough that A also vouches for the state before its last slot. The executor keeps that
+  state by rotating one more buffer. Keeping the older certificate on offer would have doubled the transfers.
 
 ## What it costs
 

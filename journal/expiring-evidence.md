@@ -20,12 +20,15 @@ Nothing distinguishes the only intact disk from a liar with an old signature of 
 forgery, and only replacing the key ends it.
 
 The first version kept an offer for 32 periods. With 10 periods between a repair and the next liar, 21 of 200 `moving` schedules forged a
-state. A repaired replica's first `FETCH` now withdraws its offer, and a running loop stores no reports.
+state. A repaired replica's first `FETCH` now withdraws its offer, and a running loop stores no reports. Full-stack runs then
+still forged a certificate in 8 of 150 seeds with two accomplices less than 32 periods apart, because a replica that is repaired without
+a restart sends no `FETCH`. An offer now vouches for 8 periods. It keeps 32 only where a restarted replica has no other source.
 
 ## Votes
 
 Each slot takes a period, so a vote for a slot more than 2 beyond what the clock allows is dropped on arrival. That bounds the life of a
 vote in a running loop to 3 periods without any timer. A stalled slot drops its peers' votes once per 32 periods, between two long
-ballots. Dropping is the same as loss, so it needs no new argument for safety.
+ballots. Dropping is the same as loss, so it needs no new argument for safety. It does cost time: the first version dropped them just before an
+attempt at a new epoch, which then lacked the `DECIDED` that it should carry. They are now dropped just after one.
 
 Signatures are ordered by their period, which cannot be in the future, instead of by their slot, which a liar chooses freely.
