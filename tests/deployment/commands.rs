@@ -150,8 +150,9 @@ fn a_loop_stands_by_before_its_first_command_and_after_its_expiry() {
 fn sigterm_on_all_replicas_saves_the_last_applied_slot() {
     let mut site = Site::new(1);
     site.start_nodes();
-    // An export leaves out the first periods after the first application.
-    wait_until("the export has an application", || !site.read_applications().is_empty());
+    // `export` refuses a recording with only a few periods after the first application, and leaves those out.
+    let is_exportable = || site.create_command("export data/actuator0").output().unwrap().status.success();
+    wait_until("the export has an application", || is_exportable() && !site.read_applications().is_empty());
     site.stop_replicas(Signal::TERM);
     site.stop_node("actuator0", Signal::TERM);
     let last_period = site.read_applications().last().unwrap()["absolute_period"].as_i64().unwrap();
