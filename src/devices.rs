@@ -4,8 +4,8 @@ use anyhow::Result;
 use quorumloop_operations::Daemon;
 
 /// Connects a deployed node to real I/O. Each method opens the hardware, passes one device per loop to
-/// [`Daemon::run_sensor`] or [`Daemon::run_actuator`], and returns when that does. By default the node drives the
-/// controller's simulated plant. A simulated and a real node of one site refuse each other, so implement both methods
+/// [`Daemon::run_named_sensor`] or [`Daemon::run_named_actuator`], and returns when that does. By default the node drives
+/// the controller's simulated plant. A simulated and a real node of one site refuse each other, so implement both methods
 /// unless the other node is a program of its own.
 pub trait Devices {
     fn run_sensor(&self, daemon: Daemon) -> Result<()> {

@@ -10,6 +10,6 @@ mod merge;
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
 pub use quorumloop_controller::*;
-pub use quorumloop_engine::{ActuatorDevice, SensorDevice};
+pub use quorumloop_engine::{ActuatorDevice, LoopName, SensorDevice};
 pub use quorumloop_operations as operations;
 pub use {anyhow, zerocopy};

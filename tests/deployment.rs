@@ -2,6 +2,8 @@
 
 #[path = "deployment/commands.rs"]
 mod commands;
+#[path = "deployment/device_nodes.rs"]
+mod device_nodes;
 #[path = "deployment/failing_steps.rs"]
 mod failing_steps;
 #[path = "deployment/health.rs"]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::init::{self, DeploymentParameters};
-use quorumloop_operations::{Daemon, DaemonOptions, NodeKind, StartCancelled, TransientError};
+use quorumloop_operations::{Daemon, DaemonOptions, NodeKind, RenumberedLoops, StartCancelled, TransientError};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
@@ -109,7 +109,10 @@ impl NodeArguments {
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
         match Daemon::open(&options, kind, registry) {
             Err(error) if error.is::<StartCancelled>() => tracing::info!("{error}"),
-            result => run(result?).map_err(TransientError)?,
+            result => run(result?).map_err(|error| match error.is::<RenumberedLoops>() {
+                true => error,
+                false => TransientError(error).into(),
+            })?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -68,7 +68,7 @@ enum Command {
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
     Status(operations::StatusArguments),
-    /// Give a replica a new key and address in the configuration, to replace its host
+    /// Give a node a new key and address in the configuration, to replace its host
     Replace(operations::ReplaceArguments),
     /// Merge the recordings of deployed nodes into one
     Merge(operations::MergeArguments),

@@ -9,7 +9,7 @@ use quorumloop_controller::Registry;
 use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
 use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_operations::status::{FleetStatus, fetch_status};
-use quorumloop_operations::{Configuration, replace_replica};
+use quorumloop_operations::{Configuration, replace_node};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -53,7 +53,7 @@ pub struct PreflightArguments {
 
 #[derive(Args)]
 pub struct ReplaceArguments {
-    /// The replica whose host is replaced
+    /// The node whose host is replaced
     name: String,
     #[command(flatten)]
     configuration: ConfigurationArguments,
@@ -128,7 +128,7 @@ pub fn check_host(arguments: PreflightArguments, registry: &Registry) -> Result<
 
 pub fn replace_host(arguments: ReplaceArguments, registry: &Registry) -> Result<ExitCode> {
     let ReplaceArguments { name, configuration: ConfigurationArguments { path }, address } = arguments;
-    let key_path = replace_replica(&Configuration::read_file(&path, registry)?, &name, address.as_deref())?;
+    let key_path = replace_node(&Configuration::read_file(&path, registry)?, &name, address.as_deref())?;
     println!("Updated {} and wrote the new key {}.", path.display(), key_path.display());
     println!("Copy the configuration to every host and reload its node (SIGHUP). Then start {name} with the new key.");
     Ok(ExitCode::SUCCESS)

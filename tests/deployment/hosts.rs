@@ -109,6 +109,22 @@ fn a_silent_dns_server_blocks_neither_a_start_nor_a_stop() {
     server.recv(&mut [0; 512]).unwrap();
     expect_prompt(|| site.stop_node("replica0", Signal::TERM));
 
+    // The tools report it instead of waiting.
+    let run_tool = |arguments: &str| {
+        let script = format!("{MOUNT_SCRIPT}; exec \"$0\" {arguments} --config named.toml");
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_quorumloop")]).current_dir(&site.directory);
+        let output = command.output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.code() == Some(1) && text.contains("host-1: DNS has not answered"), "{text}");
+    };
+    expect_prompt(|| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| run_tool("status"));
+            run_tool("dispatch --all active_power_kw=0 reactive_power_kvar=0 mode=3");
+        })
+    });
+
     write_hosts(&[1]);
     expect_prompt(|| {
         site.start_named_node("replica0");

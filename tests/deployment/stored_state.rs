@@ -84,7 +84,7 @@ impl Site {
     }
 
     /// Adds the line that the refusal of a replica proposes.
-    fn accept_proposal(&self, refusal: &str) {
+    pub(crate) fn accept_proposal(&self, refusal: &str) {
         let words: Vec<_> = refusal.split(' ').skip_while(|word| !word.starts_with("carry_over.")).take(3).collect();
         self.edit_configuration("\ncluster_id", &format!("\n{}\ncluster_id", words.join(" ").trim_end_matches(',')));
     }

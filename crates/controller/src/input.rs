@@ -11,6 +11,7 @@ pub const AGE_UNKNOWN: u16 = u16::MAX;
 /// The agreed input of one step. Methods that take a channel index panic if it is out of range.
 #[derive(Clone, Copy, Debug)]
 pub struct Input<'a> {
+    /// The loop's number in the deployment. It changes when loops are added to an earlier site.
     pub loop_id: u32,
     /// The period number: the shared clock divided by the period length.
     pub period: i64,

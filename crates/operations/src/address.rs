@@ -1,8 +1,10 @@
 //! A node's address as the configuration gives it: a host name or an IP address, and a port.
 
+use crate::lookup::resolve_name_within;
 use anyhow::{Context, Result, ensure};
 use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
 #[serde(try_from = "String")]
@@ -54,6 +56,12 @@ impl Address {
     /// Blocks for as long as the system's resolver does.
     pub fn resolve_host(&self) -> Result<SocketAddr> {
         Ok(SocketAddr::new(resolve_name(&self.host)?, self.port))
+    }
+
+    /// Waits at most `timeout` for DNS, and not at all once this process has resolved the name.
+    pub(crate) fn resolve_host_within(&self, timeout: Duration) -> Result<SocketAddr> {
+        let ip = self.parse_ip().map_or_else(|| resolve_name_within(&self.host, timeout), Ok)?;
+        Ok(SocketAddr::new(ip, self.port))
     }
 }
 

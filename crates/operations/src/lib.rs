@@ -10,6 +10,7 @@ mod daemon;
 pub mod dispatch;
 pub mod init;
 pub mod keys;
+mod lookup;
 pub mod management;
 pub mod metrics;
 pub mod observer;
@@ -22,5 +23,5 @@ pub mod status;
 
 pub use address::Address;
 pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
-pub use daemon::{Daemon, DaemonOptions, StartCancelled, TransientError};
-pub use replacement::replace_replica;
+pub use daemon::{Daemon, DaemonOptions, RenumberedLoops, StartCancelled, TransientError};
+pub use replacement::replace_node;

@@ -23,6 +23,8 @@ use std::time::Duration;
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
 const RESPONSE_SIZE_MAX: usize = 4 << 20;
+/// The system's resolver asks its second server after 5 s, and this leaves that one time to answer.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Requests that [`send_requests`] has in flight.
 const CLIENT_THREAD_COUNT: usize = 64;
 
@@ -98,7 +100,7 @@ pub fn send_request<R: Request>(
     let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
     let size = request.len();
     ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
-    let connection = &mut Connection::connect(node.address.resolve_host()?, timeout)?;
+    let connection = &mut Connection::connect(node.address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
     write_message(connection, &request)?;
     let message = read_message(connection, RESPONSE_SIZE_MAX)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;

@@ -1,8 +1,8 @@
-//! Gives a replica a new key, and optionally a new address, when its host is replaced.
+//! Gives a node a new key, and optionally a new address, when its host is replaced.
 
 use crate::address::split_address;
 use crate::keys::{draw_secret_key, format_public_key, get_key_path, write_key_file};
-use crate::{Address, Configuration, NodeKind};
+use crate::{Address, Configuration};
 use anyhow::{Context, Result, ensure};
 use std::path::PathBuf;
 use toml_edit::{DocumentMut, Item, Value};
@@ -14,14 +14,35 @@ fn replace_string(item: &mut Item, text: String) {
     *item = value.into();
 }
 
+/// Returns the tables of `item[key]`, which is an array of tables in either notation.
+fn list_tables<'a>(item: &'a Item, key: &str) -> impl Iterator<Item = (usize, &'a Item)> {
+    let array = item.get(key);
+    (0..).map_while(move |index| Some((index, array?.get(index)?)))
+}
+
+fn find_node_table<'a>(document: &'a mut DocumentMut, name: &str) -> Option<&'a mut Item> {
+    let has_name = |table: &Item| table.get("name").and_then(Item::as_str) == Some(name);
+    let find_index = |item, key| list_tables(item, key).find(|(_, table)| has_name(table)).map(|(index, _)| index);
+    let root = document.as_item();
+    if let Some(index) = find_index(root, "replica") {
+        return Some(&mut document["replica"][index]);
+    }
+    let (site_index, sensor_index) = list_tables(root, "site").find_map(|(site_index, site)| {
+        let sensor_index = find_index(site, "sensor");
+        (sensor_index.is_some() || site.get("actuator").is_some_and(has_name)).then_some((site_index, sensor_index))
+    })?;
+    let site = &mut document["site"][site_index];
+    Some(match sensor_index {
+        Some(index) => &mut site["sensor"][index],
+        None => &mut site["actuator"],
+    })
+}
+
 /// Edits the configuration file, and returns the path of the new key. An old key there is renamed, not overwritten.
-pub fn replace_replica(configuration: &Configuration, name: &str, address: Option<&str>) -> Result<PathBuf> {
+pub fn replace_node(configuration: &Configuration, name: &str, address: Option<&str>) -> Result<PathBuf> {
     let (node, secret_key) = (configuration.get_node_by_name(name)?, draw_secret_key()?);
-    ensure!(node.kind == NodeKind::Replica, "the kind of {name} is {}, expected replica", node.kind);
-    let index =
-        configuration.nodes[..usize::from(node.id)].iter().filter(|other| other.kind == NodeKind::Replica).count();
     let mut document: DocumentMut = configuration.text.parse()?;
-    let table = &mut document["replica"][index];
+    let table = find_node_table(&mut document, name).with_context(|| format!("{name} has no table"))?;
     replace_string(&mut table["public_key"], format_public_key(&secret_key.derive_public_key()));
     if let Some((host, port)) = address.map(split_address).transpose()? {
         replace_string(&mut table["address"], Address { host, port: port.unwrap_or(node.address.port) }.to_string());

@@ -1,8 +1,8 @@
 //! The commands of the tank example, with devices in place of the simulated plant.
 //!
 //! `sensor` reads lines `LOOP READING...` from standard input, with the channels in their declared order. `actuator`
-//! prints `applied|missed LOOP PERIOD SETPOINT...`. A device method must not block, so each side does its I/O on a
-//! thread of its own, behind a bounded queue.
+//! prints `applied|missed LOOP PERIOD SETPOINT...`. `LOOP` is the loop's index in its site. A device method must not
+//! block, so each side does its I/O on a thread of its own, behind a bounded queue.
 
 use quorumloop::anyhow::{Context, Result};
 use quorumloop::operations::Daemon;
@@ -39,13 +39,13 @@ fn forward_line(line: &str, senders: &HashMap<u32, SyncSender<Readings>>) -> Res
 
 struct Output {
     outcome: &'static str,
-    loop_id: u32,
+    loop_index: u32,
     period: i64,
     setpoints: [f32; SETPOINT_COUNT_MAX],
 }
 
 struct OutputActuator {
-    loop_id: u32,
+    loop_index: u32,
     sender: SyncSender<Output>,
 }
 
@@ -53,7 +53,7 @@ impl OutputActuator {
     fn queue_output(&self, outcome: &'static str, period: i64, values: &[f32]) {
         let setpoints = std::array::from_fn(|index| values.get(index).copied().unwrap_or_default());
         // If nobody reads standard output, the line is dropped.
-        _ = self.sender.try_send(Output { outcome, loop_id: self.loop_id, period, setpoints });
+        _ = self.sender.try_send(Output { outcome, loop_index: self.loop_index, period, setpoints });
     }
 }
 
@@ -70,9 +70,9 @@ impl ActuatorDevice for OutputActuator {
 /// Polls, because waking a blocked receiver would cost the sender a system call.
 fn print_outputs(receiver: Receiver<Output>, setpoint_count: usize) {
     loop {
-        for Output { outcome, loop_id, period, setpoints } in receiver.try_iter() {
+        for Output { outcome, loop_index, period, setpoints } in receiver.try_iter() {
             let values: Vec<_> = setpoints[..setpoint_count].iter().map(f32::to_string).collect();
-            println!("{outcome} {loop_id} {period} {}", values.join(" "));
+            println!("{outcome} {loop_index} {period} {}", values.join(" "));
         }
         std::thread::sleep(Duration::from_millis(1));
     }
@@ -85,22 +85,24 @@ impl Devices for StandardStreams {
         let (mut senders, mut receivers) = (HashMap::new(), HashMap::new());
         for loop_id in daemon.get_loops() {
             let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-            senders.insert(loop_id, sender);
-            receivers.insert(loop_id, receiver);
+            let loop_index = daemon.configuration.cluster.get_loop_name(loop_id).index;
+            senders.insert(loop_index, sender);
+            receivers.insert(loop_index, receiver);
         }
         std::thread::spawn(move || {
             for line in std::io::stdin().lines().map_while(Result::ok) {
                 forward_line(&line, &senders).unwrap_or_else(|error| eprintln!("ignored {line:?}: {error}"));
             }
         });
-        daemon.run_sensor(|loop_id| Ok(Box::new(InputSensor(receivers.remove(&loop_id).context("no queue")?))))
+        daemon.run_named_sensor(|name| Ok(Box::new(InputSensor(receivers.remove(&name.index).context("no queue")?))))
     }
 
     fn run_actuator(&self, daemon: Daemon) -> Result<()> {
         let setpoint_count = daemon.configuration.cluster.settings.setpoint_count;
         let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
         std::thread::spawn(move || print_outputs(receiver, setpoint_count));
-        daemon.run_actuator(|loop_id| Ok(Box::new(OutputActuator { loop_id, sender: sender.clone() })))
+        daemon
+            .run_named_actuator(|name| Ok(Box::new(OutputActuator { loop_index: name.index, sender: sender.clone() })))
     }
 }
 

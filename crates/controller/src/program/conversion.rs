@@ -6,6 +6,7 @@ use super::{BINDING_SIZE, Program};
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::command_history::{self, convert_periods, import_version_1_state, validate_state};
 use crate::failed_steps::FAILED_STEPS_SIZE;
+use crate::trial::compute_digest_of_loops;
 use crate::{
     COMMAND_HISTORY_LENGTH, ControllerIdentity, ControllerRevision, Conversion, ConversionError, Description,
     Retention, StoredState, math,
@@ -46,6 +47,15 @@ pub(super) fn describe_revision(description: &Description, fingerprint: u64) -> 
 impl Program {
     pub fn get_identity(&self) -> ControllerIdentity {
         ControllerIdentity { name: self.0.description.name.clone(), revision: Some(*self.get_revision()) }
+    }
+
+    /// True if a trial run gives other results with the first of each pair of `loop_ids` than with the second.
+    pub fn depends_on_loop_numbers(&self, loop_ids: &[[u32; 2]]) -> bool {
+        let compute_digest = |side: usize| {
+            let loop_ids = loop_ids.iter().map(|pair| pair[side]);
+            compute_digest_of_loops(&*self.0.controller, &self.0.description, &self.0.safe_values, loop_ids)
+        };
+        !loop_ids.is_empty() && compute_digest(0) != compute_digest(1)
     }
 
     /// Overwrites `state` with what `stored` means to this program.

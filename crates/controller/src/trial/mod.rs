@@ -16,6 +16,8 @@ use crate::{CommandField, Description, Input};
 pub(crate) const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
+/// Covers episodes with and without a command.
+const STEP_COUNT_PER_LOOP_MAX: u32 = 4 * EPISODE_LENGTH;
 const PERIOD_NS: i64 = 2_000_000;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
 /// The bits that are set in a quiet `f32` NaN, and in the upper half of a quiet `f64` NaN.
@@ -153,10 +155,32 @@ pub(crate) fn compute_trial_digest(
     description: &Description,
     safe_values: &[f32],
 ) -> u64 {
-    let TrialSettings { step_count, typical_readings } = &controller.get_trial_settings();
-    if *step_count == 0 {
-        return 0;
-    }
+    let step_count = controller.get_trial_settings().step_count;
+    // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
+    let steps = (0..step_count).map(|index| (index, (index / EPISODE_LENGTH / 2).saturating_sub(27)));
+    if step_count == 0 { 0 } else { run_trial(controller, description, safe_values, steps) }
+}
+
+/// Returns a digest of the first steps of the trial run, as each of `loop_ids` in turn.
+pub(crate) fn compute_digest_of_loops(
+    controller: &dyn ErasedController,
+    description: &Description,
+    safe_values: &[f32],
+    loop_ids: impl Iterator<Item = u32>,
+) -> u64 {
+    let step_count = controller.get_trial_settings().step_count.clamp(1, STEP_COUNT_PER_LOOP_MAX);
+    let steps = loop_ids.flat_map(|loop_id| (0..step_count).map(move |index| (index, loop_id)));
+    run_trial(controller, description, safe_values, steps)
+}
+
+/// Each of `steps` is an index in the sequence of inputs, and a loop's number.
+fn run_trial(
+    controller: &dyn ErasedController,
+    description: &Description,
+    safe_values: &[f32],
+    steps: impl Iterator<Item = (u32, u32)>,
+) -> u64 {
+    let typical_readings = &controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         controller,
         description,
@@ -171,10 +195,8 @@ pub(crate) fn compute_trial_digest(
         period: 900_000_000_000,
         digest: 0,
     };
-    child_process::compute_last_item((0..*step_count).map(|index| {
+    child_process::compute_last_item(steps.map(|(index, loop_id)| {
         let (episode, step) = (index / EPISODE_LENGTH, index % EPISODE_LENGTH);
-        // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
-        let loop_id = (episode / 2).saturating_sub(27);
         if step == 0 {
             trial.start_episode(episode, loop_id);
         }

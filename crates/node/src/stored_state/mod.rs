@@ -145,6 +145,20 @@ impl Loader<'_> {
         }
     }
 
+    /// Refuses to run a loop under another number if the controller selects its parameters by that.
+    fn check_renumbered_loops(&mut self, writer: &Layout) {
+        let cluster = &self.node.cluster;
+        let find_numbers = |loop_id| Some([writer.sites.find_loop(cluster.get_loop_name(loop_id))?, loop_id]);
+        let loops = self.node.get_shards().flat_map(|shard| shard.loops.clone());
+        let renumbered: Vec<_> =
+            loops.filter_map(find_numbers).filter(|[earlier, current]| earlier != current).collect();
+        if self.find_retention(writer).is_none() && cluster.program.depends_on_loop_numbers(&renumbered) {
+            for [_, loop_id] in renumbered {
+                self.refuse_change(writer, Obstacle::Renumbered(cluster.get_loop_name(loop_id).to_string()));
+            }
+        }
+    }
+
     /// Refuses to start a loop from its initial state while its former replicas have another one.
     fn check_arrived_loops(&mut self, writer: &Layout) {
         let own_key = self.current.signing_keys.get(&self.node.get_id());
@@ -198,6 +212,7 @@ pub fn load_stored_state(
     loader.load_file(&file, false);
     imports.iter().for_each(|(_, file)| loader.load_file(file, true));
     loader.check_arrived_loops(&file.layouts[0]);
+    loader.check_renumbered_loops(&file.layouts[0]);
     if let Some(refusal) = loader.refusal {
         return Err(StorageError::Refused(refusal.to_string()));
     }

@@ -13,6 +13,8 @@ pub enum Obstacle {
     Removed(String),
     MovedAway(String),
     MovedHere(String),
+    /// The controller's results depend on the loop's number, which has changed.
+    Renumbered(String),
 }
 
 /// The obstacles to one change of the layout.
@@ -24,6 +26,7 @@ pub struct Refusal {
     removed: Vec<String>,
     moved_away: Vec<String>,
     moved_here: Vec<String>,
+    renumbered: Vec<String>,
 }
 
 fn format_loops(names: &[String]) -> String {
@@ -36,7 +39,7 @@ fn format_loops(names: &[String]) -> String {
 
 impl Refusal {
     pub fn new(earlier: &Layout, current: &Layout, retention: Option<Retention>) -> Self {
-        let (conversion_error, removed, moved_away, moved_here) = Default::default();
+        let (conversion_error, removed, moved_away, moved_here, renumbered) = Default::default();
         Self {
             earlier: earlier.clone(),
             current: current.clone(),
@@ -45,6 +48,7 @@ impl Refusal {
             removed,
             moved_away,
             moved_here,
+            renumbered,
         }
     }
 
@@ -56,6 +60,7 @@ impl Refusal {
             Obstacle::Removed(name) => self.removed.push(name),
             Obstacle::MovedAway(name) => self.moved_away.push(name),
             Obstacle::MovedHere(name) => self.moved_here.push(name),
+            Obstacle::Renumbered(name) => self.renumbered.push(name),
         }
     }
 
@@ -75,6 +80,13 @@ impl Refusal {
             causes.push(format!(
                 "no [[site]] name and loop_count cover the stored loops {} (a renamed site needs its former name as `id`)",
                 format_loops(&self.removed)
+            ));
+        }
+        if !self.renumbered.is_empty() {
+            causes.push(format!(
+                "loop_count or the order of the sites gives the loops {} other numbers, and the controller's results \
+                 depend on loop_id (adapt it to the new numbers)",
+                format_loops(&self.renumbered)
             ));
         }
         for (names, direction) in [(&self.moved_away, "to"), (&self.moved_here, "here from")] {

@@ -5,6 +5,7 @@ mod alarms;
 mod clock_monitor;
 mod directory_lock;
 mod failure;
+mod loop_numbers;
 mod orderly_stop;
 mod peers;
 mod reload;
@@ -15,6 +16,7 @@ mod supervisor;
 mod telemetry;
 
 pub use failure::{StartCancelled, TransientError};
+pub use loop_numbers::RenumberedLoops;
 pub(crate) use scheduling::plan_workers;
 
 use crate::alarm::AlarmKind;
@@ -33,11 +35,12 @@ use anyhow::{Context, Result, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_startup_error, classify_system_error};
+use loop_numbers::LoopNumbers;
 use peers::Peers;
 use quorumloop_controller::{PlantSettings, Registry};
 use quorumloop_engine::{
-    ActuatorDevice, DeviceKind, Host, Node, SensorDevice, Worker, create_actuator_workers, create_replica_workers,
-    create_sensor_workers,
+    ActuatorDevice, DeviceKind, Host, LoopName, Node, SensorDevice, Worker, create_actuator_workers,
+    create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{
     NodeSettings, OpenNode, RecordRings, Scheduling, SimulatedActuator, SimulatedSensors, check_cores, count_cores,
@@ -79,6 +82,7 @@ pub struct Daemon {
     signals: Signals,
     created_at: Time,
     is_simulated: bool,
+    uses_loop_names: bool,
     actuator_devices: Option<ActuatorDevices>,
 }
 
@@ -141,6 +145,7 @@ impl Daemon {
             signals,
             created_at,
             is_simulated: false,
+            uses_loop_names: false,
             actuator_devices: None,
         })
     }
@@ -168,7 +173,17 @@ impl Daemon {
         self.run_workers(workers)
     }
 
-    /// `create_device` is called once for each of the node's loops.
+    /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
+    pub fn run_named_sensor(
+        mut self,
+        mut create_device: impl FnMut(LoopName) -> Result<Box<dyn SensorDevice>>,
+    ) -> Result<()> {
+        self.uses_loop_names = true;
+        let configuration = self.configuration.clone();
+        self.run_sensor(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
+    }
+
+    /// As [`Self::run_named_sensor`], with each loop's number. It fails with [`RenumberedLoops`] if those have moved.
     pub fn run_sensor(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Sensor)?;
         let take_device = self.create_devices(create_device)?;
@@ -177,8 +192,18 @@ impl Daemon {
         self.run_workers(workers)
     }
 
-    /// `create_device` is called once for each of the node's loops. When the node stops, each device gets a last miss
-    /// signal with the safe setpoints.
+    /// `create_device` is called once for each of the node's loops, with a name that no change of other sites moves.
+    /// When the node stops, each device gets a last miss signal with the safe setpoints.
+    pub fn run_named_actuator(
+        mut self,
+        mut create_device: impl FnMut(LoopName) -> Result<Box<dyn ActuatorDevice>>,
+    ) -> Result<()> {
+        self.uses_loop_names = true;
+        let configuration = self.configuration.clone();
+        self.run_actuator(|loop_id| create_device(configuration.cluster.get_loop_name(loop_id)))
+    }
+
+    /// As [`Self::run_named_actuator`], with each loop's number. It fails with [`RenumberedLoops`] if those have moved.
     pub fn run_actuator(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn ActuatorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Actuator)?;
         let mut take_device = self.create_devices(create_device)?;
@@ -217,6 +242,9 @@ impl Daemon {
         &self,
         mut create_device: Create,
     ) -> Result<impl FnMut(LoopId) -> Device + use<Device, Create>> {
+        let first_loop = self.get_loops().min().context("the node has no loop")?;
+        LoopNumbers::read_from_directory(&self.configuration, first_loop, &self.data_directory)
+            .accept_numbers(!self.is_simulated && !self.uses_loop_names)?;
         let create_entry = |id| Ok((id, create_device(id).with_context(|| format!("the device of loop {id}"))?));
         let mut devices = self.get_loops().map(create_entry).collect::<Result<std::collections::HashMap<_, _>>>()?;
         Ok(move |loop_id| devices.remove(&loop_id).expect("the engine asks once for each of the node's loops"))

@@ -1,7 +1,7 @@
 use crate::fixture::{create_blueprint, create_registry, initialize_directory};
 use quorumloop_operations::init::create_deployment;
 use quorumloop_operations::keys::{format_public_key, get_key_path, read_key_file};
-use quorumloop_operations::{Address, Configuration, NodeKind, replace_replica};
+use quorumloop_operations::{Address, Configuration, NodeKind, replace_node};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -135,8 +135,8 @@ fn a_site_has_shards_of_up_to_64_loops_unless_it_sets_shard_size() {
 #[test]
 fn a_replacement_changes_two_lines_and_keeps_the_old_key() {
     let (directory, old) = initialize_directory(&create_blueprint(4, 1, 1));
-    assert_error_line(replace_replica(&old, "replica1", Some("r0.invalid")), "the same address");
-    let key_path = replace_replica(&old, "replica1", Some("new.invalid")).unwrap();
+    assert_error_line(replace_node(&old, "replica1", Some("r0.invalid")), "the same address");
+    let key_path = replace_node(&old, "replica1", Some("new.invalid")).unwrap();
     let new = Configuration::read_file(&old.path, &create_registry()).unwrap();
     assert_eq!(old.text.lines().zip(new.text.lines()).filter(|(left, right)| left != right).count(), 2);
     assert_eq!(new.get_node(3).address.to_string(), "new.invalid:7400");

@@ -5,7 +5,7 @@ use quorumloop_controller::{COMMAND_SOURCE, Command, StepContext};
 use quorumloop_engine::{CertificateOpener, DropReason, Node, OpenError};
 use quorumloop_node::{CheckpointFile, StateLoss, StoredState, load_stored_state};
 use quorumloop_operations::keys::{get_key_path, read_key_file};
-use quorumloop_operations::{Configuration, replace_replica};
+use quorumloop_operations::{Configuration, replace_node};
 use quorumloop_wire::{
     BatchBuilder, Certificate, Checkpoint, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, SignedBatch,
 };
@@ -191,7 +191,7 @@ fn another_controller_and_period_need_a_decision_that_holds_for_that_change_alon
 fn a_replaced_key_counts_until_the_loop_has_a_new_certificate() {
     let mut deployment = Deployment::new(4, 1, 1);
     let [with_2_signers, with_3_signers] = [1..3, 1..4].map(|signers| deployment.create_certificate(0, signers));
-    replace_replica(&deployment.configuration, "replica1", None).unwrap();
+    replace_node(&deployment.configuration, "replica1", None).unwrap();
     deployment.reread_configuration();
     for name in ["replica0", "replica0", "replica1"] {
         assert_eq!(deployment.list_commands(name), ["site0/0 100"]);

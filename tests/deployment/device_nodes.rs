@@ -1,0 +1,99 @@
+//! Sensor and actuator nodes after changes of the configuration, and controllers that use their loop's number.
+
+use crate::{NODE_NAMES, Site, real_devices, wait_until};
+use rustix::process::Signal;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+fn create_two_sites() -> Site {
+    let site = Site::new(1);
+    fs::remove_file(site.get_path("quorumloop.toml")).unwrap();
+    fs::remove_dir_all(site.get_path("keys")).unwrap();
+    let hosts = "--replicas N.1,N.2,N.3,N.4 --site N.5,N.6 --site N.7,N.8".replace('N', &site.subnet);
+    site.run_command(&format!("init {hosts} --period-us 20000"), 0);
+    site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+    site
+}
+
+fn add_loop_to_first_site(site: &Site) {
+    site.edit_configuration("\"site0\"\nloop_count = 1", "\"site0\"\nloop_count = 2");
+}
+
+/// Starts and stops a node that opens its devices by name or by number.
+fn run_device_node(site: &mut Site, name: &'static str, uses_names: bool) {
+    _ = fs::remove_file(site.get_path(&format!("{name}.log")));
+    _ = fs::remove_file(site.get_path(real_devices::NAMES_FILE));
+    if uses_names {
+        fs::write(site.get_path(real_devices::NAMES_FILE), "").unwrap();
+    }
+    site.processes.insert(name, real_devices::spawn_node(site.directory.path(), name));
+    site.wait_for_log(name, "is running");
+    site.stop_node(name, Signal::KILL);
+}
+
+#[test]
+fn devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confirmed() {
+    let mut site = create_two_sites();
+    ["sensor1", "actuator0", "actuator1"].into_iter().for_each(|name| run_device_node(&mut site, name, false));
+    add_loop_to_first_site(&site);
+    for name in ["sensor1", "actuator1", "actuator1"] {
+        fs::remove_file(site.get_path(&format!("{name}.log"))).unwrap();
+        assert!(!real_devices::spawn_node(site.directory.path(), name).wait().unwrap().success());
+        site.wait_for_log(name, "the loops of site1 are numbered from 2 instead of 1");
+        site.wait_for_log(name, "carry_over.site1-from-1-to-2 = \"everything\"");
+    }
+    run_device_node(&mut site, "actuator0", false);
+    run_device_node(&mut site, "actuator1", true);
+    assert_eq!(fs::read_to_string(site.get_path(real_devices::NAMES_FILE)).unwrap(), "site1/0");
+
+    let confirmation = "\ncarry_over.site1-from-1-to-2 = \"everything\"\ncluster_id";
+    site.edit_configuration("\ncluster_id", confirmation);
+    run_device_node(&mut site, "sensor1", false);
+    site.edit_configuration(confirmation, "\ncluster_id");
+    run_device_node(&mut site, "sensor1", false);
+}
+
+#[test]
+fn a_controller_that_uses_its_loop_number_refuses_other_numbers_until_those_are_confirmed() {
+    let (mut site, root) = (create_two_sites(), Path::new(env!("CARGO_MANIFEST_DIR")));
+    let source = fs::read_to_string(root.join("tests/data/defective.c")).unwrap();
+    let source = source.replace("(float)*phase;", "(float)*phase + (input->loop_id == 1);");
+    fs::write(site.get_path("table.c"), source).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-w", "-shared", "-fPIC", "table.c", "-o", "libtable.so", "-lm", "-I"]).arg(root.join("include"));
+    assert!(compiler.current_dir(&site.directory).status().unwrap().success());
+    site.edit_configuration("\"inverter\"", "'defective'\ncontroller_library = 'libtable.so'");
+    site.start_node("replica0");
+    site.wait_for_log("replica0", "is running");
+    site.stop_node("replica0", Signal::TERM);
+
+    add_loop_to_first_site(&site);
+    let refusal = site.run_command("replica replica0", 2);
+    assert!(refusal.contains("site1/0 other numbers, and the controller's results depend on loop_id"), "{refusal}");
+    site.accept_proposal(&refusal);
+    site.start_node("replica0");
+    site.wait_for_log("replica0", "are numbered from 2 instead of 1");
+}
+
+#[test]
+fn the_hosts_of_a_sensor_and_an_actuator_node_are_replaced_while_the_replicas_run() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    for (name, host) in NODE_NAMES[..2].iter().zip(7..) {
+        site.stop_node(name, Signal::KILL);
+        site.run_command(&format!("replace {name} --address {}.{host}", site.subnet), 0);
+        site.reload_nodes();
+        site.start_node(name);
+        site.wait_for_log("replica0", &format!("{name} has a new key"));
+    }
+    site.run_command("dispatch --loop 0 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
+    site.run_command("status --wait-s 60", 0);
+    // The inverter delivers power only with readings from the new sensor node and feedback from the new actuator node.
+    wait_until("the actuator applies power", || {
+        let export = String::from_utf8(site.create_command("export data").output().unwrap().stdout).unwrap();
+        let line = export.lines().rfind(|line| line.contains(r#""type":"applied""#)).unwrap_or("{}");
+        serde_json::from_str::<serde_json::Value>(line).unwrap()["setpoints"][0].as_f64() > Some(10.0)
+    });
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+}
