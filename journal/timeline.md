@@ -49,9 +49,10 @@ other on without end. Here a follower ends up less than 3/4 of a period ahead of
   back before the actuator had answered, and took the fence with it. A backward move now voids the peers' confirmation. That left 2 of
   4,000: three restarted replicas confirmed each other's wall clocks while their first requests were lost. A new process now asks in each
   of its first 8 periods, and accepts only the answer meanwhile.
-- **That last case is narrowed, not closed.** The swarm's scenario with 4 restarts loses clock messages at random, but no longer cuts
-  a replica off from the actuator; the scenarios with a liar still do. Closing it means that replicas never start without the actuator
-  node, which would stop every shard whose actuator node keeps no timeline. `docs/promises.md` states the limit.
+- **That only narrowed the last case,** and the swarm's scenario with 4 restarts passed because its cut from the actuator was taken out.
+  The cut is back, and `timeline-restart-cut` cuts all four. Never starting without the actuator node would stop every shard whose actuator
+  node keeps no timeline. Instead, a restarted replica vouches for its wall clock only once that is 2 s past its saved log. Such a shard
+  therefore needs up to 2 s after a restart of 3 replicas. A marker on the disk would avoid that, but needs a way to remove it.
 - **An actuator node that started an hour ahead moved the timeline by two.** This showed only in a trial on real daemons. To undo the
   delay of a request, a new owner added the replicas' shift to its own wall clock, but that shift was their reaction to its own
   announcement. The correction is now limited to 40 periods.

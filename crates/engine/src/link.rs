@@ -266,7 +266,7 @@ impl Sender {
         links: LinkSet,
     ) {
         let (sender, shard, fingerprint) = (node.get_id(), lane.shard.id, node.cluster.fingerprint);
-        let has_shift = lane.timeline.get_shift() != 0 && sender != lane.shard.actuator;
+        let has_shift = lane.timeline.is_shifted() && sender != lane.shard.actuator;
         let overflow_count = buffer.take_overflow_count();
         for (_, link) in select_links(lane, links) {
             let is_shifted = has_shift && matches!(link.role, Role::Replica(_));

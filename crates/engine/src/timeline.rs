@@ -5,7 +5,7 @@ use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role};
 use quorumloop_protocol::{Clock, TimelineFollower, TimelineOwner};
 use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, Time};
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// Answers per link and period, at most. It bounds the system calls that a faulty replica can cause.
 const ANSWER_RATE: Time = 4;
@@ -15,6 +15,7 @@ const ANSWER_RATE: Time = 4;
 pub struct PublishedTimeline {
     shift: AtomicI64,
     offset: AtomicI64,
+    may_be_shifted: AtomicBool,
 }
 
 impl PublishedTimeline {
@@ -28,6 +29,17 @@ impl PublishedTimeline {
     #[inline]
     pub fn get_offset(&self) -> Time {
         self.offset.load(Relaxed)
+    }
+
+    /// True unless the shard's time is known to be the wall clock.
+    #[inline]
+    pub(crate) fn is_shifted(&self) -> bool {
+        self.get_shift() != 0 || self.may_be_shifted.load(Relaxed)
+    }
+
+    /// See [`quorumloop_protocol::FenceGuard::may_be_shifted`].
+    pub(crate) fn publish_doubt(&self, may_be_shifted: bool) {
+        self.may_be_shifted.store(may_be_shifted, Relaxed);
     }
 
     /// A store would invalidate the cache line on the other cores, so only a change is stored.

@@ -71,7 +71,7 @@ pub struct Header {
     /// When the input or timer that led to this datagram was handled or due, on the sender's shared clock. It serves
     /// only to measure hops.
     pub caused_at: Time,
-    /// The sender's periods differ from those of its wall clock. Set only in datagrams to a replica node.
+    /// The sender's periods differ from those of its wall clock, or a new replica cannot tell yet. Set only in datagrams to a replica node.
     pub is_shifted: bool,
 }
 

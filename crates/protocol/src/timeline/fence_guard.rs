@@ -1,6 +1,6 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
-use super::{STARTUP_PERIODS, TimelineFollower};
+use super::{STARTUP_PERIODS, TimelineFollower, get_unused_time};
 use crate::{Clock, ExecutionMode, Replica, Settings, Timing};
 use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
@@ -18,6 +18,8 @@ pub struct FenceGuard {
     offset: Time,
     /// The clock may have been behind at the last check.
     was_in_doubt: bool,
+    /// At the last check, the clock had passed every period that the earlier process can have used.
+    was_past_logs: bool,
     is_active: bool,
 }
 
@@ -30,6 +32,7 @@ impl FenceGuard {
             period: settings.timing.get_period(clock.now),
             offset: clock.get_offset(),
             was_in_doubt: true,
+            was_past_logs: false,
             is_active: settings.mode != ExecutionMode::Unreplicated,
         }
     }
@@ -38,6 +41,13 @@ impl FenceGuard {
     #[inline]
     pub fn is_active(&self) -> bool {
         self.is_active
+    }
+
+    /// True while this process must not tell its peers that its wall clock is the timeline. Otherwise restarted replicas
+    /// that cannot hear the actuator node would confirm each other's clocks, although the timeline is ahead of them all.
+    #[inline]
+    pub fn may_be_shifted(&self) -> bool {
+        self.is_active && self.was_in_doubt && !self.was_past_logs
     }
 
     /// `peer`, whose timeline is its wall clock, sent a message at its time `sent_at`. Two such peers that are not
@@ -58,7 +68,9 @@ impl FenceGuard {
             (self.confirming_peers, self.was_in_doubt) = (ReplicaSet::EMPTY, true);
         }
         let last_period = std::mem::replace(&mut self.period, self.timing.get_period(clock.now));
-        let is_log_ahead = replicas.iter().any(|replica| replica.get_log_period() > last_period + 1);
+        let log_period = replicas.iter().map(Replica::get_log_period).max().unwrap_or(0);
+        let is_log_ahead = log_period > last_period + 1;
+        self.was_past_logs = log_period == 0 || clock.now >= get_unused_time(self.timing, log_period);
         let needs_renewal = (self.was_in_doubt || is_log_ahead) && self.period != last_period;
         self.is_active = self.was_in_doubt || is_log_ahead || !replicas.iter().any(Replica::is_voting);
         let have_peers_confirmed =

@@ -12,7 +12,7 @@ pub use fence_guard::FenceGuard;
 pub use follower::{FollowerKind, TimelineFollower};
 pub use owner::TimelineOwner;
 
-use crate::Timing;
+use crate::{CHECKPOINT_PERIODS, Timing};
 use quorumloop_wire::{Period, Time};
 
 /// Periods between a follower's requests while nothing changes.
@@ -20,6 +20,14 @@ pub const CLOCK_REQUEST_PERIODS: Period = 16;
 
 /// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer.
 const STARTUP_PERIODS: Period = 8;
+
+/// How much older than the last decision a checkpoint from a working disk can be, beside [`CHECKPOINT_PERIODS`].
+const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
+
+/// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
+fn get_unused_time(timing: Timing, saved_period: Period) -> Time {
+    timing.get_tick(saved_period + CHECKPOINT_PERIODS) + CHECKPOINT_AGE_MAX
+}
 
 /// How far a follower may be behind the timeline before it adds a period. It is at least 2Δ.
 pub fn get_lag_tolerance(timing: Timing) -> Time {

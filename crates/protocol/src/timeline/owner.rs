@@ -1,13 +1,11 @@
 //! The timeline as the actuator node keeps it: the monotonic clock plus an offset that no single clock can change.
 
-use super::{CLOCK_REQUEST_PERIODS, compute_shift};
-use crate::{CHECKPOINT_PERIODS, Clock, ExecutionMode, Settings, Timing};
+use super::{CLOCK_REQUEST_PERIODS, compute_shift, get_unused_time};
+use crate::{Clock, ExecutionMode, Settings, Timing};
 use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 /// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter.
 const ALIGNMENT_MISS_COUNT: u32 = 16;
-/// How much older than the last decision a checkpoint from a working disk can be, beside [`CHECKPOINT_PERIODS`].
-const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
 /// Periods for which a replica's request counts. One of them may be lost.
 const REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
 /// The year 2079. It leaves room below the largest time that a message can hold.
@@ -74,7 +72,7 @@ impl TimelineOwner {
         }
         if request.log_period > timing.get_period(time.max(wall.monotonic + self.offset)) + 1 {
             // The nodes that knew the timeline have restarted. They may have used periods that no disk holds.
-            time = timing.get_tick(request.log_period + CHECKPOINT_PERIODS) + CHECKPOINT_AGE_MAX;
+            time = get_unused_time(timing, request.log_period);
         }
         let expires_at = wall.monotonic + timing.get_tick(REPORT_PERIODS);
         self.reports[replica] = (time < TIME_MAX).then_some(Report { offset: time - wall.monotonic, expires_at });

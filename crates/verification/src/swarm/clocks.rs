@@ -8,7 +8,7 @@ use super::scenario::NetworkFault;
 use super::schedule::{ACTUATOR, HOP, NODE_COUNT, SENSOR, Schedule};
 use crate::random::Random;
 use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, TimelineFollower, TimelineOwner};
-use quorumloop_wire::{ClockMessage, NUMBER_MAX, REPLICA_COUNT, Time};
+use quorumloop_wire::{ClockMessage, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::BTreeMap;
 
 /// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
@@ -30,8 +30,8 @@ pub struct Clocks<'a> {
     /// By arrival time, then in order of creation.
     messages: BTreeMap<(Time, u64), (Route, ClockMessage)>,
     message_count: u64,
-    /// This replica hears nothing from the actuator while the faults last.
-    cut_replica: Option<usize>,
+    /// These hear nothing from the actuator while the faults last.
+    cut_replicas: ReplicaSet,
     /// The most by which any node's timeline has been ahead of true time.
     pub shift_max: Time,
 }
@@ -61,8 +61,11 @@ impl<'a> Clocks<'a> {
             follower
         };
         let followers = (0..=SENSOR).filter(|_| schedule.scenario.has_timeline()).map(start_follower).collect();
-        // Restarted replicas that cannot hear the actuator may confirm each other's clocks.
-        let is_cut = schedule.scenario.is_byzantine() && random.draw_chance(30);
+        let cut_replicas = match (schedule.scenario.has_cut_actuator, random.draw_chance(30)) {
+            (true, _) => ReplicaSet::ALL,
+            (false, true) => ReplicaSet::from_replica(schedule.roles[1]),
+            (false, false) => ReplicaSet::EMPTY,
+        };
         Self {
             schedule,
             random,
@@ -73,7 +76,7 @@ impl<'a> Clocks<'a> {
             offsets: [None; _],
             messages: BTreeMap::new(),
             message_count: 0,
-            cut_replica: is_cut.then_some(schedule.roles[1]),
+            cut_replicas,
             shift_max: 0,
         }
     }
@@ -121,7 +124,8 @@ impl<'a> Clocks<'a> {
         let is_byzantine = self.schedule.find_byzantine_replica() == Some(sender);
         let sent_at = if is_byzantine { 0 } else { self.read_clock(sender, now).now };
         let clock = self.read_clock(recipient, now);
-        if is_byzantine || self.followers[sender].get_shift() == 0 {
+        let may_be_shifted = self.guards[sender].as_ref().is_some_and(FenceGuard::may_be_shifted);
+        if is_byzantine || (self.followers[sender].get_shift() == 0 && !may_be_shifted) {
             self.guards[recipient].iter_mut().for_each(|guard| guard.note_unshifted_peer(sender, sent_at, clock));
         }
     }
@@ -194,7 +198,7 @@ impl<'a> Clocks<'a> {
     fn send_message(&mut self, now: Time, route: Route, message: ClockMessage) {
         let is_faulty = self.schedule.scenario.network_fault != NetworkFault::None && now < self.schedule.faults_end_at;
         let copy_count = if is_faulty { self.random.draw_item(&[0, 1, 1, 2]) } else { 1 };
-        for _ in (0..copy_count).filter(|_| !is_faulty || self.cut_replica != Some(route.1)) {
+        for _ in (0..copy_count).filter(|_| !is_faulty || !self.cut_replicas.iter().any(|replica| replica == route.1)) {
             let is_late = is_faulty && self.random.draw_chance(30);
             let delay = self.random.draw_number(1..=if is_late { 7 * self.schedule.get_period_ns() } else { HOP / 2 });
             self.message_count += 1;

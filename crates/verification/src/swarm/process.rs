@@ -189,11 +189,12 @@ impl<'a> Process<'a> {
         Self::start_fenced(schedule, index, clock, random, disk, Some(0))
     }
 
-    /// Replaces the process by a new one, whose disk is intact, old or empty.
+    /// Replaces the process by a new one, whose disk is intact, old or empty. Without the actuator, only disks hold
+    /// the timeline, so none is empty then.
     pub fn restart(&mut self, clock: Clock) {
         let (disk, mut random) = (std::mem::take(&mut self.disk), self.random.fork());
         let choices = [None, Some(random.draw_index(disk.len())), Some(disk.len() - 1)];
-        let disk_index = random.draw_item(&choices);
+        let disk_index = random.draw_item(&choices[usize::from(self.schedule.scenario.has_cut_actuator)..]);
         *self = Self::start_fenced(self.schedule, self.outbox.index, clock, random, disk, disk_index);
     }
 

@@ -108,6 +108,8 @@ pub struct Scenario {
     pub node_fault: NodeFault,
     /// Each source sends all replicas the same frame in time, or nothing.
     pub has_consistent_sources: bool,
+    /// No replica hears the actuator while the faults last.
+    pub has_cut_actuator: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
@@ -230,6 +232,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("timeline-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(0), 30, 0, Recovers(250)),
         ("timeline-restart-byzantine", Byzantine, Net::Asynchrony, Node::CommonClockStep(1), 12, 30, Recovers(250)),
         ("timeline-restart-all", CORRECT, Net::Asynchrony, Node::CommonClockStep(4), 12, 30, Recovers(150)),
+        ("timeline-restart-cut", CORRECT, Net::Asynchrony, Node::CommonClockStep(4), 12, 120, Recovers(150)),
         ("corruption", CORRECT, Net::None, Node::Corruption, 20, 0, Masked),
         ("corruption-down", Crash(100), Net::Asynchrony, Node::Corruption, 30, 0, Recovers(150)),
         ("failed-steps", CORRECT, Net::None, Node::FailedSteps, 20, 0, Masked),
@@ -269,6 +272,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
+            has_cut_actuator: name.ends_with("-cut"),
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
             has_sensor_delay: name.starts_with("delayed-"),

@@ -53,6 +53,7 @@ impl ReplicaShard {
                 replica.renew_fence();
             }
         }
+        lane.timeline.publish_doubt(self.fence_guard.may_be_shifted());
     }
 
     #[inline]
