@@ -1,6 +1,7 @@
 //! A step that fails costs its own loop the stated periods, and the other loops next to nothing.
 
-use crate::fixture::{RECOVERY_PERIODS_MAX, Run};
+use crate::fixture::{RECOVERY_PERIODS_MAX, Run, format_scenario};
+use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
 use quorumloop_engine::Record;
 use quorumloop_testbed::report::MissCause;
 use quorumloop_testbed::scenario::get_replica_node;
@@ -110,5 +111,71 @@ fn timeouts_on_any_subset_of_the_replicas_keep_agreement() {
             list_missed_periods(&run, 0).iter().all(|period| (10..10 + RECOVERY_PERIODS_MAX).contains(period)),
             "{run}"
         );
+    }
+}
+
+const READING: f32 = 1.0;
+
+/// Counts its steps, and calls the function on the reading that `divergent_sensor` gives the last replica.
+struct DefectiveController(fn());
+
+impl Controller for DefectiveController {
+    type State = u32;
+
+    fn get_description(&self) -> Description {
+        Description {
+            name: "defective".into(),
+            version: 1,
+            channels: vec![Channel::new("reading", "")],
+            sources: vec![Source::new("sensor", [0])],
+            setpoints: vec![Setpoint::new("step_count", "", 0.0)],
+            command_fields: Vec::new(),
+        }
+    }
+
+    fn get_initial_state(&self, _loop_id: u32) -> u32 {
+        0
+    }
+
+    fn step(&self, step_count: &mut u32, input: &Input, setpoints: &mut [f32]) {
+        *step_count += 1;
+        if input.get_value(0).to_bits() == READING.to_bits() ^ 4 {
+            self.0();
+        }
+        setpoints[0] = *step_count as f32;
+    }
+}
+
+struct ConstantPlant;
+
+impl Plant for ConstantPlant {
+    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {}
+
+    fn sample(&mut self, channels: &mut [f32]) {
+        channels[0] = READING;
+    }
+
+    fn start_event(&mut self, _kind: &str) {}
+}
+
+#[test]
+fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_state() {
+    let hang: fn() = || {
+        while std::hint::black_box(true) {}
+    };
+    for defect in [(|| std::process::abort()) as fn(), hang] {
+        let mut registry = Registry::default();
+        registry.register(DefectiveController(defect), |_: &_| ConstantPlant, &[]).unwrap();
+        // The crash makes the loops depend on the replica whose step has failed.
+        let faults = [
+            "kind = 'divergent_sensor', loops = [1], at_ms = 19.9, duration_ms = 20",
+            "kind = 'crash', node = 'replica0', at_ms = 100",
+        ];
+        let text = format_scenario("controller = 'defective'; duration_ms = 160; loop_count = 2", &faults);
+        let run = Run::simulate_with_registry(&registry, text, false, |_| ()).expect_no_miss();
+        assert_eq!([2, 3].map(|replica| list_failed_loops(&run, replica)), [[].into(), [1].into()], "{run}");
+        let step_counts = Vec::from_iter(run.get_setpoints(1).into_values().map(|setpoints| setpoints[0]));
+        assert!(step_counts.windows(2).all(|pair| pair[1] == pair[0] + 1.0), "{step_counts:?}");
+        assert_eq!((run.report.self_repair_count, run.report.epoch_change_count), (0, 0), "{run}");
     }
 }

@@ -64,8 +64,17 @@ impl Run {
 
     #[track_caller]
     fn simulate_text(text: String, has_probe: bool, configure: impl FnOnce(&mut Simulator)) -> Self {
-        let registry = create_registry();
-        let mut simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+        Self::simulate_with_registry(&create_registry(), text, has_probe, configure)
+    }
+
+    #[track_caller]
+    pub fn simulate_with_registry(
+        registry: &Registry,
+        text: String,
+        has_probe: bool,
+        configure: impl FnOnce(&mut Simulator),
+    ) -> Self {
+        let mut simulator = Simulator::new(&Scenario::parse(&text, "test", registry).unwrap(), registry).unwrap();
         configure(&mut simulator);
         let monotonic_offset = simulator.setup.manifest.monotonic_offset.unwrap();
         let (mut probe, mut blocks, mut first_period) = (Probe::default(), Vec::new(), 0);
