@@ -88,6 +88,8 @@ struct Loader<'a> {
     earlier_layouts: &'a [Layout],
     opener: CertificateOpener,
     stored: StoredState,
+    /// The loops whose loaded state has accepted a command.
+    commanded_loops: BTreeSet<LoopId>,
     invalid_count: usize,
     refusal: Option<Refusal>,
 }
@@ -112,6 +114,9 @@ impl Loader<'_> {
         match self.opener.open_certificate(self.node, loop_id, bytes, state, &mut || true) {
             Ok(_) => {
                 self.stored.file.certificates.insert(loop_id, bytes.into());
+                if self.node.cluster.program.find_accepted_command(state).is_some() {
+                    self.commanded_loops.insert(loop_id);
+                }
                 let initial_state = &mut vec![0; state.len()];
                 self.node.cluster.program.write_initial_state(loop_id, initial_state);
                 if state == initial_state {
@@ -127,6 +132,18 @@ impl Loader<'_> {
         self.stored.started_loops.insert(loop_id);
     }
 
+    fn was_replica_of(&self, writer: &Layout, stored_id: LoopId) -> bool {
+        let own_key = self.current.signing_keys.get(&self.node.get_id());
+        writer.get_replicas(stored_id).iter().any(|node_id| writer.signing_keys.get(node_id) == own_key)
+    }
+
+    /// True if the state that is already loaded outranks the one of `writer`. A new host may have started an arriving
+    /// loop from its initial state before the import, so its state counts only if it has a command.
+    fn has_preferred_state(&self, writer: &Layout, stored_id: LoopId, loop_id: LoopId) -> bool {
+        self.stored.file.certificates.contains_key(&loop_id)
+            && (self.commanded_loops.contains(&loop_id) || self.was_replica_of(writer, stored_id))
+    }
+
     /// The first layout of a file numbers its loops.
     fn load_file(&mut self, file: &CheckpointFile, is_import: bool) {
         let writer = &file.layouts[0];
@@ -134,7 +151,7 @@ impl Loader<'_> {
         for (&stored_id, bytes) in &file.certificates {
             let Some(name) = writer.sites.find_name(stored_id) else { continue };
             match self.current.sites.find_loop(name) {
-                Some(loop_id) if self.stored.file.certificates.contains_key(&loop_id) => {}
+                Some(loop_id) if self.has_preferred_state(writer, stored_id, loop_id) => {}
                 Some(loop_id) if self.is_replica_of(loop_id) => self.load_certificate(loop_id, bytes),
                 Some(loop_id) if needs_decision && has_moved(writer, stored_id, self.current, loop_id) => {
                     self.refuse_change(writer, Obstacle::MovedAway(name.to_string()));
@@ -161,12 +178,11 @@ impl Loader<'_> {
 
     /// Refuses to start a loop from its initial state while its former replicas have another one.
     fn check_arrived_loops(&mut self, writer: &Layout) {
-        let own_key = self.current.signing_keys.get(&self.node.get_id());
         for loop_id in self.node.get_shards().flat_map(|shard| shard.loops.clone()) {
             let name = self.node.cluster.get_loop_name(loop_id);
             if !self.stored.file.certificates.contains_key(&loop_id)
                 && let Some(stored_id) = writer.sites.find_loop(name)
-                && writer.get_replicas(stored_id).iter().all(|node_id| writer.signing_keys.get(node_id) != own_key)
+                && !self.was_replica_of(writer, stored_id)
                 && has_moved(writer, stored_id, self.current, loop_id)
                 && self.find_retention(writer) != Some(Retention::Nothing)
             {
@@ -206,6 +222,7 @@ pub fn load_stored_state(
         earlier_layouts: &layouts[1..],
         opener: CertificateOpener::default(),
         stored: StoredState::default(),
+        commanded_loops: BTreeSet::new(),
         invalid_count: 0,
         refusal: None,
     };

@@ -52,13 +52,17 @@ impl Deployment {
     }
 
     fn create_certificate(&self, loop_id: LoopId, signers: std::ops::Range<usize>) -> Vec<u8> {
+        self.sign_state(loop_id, signers, true)
+    }
+
+    fn sign_state(&self, loop_id: LoopId, signers: std::ops::Range<usize>, has_command: bool) -> Vec<u8> {
         let cluster = &self.configuration.cluster;
         let (mut state, mut frames) = (vec![0; cluster.settings.state_size], [&[][..]; COMMAND_SOURCE + 1]);
         let values = [100.0 * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
         let command =
             Command { sequence: 1, activation_period: PERIOD, expiry_period: PERIOD + 1000, values, fallback: None };
         let (frame, period_ns) = (command.encode(), cluster.settings.timing.period_ns);
-        frames[COMMAND_SOURCE] = &frame;
+        frames[COMMAND_SOURCE] = if has_command { &frame } else { &[] };
         cluster.program.write_initial_state(loop_id, &mut state);
         let context = StepContext { loop_id, period: PERIOD, previous_period: 0, period_ns, is_state_lost: true };
         cluster
@@ -219,6 +223,21 @@ fn a_loop_that_moves_to_other_replicas_is_imported_from_a_former_one() {
         assert!(!import_path.exists());
     }
     assert_eq!(deployment.list_commands("replica4"), ["site0/3 400"]);
+}
+
+#[test]
+fn an_import_replaces_the_initial_state_from_which_a_new_host_has_started_the_loop() {
+    let mut deployment = Deployment::new(8, 1, 4);
+    deployment.edit_configuration("loop_count = 4", "loop_count = 6");
+    // Without a file, replica0 had no reason to refuse.
+    let cluster = &deployment.configuration.cluster;
+    let mut file = CheckpointFile::new(cluster.get_layout());
+    file.certificates.insert(2, deployment.sign_state(2, 0..2, false));
+    fs::write(deployment.get_file_path("replica0"), file.encode(&cluster.id)).unwrap();
+    let import_path = deployment.get_data_directory("replica0").join("import/replica4");
+    fs::create_dir(import_path.parent().unwrap()).unwrap();
+    fs::copy(deployment.get_file_path("replica4"), &import_path).unwrap();
+    assert_eq!(deployment.list_commands("replica0"), ["site0/2 300"]);
 }
 
 #[test]
