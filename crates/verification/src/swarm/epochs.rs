@@ -25,8 +25,8 @@ pub struct EpochChecker<'a> {
     /// By epoch: its last executed slot, and the hash of the state after it.
     ends: BTreeMap<Epoch, (CheckpointId, u64)>,
     votes: [Votes; REPLICA_COUNT],
-    /// A correct replica has forgotten its votes, which allows an epoch to lose slots.
-    has_restart: bool,
+    /// The replicas that have forgotten their votes at some time.
+    restarted: ReplicaSet,
 }
 
 impl<'a> EpochChecker<'a> {
@@ -37,7 +37,7 @@ impl<'a> EpochChecker<'a> {
             origins: BTreeMap::new(),
             ends: BTreeMap::new(),
             votes: Default::default(),
-            has_restart: false,
+            restarted: ReplicaSet::EMPTY,
         }
     }
 
@@ -48,7 +48,7 @@ impl<'a> EpochChecker<'a> {
     }
 
     pub fn record_restart(&mut self, replica: usize) {
-        (self.votes[replica], self.has_restart) = (Votes::default(), true);
+        (self.votes[replica], self.restarted) = (Votes::default(), self.restarted.add_replica(replica));
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
@@ -89,9 +89,11 @@ impl<'a> EpochChecker<'a> {
         self.check_origins()
     }
 
-    /// Without a restart, each epoch starts from the last slot that any earlier one has executed, or from the slot after it.
+    /// While at most one replica has lied or restarted, each epoch starts from the last slot that any earlier one has
+    /// executed, or from the slot after it.
     fn check_origins(&self) -> Result<(), Violation> {
-        for (epoch, state_hash) in self.origins.iter().filter(|_| !self.has_restart) {
+        let faulty = self.schedule.find_byzantine_replica().into_iter().fold(self.restarted, ReplicaSet::add_replica);
+        for (epoch, state_hash) in self.origins.iter().filter(|_| faulty.len() <= 1) {
             let Some((_, &(end, end_hash))) = self.ends.range(..epoch).next_back() else { continue };
             let origin = self.states[state_hash];
             check_property!(
@@ -106,7 +108,9 @@ impl<'a> EpochChecker<'a> {
     /// True if only 2 of the `running` replicas remember their votes, and one of them has committed a value in a slot that the
     /// other has neither executed nor prepared it in. That value may be decided or forged, and no replica can tell which.
     pub fn has_unverifiable_commit(&self, heads: [Option<CheckpointId>; REPLICA_COUNT], restarted: ReplicaSet) -> bool {
-        let survivors = Vec::from_iter((0..REPLICA_COUNT).filter(|&i| heads[i].is_some() && !restarted.contains(i)));
+        // `restarted` is the replicas' own claim, which counts only after a restart that the simulation has seen.
+        let has_forgotten = |replica| restarted.contains(replica) && self.restarted.contains(replica);
+        let survivors = Vec::from_iter((0..REPLICA_COUNT).filter(|&i| heads[i].is_some() && !has_forgotten(i)));
         let [first, second] = survivors[..] else { return false };
         [(first, second), (second, first)].into_iter().any(|(holder, other)| {
             let mut commits = self.votes[holder].commits.iter().filter(|(slot, _)| Some(**slot) > heads[other]);

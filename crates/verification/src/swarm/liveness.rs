@@ -40,9 +40,10 @@ pub struct LivenessChecker<'a> {
     has_alarm: bool,
     /// An unverifiable commit has caused the alarm, so the faulty replica is restarted.
     pub is_repair_due: bool,
-    /// The periods with an unverifiable commit, and the last of them.
+    /// The periods with an unverifiable commit.
     stalled_count: i64,
-    stalled_until: Period,
+    /// The period in which the repair became due, or 0.
+    repaired_in: Period,
     miss_count: i64,
     healthy_count: i64,
 }
@@ -60,7 +61,7 @@ impl<'a> LivenessChecker<'a> {
             has_alarm: false,
             is_repair_due: false,
             stalled_count: 0,
-            stalled_until: 0,
+            repaired_in: 0,
             miss_count: 0,
             healthy_count: 0,
         }
@@ -159,9 +160,11 @@ impl<'a> LivenessChecker<'a> {
             _ if elapsed <= 0 => Ok(None),
             Expectation::SafetyOnly => Ok((elapsed >= 4).then_some(Ending::Completed)),
             Expectation::Unsafe => Ok((elapsed >= RECOVERY_PERIODS_MAX).then_some(Ending::Completed)),
-            Expectation::Recovers(_) if may_stall && !self.is_repair_due => self.check_alarm(elapsed),
             Expectation::Recovers(miss_count_max) => {
                 let is_served = record.applied_at.is_some() && has_timely_frames(schedule, period, running, safety);
+                if may_stall && !self.is_repair_due {
+                    return self.check_alarm(elapsed, is_served);
+                }
                 let is_current = |replica: usize| now - self.advanced_at[replica] < 6 * schedule.get_period_ns();
                 self.check_recovery(
                     elapsed,
@@ -212,12 +215,14 @@ impl<'a> LivenessChecker<'a> {
         Ok(())
     }
 
-    /// The replicas may still resolve the commit with the help of a third. Otherwise they must raise the alarm.
-    fn check_alarm(&mut self, elapsed: Period) -> Result<Option<Ending>, Violation> {
-        (self.stalled_count, self.stalled_until, self.miss_count) = (self.stalled_count + 1, elapsed, 0);
+    /// If the replicas resolve the commit without a repair, the usual limits apply to the whole stall. Otherwise they
+    /// must raise the alarm, and the limits count from the repair.
+    fn check_alarm(&mut self, elapsed: Period, is_served: bool) -> Result<Option<Ending>, Violation> {
+        self.stalled_count += 1;
+        (self.miss_count, self.healthy_count) = (self.miss_count + i64::from(!is_served), 0);
         if self.stalled_count > RECOVERY_PERIODS_MAX {
             check_property!(self.has_alarm, "stall alarm", "stalled_count={}", self.stalled_count);
-            self.is_repair_due = true;
+            (self.is_repair_due, self.repaired_in, self.miss_count) = (true, elapsed, 0);
         }
         Ok(None)
     }
@@ -231,7 +236,7 @@ impl<'a> LivenessChecker<'a> {
     ) -> Result<Option<Ending>, Violation> {
         self.miss_count += i64::from(!is_served);
         self.healthy_count = if is_served && is_redundant { self.healthy_count + 1 } else { 0 };
-        let (miss_count, recovery_periods) = (self.miss_count, elapsed - self.healthy_count - self.stalled_until);
+        let (miss_count, recovery_periods) = (self.miss_count, elapsed - self.healthy_count - self.repaired_in);
         check_property!(miss_count <= miss_count_max, "bounded misses", "miss_count={miss_count}");
         check_property!(recovery_periods <= RECOVERY_PERIODS_MAX, "recovery", "miss_count={miss_count}");
         if self.healthy_count < HEALTHY_PERIODS {
