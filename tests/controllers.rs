@@ -73,8 +73,10 @@ fn a_c_controller_runs_on_real_processes_with_a_lying_replica() {
         assert!(output.contains("--controller-library") && !output.contains("LOADED"), "{output}");
     }
     let output = run_binary(directory, "check output --controller-library site/libpressure.so", 0);
-    assert!(output.contains("has changed since this recording was made") && output.contains("LOADED"), "{output}");
-    assert!(output.contains("violations 0"), "{output}");
+    let (notice, report) = output.split_once("verdict ").expect(&output);
+    assert!(notice.contains("has changed since this recording was made") && output.contains("LOADED"), "{output}");
+    assert!(report.contains("Checks that lacked their records") && report.contains("violations 0"), "{output}");
+    assert!(!report.contains("No promise was violated"), "{output}");
 }
 
 #[test]

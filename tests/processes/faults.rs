@@ -98,16 +98,17 @@ fn check_pause_partition_and_clock_step() {
     let faults = [
         // After over 32 periods a node discards its backlog.
         "kind = 'pause', node = 'replica0', duration_ms = 1900",
-        "kind = 'partition', sides = [['replica1'], ['replica0', 'replica2', 'replica3']], at_ms = 2600, duration_ms = 800",
-        "kind = 'clock_offset', node = 'replica2', offset_us = 3600e6, at_ms = 4100, duration_ms = 500",
+        // The partition outlasts the peers' logs of 32 slots, so the replica needs a checkpoint.
+        "kind = 'partition', sides = [['replica1'], ['replica0', 'replica2', 'replica3']], at_ms = 2600, duration_ms = 1900",
+        "kind = 'clock_offset', node = 'replica2', offset_us = 3600e6, at_ms = 5200, duration_ms = 500",
     ];
-    let outcome = run_faults(5800, &faults);
-    for (replica, absence_ms) in [(0, 500..1890), (1, 3100..3390)] {
+    let outcome = run_faults(6900, &faults);
+    for (replica, absence_ms) in [(0, 500..1890), (1, 3100..4490)] {
         assert!(!outcome.get_times_ms("decision", Some(replica)).iter().any(|time_ms| absence_ms.contains(time_ms)));
     }
     assert!(outcome.get_count("/dropped/backlog") > 0, "{:#}", outcome.report);
     outcome.expect_rejoin(0, 1900);
-    outcome.expect_rejoin(2, 4600);
+    outcome.expect_rejoin(2, 5700);
     outcome.expect_continuous_service(&[], 0..4);
 }
 

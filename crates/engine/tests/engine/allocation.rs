@@ -47,6 +47,13 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
     run_phase(cluster, 20, Faults { clock_ahead: Some(0), ..Faults::default() }, is_applied);
     run_phase(cluster, 20, Faults::default(), is_restarted(RestartCause::ClockSteppedBack));
 
+    run_phase(
+        cluster,
+        10,
+        Faults { has_non_finite_setpoints: true, ..Faults::default() },
+        |record| matches!(record, Record::StepFailed { failure, .. } if !failure.is_abort()),
+    );
+
     let lose_votes = |_, recipient| recipient == ACTUATOR;
     run_phase(cluster, 5, Faults { is_lost: lose_votes, ..Faults::default() }, |record| {
         matches!(record, Record::Missed { .. })

@@ -29,6 +29,8 @@ pub struct Faults {
     pub actuator_delay: Time,
     pub corrupted: Option<NodeId>,
     pub failing: Option<NodeId>,
+    /// Every step of every replica gives a NaN.
+    pub has_non_finite_setpoints: bool,
     pub clock_ahead: Option<NodeId>,
 }
 
@@ -43,6 +45,7 @@ impl Default for Faults {
             actuator_delay: 0,
             corrupted: None,
             failing: None,
+            has_non_finite_setpoints: false,
             clock_ahead: None,
         }
     }
@@ -118,6 +121,9 @@ impl Host for TestHost<'_> {
     }
 
     fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
+        if self.faults.has_non_finite_setpoints {
+            return Err(StepError::NonFiniteSetpoint { index: 0, value: f32::NAN });
+        }
         step.execute()?;
         step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));
         match self.faults.failing == Some(self.node_id) {

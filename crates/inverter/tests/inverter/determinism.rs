@@ -36,9 +36,7 @@ fn compute_run_digest(name: &str) -> u64 {
             site.readings[period / 4 % channel::COUNT] = SPECIAL_READINGS[period / 4 % SPECIAL_READINGS.len()];
         }
         let setpoints = site.execute_step().unwrap();
-        digest = math::hash_bytes(
-            &[&digest.to_le_bytes(), &site.state[..CONTROLLER_STATE_RANGE.end], setpoints.as_bytes()].concat(),
-        );
+        digest = math::hash_bytes(&[&digest.to_le_bytes(), &site.state[..], setpoints.as_bytes()].concat());
         // Some replaced readings trip the site; restart it so that the rest of the run still covers the control law.
         if Mode::from_value(setpoints[2]) == Mode::Trip {
             site.state.clone_from(&initial_state);
@@ -57,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["c5cd5e93e6e72c93", "ee2b3298c234ad25", "8ae6316acff2154a"]);
+    assert_eq!(digests, ["a87b537378d0b79d", "b9ba2f3bcb77322a", "98a81d91e3c35e23"]);
 }
 
 #[test]

@@ -62,6 +62,7 @@ pub struct Recorder {
     pub executions: Vec<(SlotIndex, Period, i64)>,
     pub output_periods: Vec<Period>,
     pub install_count: usize,
+    pub stall_alarm_count: usize,
 }
 
 impl Effects for Recorder {
@@ -79,6 +80,7 @@ impl Effects for Recorder {
 
     fn report_event(&mut self, _: LoopId, event: Event) {
         self.install_count += usize::from(matches!(event, Event::Installed(_)));
+        self.stall_alarm_count += usize::from(matches!(event, Event::Stalled { .. }));
     }
 }
 

@@ -46,3 +46,17 @@ fn a_catch_up_target_from_one_peer_is_ignored() {
     node.run_slots(6..=8);
     assert_eq!(node.recorder.output_periods, [EPOCH + 8]);
 }
+
+/// A faulty replica can let a slot for an old period be decided now and then, while the loop misses every deadline.
+#[test]
+fn decisions_for_old_periods_do_not_postpone_the_stall_alarm() {
+    let mut node = Node::start_voting(0);
+    for age in 1..=150 {
+        node.set_time(EPOCH + age, 1);
+        if age % 30 == 0 {
+            node.receive_decision(age / 30, EPOCH + age / 30);
+        }
+        node.apply_rules();
+    }
+    assert_eq!((node.replica.get_head().0.slot, node.recorder.stall_alarm_count), (5, 1));
+}

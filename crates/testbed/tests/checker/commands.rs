@@ -141,6 +141,16 @@ fn a_command_survives_a_power_loss_12_ms_later_with_one_lost_disk() {
 }
 
 #[test]
+fn standby_stays_in_force_after_all_replicas_were_down_for_1_s() {
+    let faults =
+        [0, 1, 2, 3].map(|index| format!("kind = 'crash', node = 'replica{index}', at_ms = 1100, duration_ms = 1000"));
+    let trace = simulate_commands(3000, &faults, &["at_ms = 1010, values = [0, 0, 0]"]);
+    trace.expect_clean();
+    assert_eq!(list_applied_modes(&trace, 0), [RUN, STANDBY]);
+    assert_eq!(list_applied_modes(&trace, 1050 + 250), [STANDBY]);
+}
+
+#[test]
 fn a_lost_command_is_not_delivered_again_and_is_a_violation_if_the_disks_were_intact() {
     let trace = simulate_commands(500, &format_power_loss(52, ["old"; 4]), &[STANDBY_AT_40_MS]);
     trace.expect_clean();

@@ -201,10 +201,10 @@ pub fn flip_bit(bytes: &[u8], index: usize) -> &'static [u8] {
     bytes.leak()
 }
 
-/// Returns a copy of `certificate` with one bit flipped in each signature, so that no quorum of them is left.
+/// Returns a copy of `certificate` with a bit flipped in so many signatures that one fewer than a quorum stays valid.
 pub fn flip_signatures(certificate: &[u8]) -> &'static [u8] {
-    let mut bytes = certificate.to_vec();
-    for proof in Certificate::parse(certificate).unwrap().proofs.into_iter().flatten() {
+    let (mut bytes, parsed) = (certificate.to_vec(), Certificate::parse(certificate).unwrap());
+    for proof in parsed.proofs.into_iter().flatten().skip(parsed.checkpoint.get_quorum() - 1) {
         bytes[proof.signature.as_ptr().addr() - certificate.as_ptr().addr() + 16] ^= 1;
     }
     bytes.leak()

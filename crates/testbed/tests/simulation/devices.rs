@@ -47,7 +47,7 @@ fn a_step_of_the_sensors_clock_costs_no_deadline_and_almost_no_input() {
         let fault = format_clock_step("sensors", offset_us, "at_ms = 10.3, duration_ms = 40");
         let run = Run::simulate("duration_ms = 100", &[fault]).expect_no_miss();
         assert!(run.get_clock_offsets(SENSOR_NODE).any(|offset| offset == 1000 * offset_us));
-        assert!(run.report.stale_input_count <= 1, "{run}");
+        assert!(run.report.stale_input_count <= u64::from(offset_us != 700), "{run}");
     }
 }
 

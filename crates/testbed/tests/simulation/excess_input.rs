@@ -38,9 +38,8 @@ fn a_flood_of_votes_takes_little_of_an_actuator_with_one_worker_for_4_shards() {
         let run = Run::simulate(keys, &[fault]).expect_no_miss();
         assert!(run.count_drops("over_budget") > 4 * 50 * 50, "{run}");
         assert_eq!(run.count_drops("invalid_signature") == 0, is_signed, "{run}");
-        // The burst of one shard's budget is 6 verifications of 25 us, and 25 us of hashing.
         let Latency { p50, max, .. } = run.report.latency_us;
-        assert!(p50 < usual.p50 + 100 && max < usual.max + 4 * (6 * 25 + 25), "usual={usual:?}\n{run}");
+        assert!(p50 < usual.p50 + 100 && max < usual.max + 300, "usual={usual:?}\n{run}");
     }
 }
 

@@ -130,7 +130,8 @@ fn a_liar_beside_a_restart_costs_its_loop_one_epoch() {
 fn a_liar_does_not_prevent_a_cold_start() {
     let restarts =
         (0..4).map(|replica| format!("kind = 'restart', node = 'replica{replica}', disk = 'empty', at_ms = 20"));
-    let faults = Vec::from_iter(restarts.chain(["kind = 'equivocate', node = 'replica0'".into()]));
+    // A fault without a duration would end at its node's restart.
+    let faults = Vec::from_iter(restarts.chain(["kind = 'equivocate', node = 'replica0', duration_ms = 1e6".into()]));
     assert_eq!(simulate_outage(&faults, 20, MissCause::Recovery).report.epoch_change_count, 2);
 }
 
@@ -157,4 +158,18 @@ fn an_unverifiable_commit_raises_an_alarm_until_a_fourth_replica_is_back() {
     let alarms =
         run.get_records(get_replica_node(1)).filter(|(_, record)| matches!(record, Record::Stalled { loop_id: 1, .. }));
     assert_eq!(Vec::from_iter(alarms.map(|(period, _)| period / 128)), [1, 2, 3], "expected one per 128 periods");
+}
+
+/// Replica 2 misses the votes of one slot. It can validate replica 1's decision only in the loop whose frames it has.
+#[test]
+fn an_unverifiable_commit_stalls_and_names_only_its_own_loop() {
+    let faults = [
+        "kind = 'partition', sides = [['replica2'], ['replica0', 'replica1', 'replica3']], at_ms = 20, duration_ms = 2",
+        "kind = 'link', from = ['sensors'], to = ['replica2'], loops = [1], loss = 1, at_ms = 20, duration_ms = 2",
+        "kind = 'crash', node = 'replica0', at_ms = 21.5, duration_ms = 800",
+        "kind = 'restart', node = 'replica3', at_ms = 21.5",
+    ];
+    let run = simulate_outage(&faults, 822, MissCause::UnverifiableCommit);
+    assert_eq!(run.report.alarms.stalled_loops, [1], "{run}");
+    assert_eq!(run.get_setpoints(0).range(160..660).count(), 500, "the other loop was affected\n{run}");
 }
