@@ -82,13 +82,15 @@ fn the_hosts_of_a_sensor_and_an_actuator_node_are_replaced_while_the_replicas_ru
     site.start_nodes();
     for (name, host) in NODE_NAMES[..2].iter().zip(7..) {
         site.stop_node(name, Signal::KILL);
+        let status = site.run_command("status", 1);
+        assert_eq!(status.contains("the state of 4 of 4 replicas is unknown"), *name == "actuator0", "{status}");
         site.run_command(&format!("replace {name} --address {}.{host}", site.subnet), 0);
         site.reload_nodes();
         site.start_node(name);
         site.wait_for_log("replica0", &format!("{name} has a new key"));
+        site.run_command("status --wait-s 60", 0);
     }
     site.run_command("dispatch --loop 0 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
-    site.run_command("status --wait-s 60", 0);
     // The inverter delivers power only with readings from the new sensor node and feedback from the new actuator node.
     wait_until("the actuator applies power", || {
         let export = String::from_utf8(site.create_command("export data").output().unwrap().stdout).unwrap();

@@ -94,7 +94,13 @@ impl Display for FleetStatus {
         }
         let voting_count = replicas.iter().filter(|node| node.state == State::Voting).count();
         let verdict = if self.is_healthy { "Healthy" } else { "Degraded" };
-        write!(formatter, "\n{verdict}: {voting_count} of {} replicas are voting.", replicas.len())?;
+        let count = replicas.len();
+        match replicas.iter().filter(|node| node.state == State::Unknown).count() {
+            0 => write!(formatter, "\n{verdict}: {voting_count} of {count} replicas are voting.")?,
+            unknown_count => {
+                write!(formatter, "\n{verdict}: the state of {unknown_count} of {count} replicas is unknown.")?
+            }
+        }
         let device_nodes = self.nodes.iter().filter(|node| node.kind != NodeKind::Replica);
         let simulated: Vec<_> = device_nodes.clone().filter(|node| node.is_simulated).map(|node| &*node.name).collect();
         match simulated.len() {
