@@ -55,3 +55,22 @@ values goes unnoticed, so the version remains the rule.
 A segment now names its controller, and the tools split a deployment's recordings into parts with equal settings. For
 version 1 recordings, whose state hashes cover another layout, keeping the old state layout and the old inverter as a second
 execution path was rejected. Their certified states are converted, and only the setpoints are compared.
+
+## Code that relies on loop numbers
+
+State follows a loop's name, but device constructors and `Input::loop_id` still got the number. With one more loop in the
+first site, a table by number drove the neighbour's hardware or used its parameters, and only a log line said so.
+
+| Option | Verdict |
+|---|---|
+| Numbers that never move | Shards are ranges of consecutive numbers, in the wire format too |
+| Give code the number that the loop first had | Two loops can then share one, a new host cannot know it, and a corrected table becomes wrong |
+| Refuse every renumbering | Stops deployments in which nothing depends on a number, such as the inverter's |
+| Refuse where code is given the number | Chosen. A device node knows which constructor was used. For a controller, 64 trial steps per moved loop under both numbers decide |
+
+A device node on an empty disk has no earlier number to compare with, and the trial misses a use of `loop_id` in a branch
+that it does not reach.
+
+A new host without a file starts an arriving loop from the initial state, while the former replicas refuse and ask for an
+import. That import was then skipped and deleted, because the host had a certificate of its own. It now wins unless the
+host's state has a command.

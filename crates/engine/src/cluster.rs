@@ -103,9 +103,9 @@ pub struct Cluster {
     pub carry_over: BTreeMap<String, Retention>,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
-    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Version 0.1.0 does
-    /// not understand them, so they are off in a configuration without the key. [`Self::new`] turns them on. See
-    /// `journal/short-votes.md`.
+    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Replicas may differ
+    /// in it. A configuration without the key keeps the full votes that it was measured with; `init` and [`Self::new`]
+    /// turn short ones on. See `journal/short-votes.md`.
     pub short_votes: bool,
     /// Replaces the timeouts that a replica derives from the period. Replicas may differ in it.
     pub step_timeout: Option<Time>,

@@ -103,7 +103,7 @@ impl Replica {
         std::mem::take(&mut self.has_new_background_work)
     }
 
-    /// Lets the replica send short votes. It understands them in any case, but a peer of version 0.1.0 does not.
+    /// Lets the replica send short votes. It understands them in any case.
     pub fn set_short_votes(&mut self, sends_short_votes: bool) {
         self.sends_short_votes = sends_short_votes;
     }
