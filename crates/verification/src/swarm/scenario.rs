@@ -211,8 +211,8 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("restart-down-consistent", Crash(100), Net::None, Node::Restarts(1, 1), 30, 0, Recovers(150)),
         ("moving-consistent", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
         ("moving", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
-        ("moving-partition", Byzantine, Net::Partition(1), Node::MovingLiar(150), 20, 0, Recovers(250)),
-        ("moving-links", Byzantine, Net::LinkFailures, Node::MovingLiar(150), 20, 0, Recovers(250)),
+        ("moving-partition", Byzantine, Net::Partition(1), Node::MovingLiar(150), 20, 0, Recovers(70)),
+        ("moving-links", Byzantine, Net::LinkFailures, Node::MovingLiar(150), 20, 0, Recovers(70)),
         ("moving-restart-consistent", Byzantine, Net::None, Node::MovingLiarAndRestarts(1), 20, 0, Recovers(150)),
         ("unsafe-combination", Byzantine, Net::None, Node::MovingLiarAndRestarts(4), 20, 0, Unsafe),
         ("overload", Crash(50), Net::Overload, Node::None, 200, 200, Recovers(30)),
@@ -264,10 +264,13 @@ pub fn get_scenarios() -> Vec<Scenario> {
         }
     }
     // A liar that pretends to have restarted can draw a correct replica into a change of epoch, which must then finish.
-    for name in ["async-long", "links", "overload-byzantine", "pause-one-150-byzantine", "partition-one-150-byzantine", "partition-two-150-byzantine"] {
+    for name in ["async-long", "links", "overload-byzantine", "pause-one-150-byzantine", "pause-two-150-byzantine", "pause-all-150-byzantine", "partition-one-150-byzantine", "partition-two-150-byzantine"] {
         let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
         rows.push((format!("pretender-{name}"), row.1, row.2, row.3, row.4, row.5, Recovers(70)));
     }
+    // An outage that is too short for a change of epoch keeps its limit.
+    let row = rows.iter().find(|row| row.0 == "async").expect("the scenario exists");
+    rows.push(("pretender-async".into(), row.1, row.2, row.3, row.4, row.5, row.6));
     let scenarios = rows.into_iter().map(|row| {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
