@@ -208,7 +208,13 @@ impl ReplicaFuzzer {
             &[Body::Fetch(CheckpointId::default())],
             &[Body::Readings(input)],
             &[Body::Checkpoint(part)],
-            &[Body::Report(Report { status, certified: head, proposal: Some(epoch_proposal), checkpoints: &PROOF })],
+            &[Body::Report(Report {
+                status,
+                certified: head,
+                proposal: Some(epoch_proposal),
+                checkpoints: &PROOF,
+                period: ballot,
+            })],
         ];
         let bodies = script.take_item(&choices);
         let voters = ReplicaSet::from_bits(script.take_item(&[15, 15, 15, 6, 0]));

@@ -1,7 +1,7 @@
 //! What a stalled replica tells its peers, so that they can start a new epoch.
 
 use crate::codec::write_sized_bytes;
-use crate::{Checkpoint, CheckpointId, DecodeError, Digest, Reader, Status};
+use crate::{Checkpoint, CheckpointId, DecodeError, Digest, Period, Reader, Status};
 
 /// The most checkpoints for which one report vouches.
 pub const REPORT_CHECKPOINT_COUNT_MAX: usize = 4;
@@ -23,6 +23,8 @@ pub struct Report<'a> {
     pub proposal: Option<EpochProposal>,
     /// The encodings of the sender's last checkpoints, one after the other.
     pub checkpoints: &'a [u8],
+    /// When it was sent. Unlike a vote, a report describes a condition that ends.
+    pub period: Period,
 }
 
 impl<'a> Report<'a> {
@@ -40,6 +42,7 @@ impl<'a> Report<'a> {
             output.extend_from_slice(&state_digest.0);
         }
         write_sized_bytes(self.checkpoints, output);
+        output.extend(self.period.to_le_bytes());
     }
 
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
@@ -50,6 +53,7 @@ impl<'a> Report<'a> {
                 Some(EpochProposal { base: CheckpointId::decode(reader)?, state_digest: Digest(reader.read_array()?) })
             }
         };
-        Ok(Self { status, certified, proposal, checkpoints: reader.read_sized_bytes()? })
+        let (checkpoints, period) = (reader.read_sized_bytes()?, reader.read_number("period")?);
+        Ok(Self { status, certified, proposal, checkpoints, period })
     }
 }

@@ -56,7 +56,7 @@ proptest! {
         let part = CheckpointPart { index: voter_bits, total_size: loop_id as u16, bytes: &[9; CHECKPOINT_PART_SIZE] };
         let (base, checkpoints) = (CheckpointId { epoch, slot }, &[7; REPORT_CHECKPOINT_COUNT_MAX * Checkpoint::ENCODED_SIZE]);
         let proposal = Some(EpochProposal { base, state_digest: value.frames[0] });
-        let report = Report { status, certified: base, proposal, checkpoints };
+        let report = Report { status, certified: base, proposal, checkpoints, period: slot };
         let bodies = [
             Body::Observation(input), Body::Logged(input), Body::Readings(input), Body::Contested,
             Body::ShortObservation(quorumloop_wire::ShortValue::compute(&value)), Body::ShortCommit,

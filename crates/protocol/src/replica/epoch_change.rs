@@ -4,8 +4,8 @@
 use super::Replica;
 use crate::reports::{Reports, StoredReport};
 use crate::{
-    CarryContext, EVIDENCE_PERIODS, Effects, Event, Execution, LocalFrames, Milestones, RESET_PERIODS, RestartCause,
-    STALL_PERIODS, allocate_vector,
+    CarryContext, EVIDENCE_PERIODS, Effects, Event, Execution, LocalFrames, Milestones, REPORT_LIFETIME_PERIODS,
+    RESET_PERIODS, RestartCause, STALL_PERIODS, allocate_vector,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -87,6 +87,13 @@ impl Replica {
 
     pub(super) fn is_stalled(&self) -> bool {
         self.count_periods_since(self.stalled_since) >= REPORT_DELAY_PERIODS
+    }
+
+    /// A delayed or repeated report from an earlier stall could claim a restart that its sender has long recovered from.
+    pub(super) fn is_report_current(&self, report: &Report) -> bool {
+        self.is_stalled()
+            && report.period > self.window.head_period
+            && (report.period - self.period).abs() <= REPORT_LIFETIME_PERIODS
     }
 
     /// Has an effect once per period.
@@ -259,14 +266,15 @@ impl Replica {
         history.inspect(|history| history.encode(&mut buffer));
         let (checkpoints, status) = buffer.split_at(status_offset);
         let status = history.map_or(Status::UNKNOWN, |_| Status::from_trusted_bytes(status));
-        let report = Report { status, certified: self.checkpoints.certified.id, proposal, checkpoints };
+        let report =
+            Report { status, certified: self.checkpoints.certified.id, proposal, checkpoints, period: self.period };
         effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, Body::Report(report)));
         self.epoch_change.buffer = buffer;
     }
 
     /// A voter gives up its epoch only for a peer that cannot vote in it.
     fn may_sign_reset(&self, attempt: Attempt) -> bool {
-        // Reports from before the start of this epoch may still be arriving.
+        // A peer may not have installed this epoch yet.
         let is_epoch_new = self.count_periods_since(self.head_moved_at) < STALL_PERIODS / 2;
         let is_unable = |report: &StoredReport| {
             let is_outdated = is_epoch_new && report.open_slot.epoch < self.window.head.epoch;

@@ -77,7 +77,7 @@ impl Replica {
                 return self.transfers[sender].store_part(position, part);
             }
             Body::Checkpoint(_) => return Ok(()),
-            Body::Report(_) if !self.is_stalled() => return Ok(()),
+            Body::Report(report) if !self.is_report_current(report) => return Ok(()),
             Body::Report(report) => {
                 let (reports, now) = (&mut self.epoch_change.reports, self.clock.monotonic);
                 reports.expire_reports(self.settings.timing, now);

@@ -16,20 +16,27 @@ struct Peer {
     commit: Option<&'static [u8; 4]>,
     /// The fixture's state counts the steps.
     proposed_state: i64,
+    /// The periods for which its reports are on their way.
+    report_age: Period,
 }
 
-const VOTER: Peer = Peer { index: 1, is_restarted: false, commit: None, proposed_state: 0 };
+const VOTER: Peer = Peer { index: 1, is_restarted: false, commit: None, proposed_state: 0, report_age: 0 };
 const RESTARTED: Peer = Peer { index: 2, is_restarted: true, ..VOTER };
 
-fn receive_report(node: &mut Node, peer: Peer) {
+fn receive_report(node: &mut Node, peer: Peer, period: Period) {
     let (input, mut bytes) = (peer.commit.map(|readings| create_input(EPOCH + 1, readings)), Vec::new());
     let value = input.map(|input| input.compute_value());
     History { observation: value.unwrap_or_default(), commit: value.map(|value| (0, value)), ..History::default() }
         .encode(&mut bytes);
     let status = if peer.is_restarted { Status::UNKNOWN } else { Status::parse(&bytes).unwrap() };
     let (base, state_digest) = (create_checkpoint(0).id, create_checkpoint(peer.proposed_state).state_digest);
-    let report =
-        Report { status, certified: base, proposal: Some(EpochProposal { base, state_digest }), checkpoints: &[] };
+    let report = Report {
+        status,
+        certified: base,
+        proposal: Some(EpochProposal { base, state_digest }),
+        checkpoints: &[],
+        period,
+    };
     let voters = if peer.is_restarted { ReplicaSet::EMPTY } else { ReplicaSet::ALL };
     for body in input.map(Body::Readings).into_iter().chain([Body::Report(report)]) {
         node.replica.store_message(peer.index, &Message { loop_id: 0, voters, epoch: EPOCH, slot: 1, body }).unwrap();
@@ -40,7 +47,7 @@ fn receive_report(node: &mut Node, peer: Peer) {
 fn run_stall(node: &mut Node, peers: &[Peer]) -> Option<Checkpoint> {
     (EPOCH + 2..=RESET_PERIOD).find_map(|period| {
         node.set_time(period, 0);
-        peers.iter().for_each(|&peer| receive_report(node, peer));
+        peers.iter().for_each(|&peer| receive_report(node, peer, period - peer.report_age));
         node.apply_rules();
         node.replica.take_unsigned_checkpoint().filter(Checkpoint::is_reset)
     })
@@ -68,6 +75,14 @@ fn a_voter_signs_only_with_a_quorum_that_includes_a_replica_unable_to_vote() {
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[RESTARTED]), None);
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, Peer { index: 2, ..VOTER }]), None);
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, RESTARTED]), Some(0));
+}
+
+#[test]
+fn a_report_counts_only_within_its_lifetime() {
+    for (report_age, expected_state) in [(16, Some(0)), (17, None), (-17, None)] {
+        let peers = [VOTER, Peer { report_age, ..RESTARTED }];
+        assert_eq!(find_signed_state(&mut Node::start_voting(0), &peers), expected_state, "report_age={report_age}");
+    }
 }
 
 #[test]

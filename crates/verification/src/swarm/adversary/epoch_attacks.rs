@@ -32,6 +32,8 @@ pub struct EpochAttack {
     signature_percent: u32,
     certificate_percent: u32,
     reset_signers: HashMap<Checkpoint, ReplicaSet>,
+    /// The network repeats the reports that the correct replicas sent before the first epoch.
+    repeats_old_reports: bool,
 }
 
 const CLAIMS: [Claim; 5] = [Claim::Silence, Claim::Restart, Claim::Echo, Claim::Forgery, Claim::Fenced];
@@ -45,6 +47,7 @@ impl EpochAttack {
             signature_percent: random.draw_item(&[0, 0, 30, 100]),
             certificate_percent: random.draw_item(&[0, 30, 100]),
             reset_signers: HashMap::new(),
+            repeats_old_reports: random.draw_chance(30),
             random,
         }
     }
@@ -62,6 +65,9 @@ impl Adversary<'_> {
     pub(super) fn answer_report(&mut self, view: &SystemView, sender: usize, slot: CheckpointId, report: Report) {
         if !self.schedule.scenario.has_false_reports {
             return;
+        }
+        if self.epoch_attack.repeats_old_reports {
+            self.repeat_old_reports(view, sender);
         }
         let is_changed = self.random.draw_chance(self.epoch_attack.change_percent);
         let claim = if is_changed { self.random.draw_item(&CLAIMS) } else { self.epoch_attack.claims[sender] };
@@ -84,6 +90,7 @@ impl Adversary<'_> {
                 certified: forger.random.draw_item(&[report.certified, far_id]),
                 proposal: forger.random.draw_item(&[report.proposal, report.proposal, report.proposal, false_proposal]),
                 checkpoints: forger.random.draw_item(&[report.checkpoints, &checkpoints]),
+                period: report.period,
             });
             let message = Message { loop_id: LOOP_ID, voters, epoch: slot.epoch, slot: slot.slot, body };
             let mut packets = vec![Packet::from_message(index, &message)];
@@ -92,6 +99,17 @@ impl Adversary<'_> {
             }
             packets
         });
+    }
+
+    fn repeat_old_reports(&mut self, view: &SystemView, recipient: usize) {
+        let (status, period) = (Status::UNKNOWN, self.schedule.first_period - 2 * RESET_PERIODS);
+        let report = Report { status, certified: CheckpointId::default(), proposal: None, checkpoints: &[], period };
+        let message =
+            Message { loop_id: LOOP_ID, voters: ReplicaSet::EMPTY, epoch: 0, slot: 1, body: Body::Report(report) };
+        // Just before the recipient's next attempt, so that they replace the senders' current reports.
+        let time = view.now + self.schedule.get_period_ns() * 3 / 2;
+        let senders = self.peers.into_iter().filter(|&peer| peer != recipient);
+        self.outbox.extend(senders.map(|sender| (time, recipient, Packet::from_message(sender, &message))));
     }
 
     /// Once 2 correct replicas have signed, the adversary alone decides who starts the epoch, and when.
