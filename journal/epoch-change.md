@@ -41,6 +41,14 @@ Removing that rotation is the mutation `no-replica-left-out`.
   within one slot of the last decision, so it is enough that A also vouches for the state before its last slot. The executor keeps that
   state by rotating one more buffer. Keeping the older certificate on offer would have doubled the transfers.
 
+## What an audit found
+
+A `REPORT` had no date. On real daemons, a proxy repeated the reports that two correct replicas had sent at the cold start, during a
+partition beside a liar. Fewer than 2 replicas then seemed to remember their votes, and all 20 loops lost applied slots without any
+restart. The swarm's network duplicates messages only within a few periods, and its schedules have no cold start. Every other message of
+a correct replica stays true for ever; this is the only one that describes a passing condition. It now names its period, and the swarm
+repeats such reports.
+
 ## What it costs
 
 - Two restarts, or a restart with one replica down, now start an epoch: 71 to 98 misses, about as before, and no slot is lost, but the

@@ -32,3 +32,10 @@ ballots. Dropping is the same as loss, so it needs no new argument for safety. I
 attempt at a new epoch, which then lacked the `DECIDED` that it should carry. They are now dropped just after one.
 
 Signatures are ordered by their period, which cannot be in the future, instead of by their slot, which a liar chooses freely.
+
+## A lie that the network holds back
+
+An audit held a liar's `REPORT` for 300 periods and delivered it beside the next liar's offer, which forged a state. A date does not
+help, since the liar can write a later one, and the same works with a `DECIDED`. Only a challenge from the receiver in every datagram
+would bound the age of a lie. That adds a round trip to every rejoin and a limit on the delay, so it was not built. The assumption
+instead counts a liar as faulty until its last lie has arrived.
