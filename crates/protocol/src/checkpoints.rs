@@ -47,6 +47,8 @@ pub struct Checkpoints {
     /// Two replicas signed a state that differs from the snapshot.
     pub has_diverged: bool,
     pub vouchers: Vouchers,
+    /// The period of the last restart. The replica may have signed a `RESET` up to it.
+    restart_period: Period,
     initial_state: Box<[u8]>,
     snapshot: Snapshot,
     /// This replica's last `RESET`, until it is signed.
@@ -58,7 +60,7 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8]) -> Self {
+    pub fn new(timing: Timing, loop_id: LoopId, initial_state: &[u8], period: Period) -> Self {
         let (id, size_max) = (CheckpointId::default(), Certificate::get_size_max(initial_state.len()));
         let state = allocate_bytes(initial_state.len());
         let mut checkpoints = Self {
@@ -70,6 +72,7 @@ impl Checkpoints {
             is_unsaved: false,
             has_diverged: false,
             vouchers: Vouchers::new(timing.period_ns),
+            restart_period: period,
             initial_state: initial_state.into(),
             snapshot: Snapshot { id, period: 0, digest: None, state, is_voted: false, needs_signature: false },
             unsigned_reset: None,
@@ -90,10 +93,10 @@ impl Checkpoints {
     }
 
     /// Keeps only the certified checkpoint, and that only if memory corruption has not reached it.
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, period: Period) {
         let is_intact = self.vouchers.get_own_checkpoints().contains(&self.certified)
             && Digest::compute(&[&self.certified_state]) == self.certified.state_digest;
-        self.vouchers = Vouchers::new(self.timing.period_ns);
+        (self.vouchers, self.restart_period) = (Vouchers::new(self.timing.period_ns), period);
         if is_intact {
             self.vouchers.store_own_checkpoint(self.certified, self.certified)
         } else {
@@ -261,7 +264,7 @@ impl Checkpoints {
 
     fn set_certified(&mut self, checkpoint: Checkpoint, signers: ReplicaSet) {
         // A `RESET` that this replica has signed may still replace the checkpoint, so its disk must not confirm a command in it.
-        let is_final = checkpoint.period >= self.vouchers.get_last_reset_period();
+        let is_final = checkpoint.period >= self.vouchers.get_last_reset_period().max(self.restart_period);
         (self.certified, self.signers, self.is_unsaved) = (checkpoint, signers, is_final);
         self.vouchers.store_own_checkpoint(checkpoint, checkpoint);
     }
@@ -273,13 +276,14 @@ impl Checkpoints {
     }
 
     /// `certificate` must have passed [`Self::check_certificate`], and a correct replica must vouch for it.
-    pub fn adopt_certificate(&mut self, certificate: OpenedCertificate) {
+    pub fn adopt_certificate(&mut self, certificate: OpenedCertificate, is_from_disk: bool) {
         self.compare_snapshot(certificate.checkpoint);
         if certificate.checkpoint.id > self.certified.id {
             self.certificate.clear();
             self.certificate.extend_from_slice(certificate.bytes);
             self.certified_state.copy_from_slice(certificate.state);
             self.set_certified(certificate.checkpoint, certificate.signers);
+            self.is_unsaved |= is_from_disk;
         }
     }
 }

@@ -54,7 +54,7 @@ impl Replica {
         let (size_max, mut state) = (Certificate::get_size_max(settings.state_size), vec![0; settings.state_size]);
         let create_checkpoints = |loop_id| {
             write_initial_state(loop_id, &mut state);
-            Box::new(Checkpoints::new(settings.timing, loop_id, &state))
+            Box::new(Checkpoints::new(settings.timing, loop_id, &state, settings.timing.get_period(clock.now)))
         };
         let checkpoints: Vec<_> = loops.clone().map(create_checkpoints).collect();
         let local_frames = LocalFrames::create_for_loops(settings.frame_layout, loops.len());

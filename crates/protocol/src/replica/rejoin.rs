@@ -38,7 +38,7 @@ impl Replica {
         self.checkpoints.check_certificate(&certificate)?;
         if sender.is_none_or(|sender| self.store_offer(sender, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE) {
             self.needs_rejoin_rules = true;
-            self.checkpoints.adopt_certificate(certificate);
+            self.checkpoints.adopt_certificate(certificate, sender.is_none());
         }
         Ok(())
     }
@@ -195,7 +195,7 @@ impl Replica {
         self.membership = Membership::new(self.settings.timing, self.index, self.clock);
         self.fence = self.membership.get_fence(self.clock);
         self.retransmission = Retransmission::new(self.settings.timing);
-        self.checkpoints.clear();
+        self.checkpoints.clear(self.period);
         self.fast_path.clear();
         self.window.clear();
         self.log.clear(0);

@@ -1,6 +1,6 @@
 //! What a stalled replica signs as the start of a new epoch.
 
-use crate::fixture::{EPOCH, Node, create_checkpoint, create_input};
+use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input};
 use quorumloop_protocol::STALL_PERIODS;
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Message, Period, ReplicaSet, Report, Status};
 
@@ -120,4 +120,18 @@ fn a_replica_that_stops_voting_checkpoints_its_last_slot() {
     }
     assert!(!node.has_voted(4));
     assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(3)));
+}
+
+/// A save confirms the checkpoint's commands, and the earlier process may have signed a `RESET` without them.
+#[test]
+fn a_restarted_replica_saves_no_checkpoint_from_before_its_restart() {
+    let mut node = Node::start_at(0, EPOCH + 20, 0);
+    node.replica.save_certificate(|_| true);
+    node.set_time(EPOCH + 40, 0);
+    for (slot, is_expected) in [(16, false), (32, true)] {
+        let mut is_saved = false;
+        node.receive_certificate(&[1, 2], &create_certificate(slot));
+        node.replica.save_certificate(|_| !std::mem::replace(&mut is_saved, true));
+        assert_eq!(is_saved, is_expected, "slot={slot}");
+    }
 }
