@@ -40,6 +40,11 @@ Removing that rotation is the mutation `no-replica-left-out`.
   replaced the common one, so lagging C found one voucher for each and never caught up (`links`, seed 2). Two correct replicas are always
   within one slot of the last decision, so it is enough that A also vouches for the state before its last slot. The executor keeps that
   state by rotating one more buffer. Keeping the older certificate on offer would have doubled the transfers.
+- **A signer that would not vouch.** A restarted replica signed a state on one peer's offer, and the liar showed the certificate only to
+  the third. Nobody else could adopt it, and the two that remembered their votes were now in different epochs (1 of 348,400 schedules).
+  The signer now vouches once a second peer lists that state.
+- **A stall confirmed by a peer in an older one.** A replica that had just decided a slot took the word of the liar and of a peer that had
+  missed it, signed, and left the others to wait their 64 periods (1 of 348,400). A peer that lags is no longer a witness.
 
 ## What an audit found
 

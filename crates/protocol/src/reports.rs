@@ -3,8 +3,8 @@
 use crate::{REPORT_LIFETIME_PERIODS, Timing};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Checkpoint, CheckpointId, EpochProposal, History, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet, Report,
-    Time,
+    Checkpoint, CheckpointId, Digest, EpochProposal, History, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet,
+    Report, Time,
 };
 
 /// Times are monotonic.
@@ -57,6 +57,10 @@ impl Reports {
 
     pub fn find_vouchers(&self, checkpoint: &Checkpoint) -> ReplicaSet {
         self.select_peers(|report| report.checkpoints.contains(checkpoint))
+    }
+
+    pub fn find_state_vouchers(&self, state_digest: Digest) -> ReplicaSet {
+        self.select_peers(|report| report.checkpoints.iter().any(|checkpoint| checkpoint.state_digest == state_digest))
     }
 
     /// Returns the time since which 2 peers have reported, which makes a quorum with this replica.

@@ -20,8 +20,9 @@ pub struct Vouchers {
     offers: [Option<(Checkpoint, Time)>; REPLICA_COUNT],
     /// The last checkpoints that this replica computed or adopted, the newest last.
     own_checkpoints: ArrayVec<Checkpoint, REPORT_CHECKPOINT_COUNT_MAX>,
-    /// The states and periods of the `RESET`s that this replica has signed and that may still take effect.
-    reset_states: ArrayVec<Digest, RESET_STATE_COUNT_MAX>,
+    /// The states and periods of the `RESET`s that this replica has signed and that may still take effect, and whether it
+    /// knew each state to be true.
+    reset_states: ArrayVec<(Digest, bool), RESET_STATE_COUNT_MAX>,
     reset_periods: RangeInclusive<Period>,
 }
 
@@ -64,11 +65,10 @@ impl Vouchers {
         &self.own_checkpoints
     }
 
-    /// `state_digest` is `None` for a state that the replica does not vouch for.
-    pub fn store_own_reset(&mut self, period: Period, state_digest: Option<Digest>) {
+    pub fn store_own_reset(&mut self, period: Period, state_digest: Digest, is_known: bool) {
         let first_period = if self.reset_states.is_empty() { period } else { *self.reset_periods.start() };
         self.reset_periods = first_period..=period;
-        state_digest.inspect(|&digest| push_distinct(&mut self.reset_states, digest, digest));
+        push_distinct(&mut self.reset_states, (state_digest, is_known), (state_digest, is_known));
     }
 
     pub fn get_last_reset_period(&self) -> Period {
@@ -82,11 +82,13 @@ impl Vouchers {
         }
     }
 
-    /// The replicas that offer `checkpoint`, and replica `index` if it has computed or signed it.
-    pub fn find_vouchers(&self, index: usize, checkpoint: &Checkpoint, now: Time) -> ReplicaSet {
+    /// The replicas that offer `checkpoint`, and replica `index` if it has computed or signed it. `is_confirmed` tells
+    /// that 2 peers vouch for its state, in any checkpoints.
+    pub fn find_vouchers(&self, index: usize, checkpoint: &Checkpoint, is_confirmed: bool, now: Time) -> ReplicaSet {
+        let is_true = |&(digest, is_known)| checkpoint.state_digest == digest && (is_known || is_confirmed);
         let is_own_reset = checkpoint.is_reset()
             && self.reset_periods.contains(&checkpoint.period)
-            && self.reset_states.contains(&checkpoint.state_digest);
+            && self.reset_states.iter().any(is_true);
         let is_own = is_own_reset || self.own_checkpoints.contains(checkpoint);
         ReplicaSet::from_predicate(|i| {
             if i == index { is_own } else { self.find_offer(i, OFFER_PERIODS, now) == Some(*checkpoint) }

@@ -31,3 +31,10 @@ fn the_most_loaded_large_shards_miss_nothing() {
         assert_eq!((summary.case_count, summary.failures.get(&seed)), (1, None), "seed={seed}");
     }
 }
+
+/// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.
+#[test]
+fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {
+    let summary = run_cases(Family::ExcessInput, 799..800, 1);
+    assert_eq!((summary.case_count, summary.failures.get(&799)), (1, None));
+}

@@ -154,8 +154,12 @@ impl Replica {
             || !(self.is_voting() || self.has_forgotten_votes());
         let quorum_age =
             self.count_periods_since(reports.find_quorum_time()?) - if has_begun { 0 } else { QUORUM_DELAY_PERIODS };
-        // A replica that was stopped for most of the stall takes the word of 2 peers for its length.
-        let is_stall_confirmed = reports.select_peers(|report| report.proposal.is_some()).len() >= WEAK_QUORUM_SIZE;
+        // A replica that was stopped for most of the stall takes the word of 2 peers for its length. A peer that has
+        // only missed the last decision is in another stall.
+        let is_witness = |report: &StoredReport| {
+            report.proposal.is_some() && (report.history.is_none() || report.open_slot > self.window.head)
+        };
+        let is_stall_confirmed = reports.select_peers(is_witness).len() >= WEAK_QUORUM_SIZE;
         let stall_age = self.count_periods_since(self.stalled_since) - STALL_PERIODS;
         Some(-if is_stall_confirmed && has_begun { 0 } else { quorum_age.min(stall_age).min(0) })
     }
@@ -330,9 +334,9 @@ impl Replica {
         let state = carried.map(|execution| execution.state).or(Some(self.executor.get_state()).filter(is_signed));
         let id = CheckpointId { epoch: period, slot: 0 };
         let reset = Checkpoint { loop_id: self.loop_id, id, period, state_digest };
-        // A state that only one peer has offered may be false, so this replica is no voucher for it.
+        // A state that only one peer has offered may be false, so this replica is no voucher for it yet.
         let is_known = is_followed || state.is_some() || state_digest == self.checkpoints.certified.state_digest;
-        self.checkpoints.vouchers.store_own_reset(period, is_known.then_some(state_digest));
+        self.checkpoints.vouchers.store_own_reset(period, state_digest, is_known);
         self.checkpoints.propose_reset(reset, state);
     }
 }

@@ -50,8 +50,9 @@ impl Replica {
         vouchers.store_offer(sender, checkpoint, now);
         vouchers.forget_resets(self.window.head_period);
         reports.expire_reports(self.settings.timing, now);
+        let is_confirmed = !reports.find_state_vouchers(checkpoint.state_digest).remove_replica(sender).is_empty();
         vouchers
-            .find_vouchers(self.index, &checkpoint, now)
+            .find_vouchers(self.index, &checkpoint, is_confirmed, now)
             .iter()
             .chain(reports.find_vouchers(&checkpoint).iter())
             .collect()

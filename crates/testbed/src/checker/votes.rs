@@ -45,6 +45,8 @@ struct StoredVote<Proof> {
     replica: usize,
     vote: Vote,
     early_slot: Option<SlotIndex>,
+    /// It arrived in its period or the one before, so the actuator may have counted it.
+    is_timely: bool,
     proof: Proof,
 }
 
@@ -59,7 +61,7 @@ impl<Proof> Default for VoteStore<Proof> {
 
 impl<Proof> VoteStore<Proof> {
     /// A full store drops the vote that an actuator in `current_period` is least likely to have counted: one for a
-    /// distant period, or the latest of a replica that has sent several of one type for one period.
+    /// distant period, one that arrived too soon, or the latest of a replica that has sent several of one type for one period.
     #[inline]
     pub fn store_vote(
         &mut self,
@@ -69,14 +71,16 @@ impl<Proof> VoteStore<Proof> {
         current_period: Period,
     ) -> Vote {
         let vote = Vote::new(statement);
-        self.0.push(StoredVote { replica, vote, early_slot: statement.early_slot, proof });
+        let is_timely = (current_period..=current_period + 1).contains(&vote.period);
+        self.0.push(StoredVote { replica, vote, early_slot: statement.early_slot, is_timely, proof });
         if self.0.len() > CAPACITY {
             let get_key =
                 |stored: &StoredVote<Proof>| (stored.replica, stored.vote.period, stored.early_slot.is_some());
             let get_rank = |&index: &usize| {
                 let key @ (_, period, _) = get_key(&self.0[index]);
                 let distance = (period - current_period).max(current_period - period + 1).max(1);
-                (distance, self.0[..index].iter().filter(|earlier| get_key(earlier) == key).count())
+                let is_rival = |earlier: &&StoredVote<Proof>| earlier.is_timely && get_key(earlier) == key;
+                (distance, !self.0[index].is_timely, self.0[..index].iter().filter(is_rival).count())
             };
             self.0.remove((0..self.0.len()).max_by_key(get_rank).expect("the store is full"));
         }
