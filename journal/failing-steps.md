@@ -41,8 +41,10 @@ The risk of continuing after a fault is that the step has overwritten something 
 writing lead into its own stack, which has 1 MiB of inaccessible pages on both sides, so a linear overrun faults first. The
 caller's stack pointer is kept outside that stack. A wild write that hits mapped memory raises no signal under any option but the first.
 
-Ending a step inside `malloc` could leave a lock held. An overdue step is therefore sampled again, up to 64 times, while it
-is in the C library or unwinding, unless it stays at one instruction, which means that it is blocked.
+Ending a step inside `malloc` could leave a lock held. An overdue step is therefore sampled again, for up to 26 ms, while it
+is in the C library or unwinding, unless it stays in one system call, which means that it is blocked. A limit of 64 samples,
+with any repeated address counting as blocked, deadlocked a loop around `malloc`: such a loop is rarely outside the library,
+and a slow signal delivery leaves the address unchanged. The cost is that an endless loop around a long `memset` ends late.
 
 ## Detecting the timeout
 

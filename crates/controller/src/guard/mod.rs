@@ -61,9 +61,9 @@ pub(crate) fn install_handlers() {
 
 /// Calls `function`, and fails with [`StepError::Timeout`] each step in it that runs for longer than `timeout`.
 ///
-/// A step is ended after 1 to 1.4 times `timeout`. Time in which the thread is preempted or stopped does not count. The
-/// thread gets `SIGURG` from a timer, also once after the call. A step that panics prints nothing, and its
-/// [`StepError::Panic`] names the location.
+/// A step is ended after 1 to 1.4 times `timeout`, or up to 26 ms later while it runs in the C library. Time in which
+/// the thread is preempted or stopped does not count. The thread gets `SIGURG` from a timer, also once after the call.
+/// A step that panics prints nothing, and its [`StepError::Panic`] names the location.
 #[inline]
 pub fn with_step_timeout<T>(timeout: Duration, function: impl FnOnce() -> T) -> T {
     let previous = THREAD.with(|thread| thread.sampler.replace_interval(timer::get_interval_ns(timeout)));

@@ -6,7 +6,7 @@ use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::timer::TIMER_SIGNAL;
+use super::timer::{InterruptedCode, TIMER_SIGNAL};
 use super::{THREAD, switch};
 use crate::StepError;
 
@@ -81,8 +81,8 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &lib
     let caller_stack = THREAD.with(|thread| thread.caller_stack.load(Relaxed));
     if signal == TIMER_SIGNAL && info.si_code == libc::SI_TIMER {
         let address = switch::get_program_counter(context);
-        let may_hold_lock = installation.c_library.contains(&address) || std::thread::panicking();
-        if !THREAD.with(|thread| thread.sampler.take_sample(caller_stack != 0, address, may_hold_lock)) {
+        let code = classify_interrupted_code(context, &installation.c_library);
+        if !THREAD.with(|thread| thread.sampler.take_sample(caller_stack != 0, address, code)) {
             return;
         }
     } else if signal == TIMER_SIGNAL || caller_stack == 0 || !is_caused_by_thread(info) {
@@ -97,6 +97,22 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &lib
         libc::pthread_sigmask(libc::SIG_SETMASK, &context.uc_sigmask, null_mut());
         switch::return_to_caller(caller_stack)
     }
+}
+
+fn classify_interrupted_code(context: &libc::ucontext_t, c_library: &Range<usize>) -> InterruptedCode {
+    let address = switch::get_program_counter(context);
+    if !c_library.contains(&address) {
+        return if std::thread::panicking() { InterruptedCode::Runtime } else { InterruptedCode::Controller };
+    }
+    // The kernel either fails an interrupted system call with `EINTR`, or moves the program counter back to repeat it.
+    let size = switch::SYSTEM_CALL_INSTRUCTION.len();
+    let has_failed = switch::get_result_register(context) == -i64::from(libc::EINTR);
+    let start = if has_failed { address - size } else { address };
+    let is_system_call = c_library.start <= start
+        && start + size <= c_library.end
+        // SAFETY: the bytes are within the C library's code, which is readable and stays mapped.
+        && unsafe { std::slice::from_raw_parts(start as *const u8, size) } == switch::SYSTEM_CALL_INSTRUCTION;
+    if is_system_call { InterruptedCode::SystemCall } else { InterruptedCode::Runtime }
 }
 
 /// False for a signal from another process, which must have its usual effect.

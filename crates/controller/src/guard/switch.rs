@@ -65,3 +65,15 @@ pub fn get_program_counter(context: &libc::ucontext_t) -> usize {
     #[cfg(target_arch = "aarch64")]
     return context.uc_mcontext.pc as usize;
 }
+
+/// The encoding of `syscall` or of `svc #0`.
+pub const SYSTEM_CALL_INSTRUCTION: &[u8] =
+    if cfg!(target_arch = "x86_64") { &[0x0f, 0x05] } else { &[0x01, 0x00, 0x00, 0xd4] };
+
+/// Returns the register in which a system call returns its result.
+pub fn get_result_register(context: &libc::ucontext_t) -> i64 {
+    #[cfg(target_arch = "x86_64")]
+    return context.uc_mcontext.gregs[libc::REG_RAX as usize];
+    #[cfg(target_arch = "aarch64")]
+    return context.uc_mcontext.regs[0] as i64;
+}

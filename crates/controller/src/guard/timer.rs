@@ -20,9 +20,22 @@ const INTERVAL_COUNT: u32 = 8;
 const FIRST_INTERVAL_COUNT: u64 = 3;
 /// Lets a call advance between two signals. An overdue call that may hold a lock is sampled at this interval.
 const INTERVAL_MIN_NS: u64 = 25_000;
-const DEFERRAL_COUNT_MAX: u32 = 64;
-/// After this many deferrals in a row at one instruction, the call is blocked there.
+/// The longest deferral, in units of [`INTERVAL_MIN_NS`]. A loop around `malloc` is outside the C library in only a few
+/// percent of its samples, and ending it with the allocator's lock held deadlocks the process.
+const DEFERRAL_COUNT_MAX: u32 = 1024;
+/// After this many deferrals in a row in one system call, the call is blocked there.
 const BLOCKED_SAMPLE_COUNT: u32 = 3;
+
+/// The code that a timer signal interrupted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum InterruptedCode {
+    /// It holds no lock of the runtime.
+    Controller,
+    /// The C library or the unwinder, which may hold a lock.
+    Runtime,
+    /// A system call of the C library that was waiting.
+    SystemCall,
+}
 
 #[inline]
 pub fn get_interval_ns(timeout: Duration) -> u64 {
@@ -119,7 +132,7 @@ impl Sampler {
     }
 
     /// Handles a timer signal that interrupted the instruction at `address`. Returns true if the call must be ended.
-    pub fn take_sample(&self, is_in_call: bool, address: usize, may_hold_lock: bool) -> bool {
+    pub fn take_sample(&self, is_in_call: bool, address: usize, code: InterruptedCode) -> bool {
         let interval_ns = self.interval_ns.load(Relaxed);
         self.running_interval_ns.store(u64::MAX, Relaxed);
         if interval_ns == 0 {
@@ -135,11 +148,14 @@ impl Sampler {
         let is_repeated = self.last_address.swap(address, Relaxed) == address;
         let repetition_count = if is_repeated { self.repetition_count.load(Relaxed) + 1 } else { 0 };
         self.repetition_count.store(repetition_count, Relaxed);
-        let is_deferred = may_hold_lock
-            && repetition_count < BLOCKED_SAMPLE_COUNT
-            && sample_count < INTERVAL_COUNT + DEFERRAL_COUNT_MAX;
+        let is_blocked = code == InterruptedCode::SystemCall && repetition_count >= BLOCKED_SAMPLE_COUNT;
+        let is_deferred =
+            code != InterruptedCode::Controller && !is_blocked && sample_count < INTERVAL_COUNT + DEFERRAL_COUNT_MAX;
         if is_deferred {
-            self.set_timer(interval_ns, INTERVAL_MIN_NS);
+            // If a signal's delivery takes longer than the delay, the call does not advance, so the delay doubles.
+            let deferral_count = 1 << repetition_count.min(BLOCKED_SAMPLE_COUNT);
+            self.sample_count.store(sample_count + deferral_count, Relaxed);
+            self.set_timer(interval_ns, u64::from(deferral_count) * INTERVAL_MIN_NS);
         }
         !is_deferred
     }

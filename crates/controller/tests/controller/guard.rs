@@ -43,6 +43,20 @@ fn each_kind_of_crash_and_hang_in_c_fails_only_that_step() {
     assert_eq!(healthy_loop.state, reference_loop.state);
 }
 
+/// A step that is ended while it holds the allocator's lock deadlocks the next allocation.
+#[test]
+fn a_timeout_in_an_allocation_loop_leaves_the_allocator_unlocked() {
+    let allocation_loop = "for (;;) { void *volatile block = malloc(5000); free(block); }";
+    let source = EXAMPLE.replace(STEP_START, &format!("{allocation_loop} {STEP_START}"));
+    let registration = load_source(&format!("#include <stdlib.h>\n{source}")).unwrap();
+    for _ in 0..200 {
+        let mut closed_loop = create_loop(&registration);
+        let result = with_step_timeout(Duration::from_micros(200), || closed_loop.execute_step());
+        assert_eq!(result, Err(StepError::Timeout));
+        drop(std::hint::black_box(vec![1_u8; 5000]));
+    }
+}
+
 fn execute_once(timeout: Duration, step: fn(&mut u64, &Input, &mut [f32])) -> Result<Vec<f32>, StepError> {
     let plant = Box::new(NoisePlant::new(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 }));
     let mut closed_loop = ClosedLoop::new(Program::new(TestController::new(step)).unwrap(), plant, 0, 2_000_000);
