@@ -12,13 +12,18 @@ use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{Certificate, NodeId, Period, decode_floats};
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::LazyLock;
 
 pub const PERIOD_NS: i64 = 2_000_000;
 
+/// The copies share their fingerprints. Computing one forks the process, which write-protects every thread's memory.
 pub fn create_registry() -> Registry {
-    let mut registry = Registry::default();
-    quorumloop_inverter::register_controllers(&mut registry);
-    registry
+    static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        registry
+    });
+    REGISTRY.clone()
 }
 
 /// Each of `faults` is the content of an inline TOML table.

@@ -12,15 +12,20 @@ use quorumloop_wire::{
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 pub const PERIOD_NS: Time = 2_000_000;
 pub const REJOIN_PERIODS_MAX: Period = 50;
 pub const RECOVERY_PERIODS_MAX: Period = 250;
 
+/// The copies share their fingerprints. Computing one forks the process, which write-protects every thread's memory.
 pub fn create_registry() -> Registry {
-    let mut registry = Registry::default();
-    quorumloop_inverter::register_controllers(&mut registry);
-    registry
+    static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        registry
+    });
+    REGISTRY.clone()
 }
 
 /// `keys` are top-level keys, separated by `;`, and each of `faults` is the content of an inline table. The defaults
