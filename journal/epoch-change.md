@@ -43,8 +43,9 @@ Removing that rotation is the mutation `no-replica-left-out`.
 - **A signer that would not vouch.** A restarted replica signed a state on one peer's offer, and the liar showed the certificate only to
   the third. Nobody else could adopt it, and the two that remembered their votes were now in different epochs (1 of 348,400 schedules).
   The signer now vouches once a second peer lists that state.
-- **A stall confirmed by a peer in an older one.** A replica that had just decided a slot took the word of the liar and of a peer that had
-  missed it, signed, and left the others to wait their 64 periods (1 of 348,400). A peer that lags is no longer a witness.
+- **A decision just after a signature.** One replica signed, the others decided one more slot with the liar, and then all waited another 64
+  periods: over 70 misses in 1 of 348,400 schedules. The first fix ignored the lagging peer that had made it sign. That moved the failure to 4
+  other seeds, because the cause was the wait. A stall beside a signer now needs 32 periods, and the maximum fell from over 70 to 48.
 
 ## What an audit found
 
@@ -59,7 +60,7 @@ repeats such reports.
 - Two restarts, or a restart with one replica down, now start an epoch: 71 to 98 misses, about as before, and no slot is lost, but the
   controller sees `is_state_lost`.
 - A liar that pretends to have restarted can draw one correct replica into signing during a long outage. The change must then finish, with
-  up to one rotation. After the outage that costs up to 66 misses where a liar without reports costs 21. Attempts every 4 periods would
+  up to one rotation. After the outage that costs up to 48 misses where a liar without reports costs 21. Attempts every 4 periods would
   halve the difference, but with hops of 5 periods a replica would sign the next attempt before the last is complete, and be fenced in the
   epoch that it starts. The `pretender-*` scenarios hold this to its own limit, and the older scenarios keep theirs.
 - Crashes alone can now stall a loop: one replica down, one restarted, and a third that lags or lacks the frames. Degraded mode recovered

@@ -21,6 +21,8 @@ const REPORT_DELAY_PERIODS: Period = 8;
 const REPORT_INTERVAL_PERIODS: Period = RESET_PERIODS / 2;
 /// Periods for which a quorum must have reported before an attempt. After an outage, voters resume within them.
 const QUORUM_DELAY_PERIODS: Period = 16;
+/// Replaces [`STALL_PERIODS`] beside a replica that has signed a `RESET`. One last decision may have ended the earlier stall.
+const RESUMED_STALL_PERIODS: Period = STALL_PERIODS / 2;
 /// The first attempt leaves out no replica, and the next 4 each leave out one.
 const ROTATION_PERIODS: Period = (REPLICA_COUNT as Period + 1) * RESET_PERIODS;
 
@@ -154,13 +156,10 @@ impl Replica {
             || !(self.is_voting() || self.has_forgotten_votes());
         let quorum_age =
             self.count_periods_since(reports.find_quorum_time()?) - if has_begun { 0 } else { QUORUM_DELAY_PERIODS };
-        // A replica that was stopped for most of the stall takes the word of 2 peers for its length. A peer that has
-        // only missed the last decision is in another stall.
-        let is_witness = |report: &StoredReport| {
-            report.proposal.is_some() && (report.history.is_none() || report.open_slot > self.window.head)
-        };
-        let is_stall_confirmed = reports.select_peers(is_witness).len() >= WEAK_QUORUM_SIZE;
-        let stall_age = self.count_periods_since(self.stalled_since) - STALL_PERIODS;
+        // A replica that was stopped for most of the stall takes the word of 2 peers for its length.
+        let is_stall_confirmed = reports.select_peers(|report| report.proposal.is_some()).len() >= WEAK_QUORUM_SIZE;
+        let stall_delay = if has_begun { RESUMED_STALL_PERIODS } else { STALL_PERIODS };
+        let stall_age = self.count_periods_since(self.stalled_since) - stall_delay;
         Some(-if is_stall_confirmed && has_begun { 0 } else { quorum_age.min(stall_age).min(0) })
     }
 
