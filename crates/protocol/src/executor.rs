@@ -1,7 +1,7 @@
 //! The replicated state, and the competing executions of the next slot.
 
 use crate::frames::InputBuffer;
-use crate::memory::allocate_interleaved;
+use crate::memory::{allocate_interleaved, prefetch_bytes};
 use crate::{Priority, Settings, allocate_bytes};
 use quorumloop_wire::{CheckpointId, Input, LoopId, Period, Value};
 
@@ -154,6 +154,13 @@ impl Executor {
 
     pub fn get_state(&self) -> &[u8] {
         &self.current.state
+    }
+
+    /// Loads the state that the next step reads, and the buffer that its job takes in exchange for the result.
+    #[inline]
+    pub fn prefetch_states(&self) {
+        prefetch_bytes(&self.current.state);
+        prefetch_bytes(&self.candidates[0].result.state);
     }
 
     /// The period and the state of the slot before the last executed one.

@@ -14,10 +14,23 @@ pub struct Value {
 }
 
 /// A [`Value`] with the readings in place of their digests.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, Eq)]
 pub struct Input<'a> {
     pub period: Period,
     pub frames: Frames<'a>,
+}
+
+/// Equals the derived comparison, but passes no absent frame to `memcmp`. An empty slice has an unmapped address, for
+/// which glibc's AVX-512 version takes hundreds of nanoseconds; see `journal/empty-slices.md`.
+impl PartialEq for Input<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        let are_equal = |(left, right): (&&[u8], &&[u8])| match left.is_empty() {
+            true => right.is_empty(),
+            false => left == right,
+        };
+        self.period == other.period && self.frames.iter().zip(&other.frames).all(are_equal)
+    }
 }
 
 /// A [`Value`] named by one digest. Only a receiver that holds the value can tell which it is.
@@ -124,4 +137,24 @@ fn decode_fields<'a, T: Copy + Default>(
         }
     }
     Ok((period, frames))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_are_equal_if_period_and_frames_are() {
+        let mut inputs = Vec::new();
+        for (period, source) in (1..=2).flat_map(|period| (0..SOURCE_COUNT_MAX).map(move |source| (period, source))) {
+            for readings in [&[][..], &[0], &[1], &[1, 0]] {
+                let mut input = Input { period, ..Input::default() };
+                input.frames[source] = readings;
+                inputs.push(input);
+            }
+        }
+        for (left, right) in inputs.iter().flat_map(|left| inputs.iter().map(move |right| (left, right))) {
+            assert_eq!(left == right, (left.period, left.frames) == (right.period, right.frames), "{left:?} {right:?}");
+        }
+    }
 }

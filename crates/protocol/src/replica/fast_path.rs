@@ -106,7 +106,7 @@ impl Replica {
         self.fast_path.is_active && self.fast_path.decided_votes.is_some()
     }
 
-    /// Loads the two buffers that the next period will write. They were last used 8 and 64 periods ago.
+    /// Loads the buffers that the next period will use. Most were last used 3, 8 or 64 periods ago.
     #[inline]
     pub fn prefetch_next_period(&self) {
         let (local, entry) =
@@ -114,6 +114,9 @@ impl Replica {
         std::hint::black_box((local.value, entry.value, entry.milestones));
         local.input.prefetch_readings();
         entry.input.prefetch_readings();
+        // The wake time after the next decision depends on the frames of the period after it.
+        std::hint::black_box(self.local_frames.is_complete(self.window.head_period + 2));
+        self.executor.prefetch_states();
     }
 
     /// Call when no rule is enabled.
