@@ -230,6 +230,8 @@ impl Replica {
                 return None;
             }
             Some(value) => {
+                // The candidates that this replaces need not be selected again.
+                slot.has_new_prepare = false;
                 self.executor.schedule_carried_value(value);
                 match self.executor.find_eager_result(value)? {
                     (_, Err(failure)) if failure.is_abort() => {
