@@ -28,6 +28,9 @@ Alternating default runs on 32 vCPUs of family 25, which have no AVX-512 and so 
 The gap remains on that machine, and the prefetch shows no gain there. The runs vary with the host's other tenants by more
 than the gap. With AVX-512 the latency was too noisy to compare.
 
+A later comparison on a quiet host, with 6 pairs, gave 332 us (325 to 339) for `8c329d3` and 343 us (331 to 348) with both changes.
+Without them, 7 pairs had given 331 and 348 us.
+
 ## Not tried
 
 - Setting the guard's timer while idle, which takes one system call per two periods off the path.
