@@ -6,8 +6,8 @@ use arrayvec::ArrayVec;
 use quorumloop_controller::{Program, Retention, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{
-    BATCH_SIZE_MAX, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT,
-    SOURCE_COUNT_MAX, SecretKey, ShardId, Time,
+    BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey,
+    REPLICA_COUNT, SOURCE_COUNT_MAX, SecretKey, ShardId, Time,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The outputs of one shard fit in one signed batch.
-pub const SHARD_SIZE_MAX: usize = BATCH_SIZE_MAX;
+/// At 512 loops a shard's system calls cost a replica less than its loops do, so larger shards would gain little.
+pub const SHARD_SIZE_MAX: usize = BUILDER_BATCH_COUNT * BATCH_SIZE_MAX;
 /// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
 pub const DEFAULT_SHARD_SIZE: usize = 64;
 /// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that
@@ -62,6 +62,11 @@ impl Shard {
             }
         }
         peers
+    }
+
+    /// The signed batches that one statement per loop fills. Budgets of signatures are multiples of it.
+    pub fn get_batch_count(&self) -> usize {
+        self.loops.len().div_ceil(BATCH_SIZE_MAX)
     }
 
     /// The index of `loop_id` within the shard.

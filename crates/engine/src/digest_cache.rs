@@ -3,8 +3,8 @@
 use quorumloop_protocol::allocate_vector;
 use quorumloop_wire::{DecodeError, Digest, MerkleTree, PAYLOAD_SIZE_MAX, Root, SignedBatch};
 
-/// The datagrams of a few shards.
-const ENTRY_COUNT: usize = 8;
+/// The datagrams of the largest shard, with up to 8 setpoints per loop.
+const ENTRY_COUNT: usize = 32;
 
 /// One worker's recently computed Merkle roots, each with the bytes that determine it.
 pub struct DigestCache {

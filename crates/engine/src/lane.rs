@@ -85,7 +85,7 @@ impl<State> Lane<State> {
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
             discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
             paused_until: AtomicI64::new(Time::MIN),
-            verify_budget: Budget::new(2, period_ns, 16),
+            verify_budget: Budget::new(2 * shard.get_batch_count(), period_ns, 16 * shard.get_batch_count()),
             hash_budget: create_hash_budget(shard, peer, period_ns),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),

@@ -10,8 +10,9 @@ use crate::vote_demand::VoteDemand;
 use crate::{Clock, DropReason, Host, Node, Role, Settings, Shard, Work};
 use quorumloop_wire::{Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, SignedBatch, Time};
 
-/// Signed batches of outputs that a replica sends per shard and period, and how many of them at once. The actuator
-/// verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot use up its time.
+/// How often a replica signs a shard's waiting outputs per period, and how often at once. Each time yields up to
+/// [`Shard::get_batch_count`] signed batches. The actuator verifies 1.5 times as many, so a correct replica is never
+/// refused and a faulty one cannot use up its time.
 pub(crate) const ROOT_RATE: usize = 8;
 pub(crate) const ROOT_BURST: usize = 4;
 /// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
@@ -26,7 +27,8 @@ pub fn get_vote_datagram_rate(settings: &Settings, shard: &Shard) -> usize {
     // A statement has up to 29 bytes before its setpoints, and a datagram's signature and path take under a third of it.
     let votes_size = shard.loops.len() * (29 + settings.setpoint_count * size_of::<f32>());
     let kind_count = 1 + usize::from(settings.early_votes);
-    2 * (ROOT_RATE + EARLY_ROOT_RATE) + kind_count * VOTE_RATE * votes_size / (PAYLOAD_SIZE_MAX * 2 / 3)
+    let root_count = (ROOT_RATE + EARLY_ROOT_RATE) * shard.get_batch_count();
+    2 * root_count + kind_count * VOTE_RATE * votes_size / (PAYLOAD_SIZE_MAX * 2 / 3)
 }
 
 /// What one replica may cost with one kind of votes.
@@ -59,7 +61,10 @@ pub struct SharedLane {
 impl SharedLane {
     pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
         let (loop_count, period_ns) = (shard.loops.len(), node.cluster.settings.timing.period_ns);
-        let create_budgets = |rate, burst| std::array::from_fn(|_| VoteBudget::new(rate, burst, loop_count, period_ns));
+        let batch_count = shard.get_batch_count();
+        let create_budgets = |rate: usize, burst: usize| {
+            std::array::from_fn(|_| VoteBudget::new(rate * batch_count, burst * batch_count, loop_count, period_ns))
+        };
         Self {
             demand: VoteDemand::new(loop_count),
             simulation_guard: SimulationGuard::new(node, clock),

@@ -8,6 +8,8 @@ use crate::{
 use arrayvec::ArrayVec;
 
 pub const BATCH_SIZE_MAX: usize = 128;
+/// The full batches that a [`BatchBuilder`] holds without allocating.
+pub const BUILDER_BATCH_COUNT: usize = 4;
 const SIGNATURE_SIZE: usize = 64;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;
@@ -183,7 +185,7 @@ impl<'a> SignedBatch<'a> {
     }
 }
 
-/// Collects statements of equal size, signs them once and splits them into datagrams.
+/// Collects statements of equal size, signs them in batches and splits them into datagrams.
 pub struct BatchBuilder {
     statements: Vec<u8>,
     statement_count: usize,
@@ -194,7 +196,7 @@ pub struct BatchBuilder {
 impl Default for BatchBuilder {
     fn default() -> Self {
         Self {
-            statements: Vec::with_capacity(BATCH_SIZE_MAX * usize::from(u8::MAX)),
+            statements: Vec::with_capacity(BUILDER_BATCH_COUNT * BATCH_SIZE_MAX * usize::from(u8::MAX)),
             statement_count: 0,
             tree: MerkleTree::default(),
             payload: Vec::with_capacity(PAYLOAD_SIZE_MAX),
@@ -207,34 +209,39 @@ impl BatchBuilder {
         self.statement_count == 0
     }
 
-    /// `encode` appends one statement. A batch holds at most [`BATCH_SIZE_MAX`].
+    /// `encode` appends one statement.
     #[inline]
     pub fn add_statement(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         encode(&mut self.statements);
         self.statement_count += 1;
     }
 
-    /// Appends the signed datagrams to `output` and empties the batch, which must not be empty.
-    pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) {
-        let leaf_count = std::mem::take(&mut self.statement_count);
-        let statement_size = self.statements.len() / leaf_count;
-        let digest = self.tree.compute_root(leaf_count, 0, self.statements.chunks_exact(statement_size), &[]);
-        let digest = digest.expect("a batch has 1 to BATCH_SIZE_MAX statements");
-        let mut root = Root { leaf_count: leaf_count as u8, digest, signature: [0; _] };
-        root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
+    /// Signs each [`BATCH_SIZE_MAX`] statements, appends the datagrams to `output`, and empties the builder, which must
+    /// not be empty. Returns the number of signatures.
+    pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) -> usize {
+        let statement_count = std::mem::take(&mut self.statement_count);
+        let statement_size = self.statements.len() / statement_count;
+        for statements in self.statements.chunks(BATCH_SIZE_MAX * statement_size) {
+            let leaf_count = statements.len() / statement_size;
+            let digest = self.tree.compute_root(leaf_count, 0, statements.chunks_exact(statement_size), &[]);
+            let digest = digest.expect("a batch has 1 to BATCH_SIZE_MAX statements");
+            let mut root = Root { leaf_count: leaf_count as u8, digest, signature: [0; _] };
+            root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
 
-        let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
-        let batch = SignedBatch { statement_size, statements: &self.statements, proof };
-        // The path of a range has up to two nodes per level.
-        let path_size_max = 2 * leaf_count.next_power_of_two().ilog2() as usize * Digest::SIZE;
-        let capacity = (PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE - path_size_max) / statement_size;
-        for start in (0..leaf_count).step_by(capacity) {
-            self.payload.clear();
-            batch.select_range(start..leaf_count.min(start + capacity), &self.tree, |part| {
-                part.encode(&mut self.payload)
-            });
-            output.push_datagram(kind, &self.payload);
+            let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
+            let batch = SignedBatch { statement_size, statements, proof };
+            // The path of a range has up to two nodes per level.
+            let path_size_max = 2 * leaf_count.next_power_of_two().ilog2() as usize * Digest::SIZE;
+            let capacity = (PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE - path_size_max) / statement_size;
+            for start in (0..leaf_count).step_by(capacity) {
+                self.payload.clear();
+                batch.select_range(start..leaf_count.min(start + capacity), &self.tree, |part| {
+                    part.encode(&mut self.payload)
+                });
+                output.push_datagram(kind, &self.payload);
+            }
         }
         self.statements.clear();
+        statement_count.div_ceil(BATCH_SIZE_MAX)
     }
 }

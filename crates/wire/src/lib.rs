@@ -20,7 +20,9 @@ mod status;
 mod value;
 mod verifying_key;
 
-pub use batch::{BATCH_SIZE_MAX, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch};
+pub use batch::{
+    BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, BatchBuilder, OutputStatement, PROOF_SIZE_MAX, Proof, Root, SignedBatch,
+};
 pub use checkpoint::{Certificate, Checkpoint, CheckpointId};
 pub use clock::ClockMessage;
 pub use codec::{DecodeError, NUMBER_MAX, Reader, decode_floats, encode_floats};

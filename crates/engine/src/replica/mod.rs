@@ -235,8 +235,7 @@ impl ReplicaService {
     }
 
     fn sign_batch(&mut self, node: &Node, kind: Kind, host: &mut dyn Host) {
-        self.batch.sign_batch(kind, &node.keyring, &mut self.signed);
-        host.note_work(Work::Sign);
+        (0..self.batch.sign_batch(kind, &node.keyring, &mut self.signed)).for_each(|_| host.note_work(Work::Sign));
     }
 }
 

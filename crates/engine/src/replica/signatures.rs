@@ -10,10 +10,10 @@ use quorumloop_wire::{
 };
 use std::ops::Range;
 
-/// Per signer and visit: two full batches.
+/// Per signer and visit: two statements per loop.
 const SIGNATURE_COUNT_MAX: usize = 2 * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
-/// Signed batches verified per link and visit. They precede the visit's votes, and a peer can sign any number.
+/// Signed batches verified per link, visit and 128 loops. They precede the visit's votes, and a peer can sign any number.
 const VISIT_ROOT_COUNT_MAX: u8 = 2;
 /// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
 const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
@@ -126,7 +126,8 @@ impl Verifier {
         let batch = SignedBatch::parse(payload)?;
         let (now, statement_count) = (host.read_clock().monotonic, batch.get_statements().len());
         let is_new_root = !self.opener.roots.has_signature(link.peer, batch.proof.signature);
-        let can_verify = *root_count < VISIT_ROOT_COUNT_MAX && now >= link.verify_budget.get_ready_time();
+        let can_verify = *root_count < VISIT_ROOT_COUNT_MAX * shard.get_batch_count() as u8
+            && now >= link.verify_budget.get_ready_time();
         if (is_new_root && !can_verify) || now < link.hash_budget.get_ready_time() {
             return Err(DropReason::OverBudget);
         }

@@ -163,14 +163,14 @@ fn create_secret_key(node_id: NodeId) -> SecretKey {
 }
 
 impl TestCluster {
-    /// One shard of the largest size, so that every buffer is as full as it gets.
+    /// One shard that fills a signed batch.
     pub fn new(sensor_delay_ns: Time) -> Self {
         let mut registry = Registry::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let registration = registry.get("inverter").unwrap().clone();
         let sources = vec![SENSORS; registration.program.get_description().sources.len()];
         let shards = place_loops(LOOP_COUNT, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
-        assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
+        assert_eq!((shards.len(), LOOP_COUNT), (1, quorumloop_wire::BATCH_SIZE_MAX));
         let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
         let timing = Timing { sensor_delay_ns, ..TIMING };
         let cluster = Cluster::new(

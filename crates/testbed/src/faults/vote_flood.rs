@@ -68,7 +68,8 @@ fn push_batch(node: &Node, shard: &Shard, period: Period, is_signed: bool, traff
     statements.truncate(statement_count * statement_size);
     if is_signed {
         statements.chunks(statement_size).for_each(|statement| batch.add_statement(|bytes| bytes.extend(statement)));
-        return batch.sign_batch(Kind::Outputs, &node.keyring, buffer);
+        batch.sign_batch(Kind::Outputs, &node.keyring, buffer);
+        return;
     }
     // A scalar below the group order costs a full verification to reject.
     let mut signature = [0; 64];

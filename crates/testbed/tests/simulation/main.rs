@@ -7,6 +7,7 @@ mod execution;
 mod failing_steps;
 mod fairness;
 mod fixture;
+mod large_shards;
 mod lies;
 mod moving_faults;
 mod outages;

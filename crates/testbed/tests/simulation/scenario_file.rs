@@ -40,7 +40,7 @@ fn an_error_names_the_file_the_key_and_the_value() {
         "sensor_delay_us = -1",
         "candidate_limit = 65",
         "worker_count = 0",
-        "shard_size = 129",
+        "shard_size = 513",
         "execution = 'lazy'",
         "controller = 'boiler'",
     ];

@@ -115,7 +115,7 @@ impl Generator {
     fn new(mut random: Random, family: Family) -> Self {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = match family {
-            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, SHARD_SIZE_MAX]),
+            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, quorumloop_wire::BATCH_SIZE_MAX]),
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };

@@ -1,0 +1,24 @@
+//! Shards whose statements fill several signed batches.
+
+use crate::fixture::*;
+use quorumloop_engine::{DropReason, Record};
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+
+/// With one replica down, every batch of outputs and checkpoints of the others is needed.
+#[test]
+fn correct_replicas_of_a_large_shard_stay_within_all_budgets() {
+    for (loop_count, controller) in [(129, "droop"), (512, "inverter")] {
+        let keys = format!(
+            "controller = '{controller}'; loop_count = {loop_count}; shard_size = 512; shard_count = 1; \
+             period_us = 20_000; delay_bound_us = 2_000; duration_ms = 1_000"
+        );
+        let run = Run::simulate(&keys, &["kind = 'crash', node = 'replica3', at_ms = 100"]).expect_no_miss();
+        for node in (0..3).map(get_replica_node).chain([ACTUATOR_NODE]) {
+            for (period, record) in run.get_records(node) {
+                if let Record::Dropped { reason, .. } = record {
+                    assert_eq!(reason, DropReason::OutOfRange, "node={node}, period={period}\n{run}");
+                }
+            }
+        }
+    }
+}
