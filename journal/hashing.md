@@ -23,6 +23,23 @@ I expected more of padding in place, and that the CPU would overlap consecutive 
 written out for AVX-512, in safe Rust through `fearless_simd`. A vector costs as much as 6 or 7 single messages, so
 smaller groups, and CPUs without AVX-512, use the library.
 
+### The vector code was removed
+
+It was the only cryptographic code of the project's own, and it paid only while a replica hashed 3 frames per loop. What
+remains is a leaf and a Merkle node per loop. Commit `b4921f4` has the code. One call per message, medians in ns of 3,000
+groups of 128 independent messages, the lower of two runs, on a loaded machine:
+
+| Bytes | `sha2` 0.10.9 | `sha2` 0.11.3 | `aws-lc-rs` 1.20 | `ring` 0.17 | `graviola` 0.4.6 | `sha2` 0.10.9 in 3 parts |
+|---|---|---|---|---|---|---|
+| 33 (a vote) | 76 | 79 | 83 | 108 | 81 | 76 |
+| 41 (a Merkle node) | 74 | 80 | 83 | 108 | 82 | 75 |
+| 73 | 116 | 119 | 130 | 155 | 118 | 139 |
+| 129 | 161 | 164 | 175 | 203 | 161 | 192 |
+| 249 | 262 | 262 | 282 | 302 | 263 | 292 |
+
+All use the SHA instructions, so they differ only in call overhead. `sha2` 0.10 is the fastest and was already a
+dependency. A tree costs about 150 ns per statement again, where the vectors took 70 to 85.
+
 ## GMAC
 
 | Payload | `aws-lc-rs` | `graviola` | `ghash` and `aes` | Stored powers |
@@ -36,7 +53,7 @@ With all 92 powers of the hash key stored (1.5 kB per key), the products are ind
 `1fd8494` has that code for AVX-512, with a test against the library's tags for every size.
 
 It was removed again, and every tag is `aws-lc-rs`'s. It gains a few microseconds per shard, and only on CPUs with
-AVX-512, which does not justify unreviewed cryptography in a safety system. The vectorized SHA-256 stays: it touches no key.
+AVX-512, which does not justify unreviewed cryptography in a safety system.
 
 Sharing work between the 4 recipients of a sensor's datagram is not possible, because each link has its own hash key.
 The padding and the header are under 100 bytes per datagram and were left as they are.

@@ -14,7 +14,6 @@ mod message;
 mod replica_set;
 mod report;
 mod sample;
-mod sha256;
 mod signing_key;
 mod status;
 mod value;

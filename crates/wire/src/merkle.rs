@@ -1,6 +1,5 @@
 //! Merkle trees with proofs for a range of leaves. The path of one leaf is the proof of a range of one.
 
-use crate::sha256::compute_digests;
 use crate::{BATCH_SIZE_MAX, DecodeError, Digest, Reader};
 use arrayvec::ArrayVec;
 use std::ops::Range;
@@ -60,7 +59,7 @@ impl MerkleTree {
         &mut self,
         leaf_count: usize,
         first_index: usize,
-        mut statements: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+        statements: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
         path: &[u8],
     ) -> Result<Digest, DecodeError> {
         let range = first_index..first_index + statements.len();
@@ -69,9 +68,9 @@ impl MerkleTree {
         let statement_size = statements.clone().map(<[u8]>::len).max().unwrap_or(0);
         DecodeError::check_field(statement_size <= u8::MAX.into(), "statement_size", statement_size)?;
         self.leaf_count = leaf_count;
-        compute_digests(&mut self.nodes[range.clone()], |_, message| {
-            message.set_parts(&[statements.next().expect("the range has the length of the statements")]);
-        });
+        for (leaf, statement) in self.nodes[range.clone()].iter_mut().zip(statements) {
+            *leaf = Digest::compute(&[statement]);
+        }
         let mut path = Reader::new(path);
         let mut root_index = 0;
         for level in get_levels(leaf_count, range) {
@@ -88,10 +87,9 @@ impl MerkleTree {
         let (children, parents) = self.nodes[level.offset..].split_at_mut(level.node_count);
         let (pairs, unpaired) = children.as_chunks::<2>();
         let Range { start, end } = level.get_parent_level().range;
-        compute_digests(&mut parents[start..end.min(pairs.len())], |index, message| {
-            let [left, right] = &pairs[start + index];
-            message.set_parts(&[&INNER_NODE_PREFIX, &left.0, &right.0]);
-        });
+        for (parent, [left, right]) in parents[start..end].iter_mut().zip(&pairs[start..]) {
+            *parent = Digest::compute(&[&INNER_NODE_PREFIX, &left.0, &right.0]);
+        }
         parents[pairs.len()..][..unpaired.len()].copy_from_slice(unpaired);
     }
 

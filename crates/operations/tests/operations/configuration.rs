@@ -52,7 +52,7 @@ fn each_mistake_in_the_file_gets_one_line() {
         (&second_key, &first_key, "replica0 and replica1 have the same public key"),
         (&second_key, &second_key[2..], "has 126 characters"),
         ("loop_count = 200", "loop_count = 0", "loop_count of site site0 is 0"),
-        ("loop_count = 200", "loop_count = 200\nshard_size = 129", "shard_size of site site0 is 129"),
+        ("loop_count = 200", "loop_count = 200\nshard_size = 513", "shard_size of site site0 is 513"),
         ("\"sensor0\"", "\"sensor0\"\nsources = [\"ac\"]", "no sensor node supplies the source"),
         ("\"replica1\"", "\"replica1\"\nworker_count = 1\ncores = [1, 2]", "cores has 2 entries"),
     ] {

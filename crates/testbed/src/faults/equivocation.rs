@@ -5,10 +5,7 @@
 use super::transport::{Outgoing, decode_messages};
 use crate::scenario::{Fault, FaultKind};
 use quorumloop_engine::LoopSet;
-use quorumloop_wire::{
-    Ballot, Body, Digest, History, Input, Message, Period, PreparedTable, REPLICA_COUNT, SOURCE_COUNT_MAX, Sample,
-    Status, Value,
-};
+use quorumloop_wire::{Ballot, Body, History, Input, Message, Period, PreparedTable, REPLICA_COUNT, Status, Value};
 
 /// Appends `readings` with `mask` applied to the low mantissa bits of the first. The change is its own inverse.
 #[inline]
@@ -40,24 +37,6 @@ pub fn alter_input<'a>(input: Input<'a>, mask: u16, storage: &'a mut Vec<u8>) ->
     let mut inputs = [(input, mask)];
     alter_inputs(&mut inputs, storage);
     inputs[0].0
-}
-
-/// Returns [`Input::compute_value`] of each input. Hashing their frames together takes less than half the time.
-fn compute_values(inputs: &[(Input, u16)]) -> impl Iterator<Item = Value> {
-    let mut frames = Vec::with_capacity(inputs.len() * SOURCE_COUNT_MAX);
-    for (Input { period, frames: readings }, _) in inputs {
-        let present = readings.iter().enumerate().filter(|(_, values)| !values.is_empty());
-        frames.extend(present.map(|(source, values)| Sample { loop_id: 0, period: *period, source, values }));
-    }
-    let mut digests = vec![Digest::ABSENT; frames.len()];
-    Digest::compute_for_frames(&frames, &mut digests);
-    let mut digests = digests.into_iter();
-    inputs.iter().map(move |(input, _)| {
-        let mut value = Value::create_empty(input.period);
-        let present = value.frames.iter_mut().zip(&input.frames).filter(|(_, readings)| !readings.is_empty());
-        present.zip(&mut digests).for_each(|((frame, _), digest)| *frame = digest);
-        value
-    })
 }
 
 /// One `equivocate` fault, as it applies to one shard and peer.
@@ -157,7 +136,7 @@ impl Equivocator {
         self.claims[plan.peer].resize(claim_count, Value::default());
         let mut observations = plan.select_observations(payloads.clone(), outgoing);
         alter_inputs(&mut observations, &mut storage);
-        let mut first_variants = observations.iter().zip(compute_values(&observations));
+        let mut first_variants = observations.iter();
         payloads.flat_map(decode_messages).for_each(|message| {
             let loop_index = outgoing.get_loop_index(message.loop_id);
             if plan.is_dropped(loop_index, &message.body) {
@@ -167,8 +146,8 @@ impl Equivocator {
             let Body::Observation(input) = message.body else {
                 return self.rewrite_vote(&message, plan.peer, lie, outgoing);
             };
-            let (&(altered, _), claim) = first_variants.next().expect("the plan selected this observation");
-            self.claims[plan.peer][message.loop_id as usize] = claim;
+            let &(altered, _) = first_variants.next().expect("the plan selected this observation");
+            self.claims[plan.peer][message.loop_id as usize] = altered.compute_value();
             outgoing.push_message(&Message { body: Body::Observation(altered), ..message });
             // The peer's share of the other variants.
             for variant in (lie.first_variant..lie.variant_count).step_by(REPLICA_COUNT - 1).skip(1) {
@@ -176,7 +155,6 @@ impl Equivocator {
                 outgoing.push_message(&Message { body: Body::Observation(altered), ..message });
             }
         });
-        drop(first_variants);
         self.first_readings = storage;
     }
 

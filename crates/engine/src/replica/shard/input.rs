@@ -9,11 +9,11 @@ use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use arrayvec::ArrayVec;
 use quorumloop_protocol::{Clock, FRAME_PERIODS, Replica};
-use quorumloop_wire::{Digest, Kind, Message, REPLICA_COUNT, Reader, Sample};
+use quorumloop_wire::{Kind, Message, REPLICA_COUNT, Reader, Sample};
 
 /// Visits in a row that may only store input, while a backlog is read.
 const DEFERRAL_COUNT_MAX: u32 = 64;
-/// Frames that are hashed together.
+/// Frames that are charged to the budget together.
 const FRAME_GROUP_SIZE: usize = 48;
 
 impl ReplicaShard {
@@ -209,13 +209,10 @@ impl ReplicaShard {
             return lane.count_drops(link, DropReason::OverBudget, frames.drain(..).len() as u32);
         }
         link.hash_budget.spend_tokens(frames.len(), clock.monotonic);
-        let digests = &mut [Digest::ABSENT; FRAME_GROUP_SIZE][..frames.len()];
-        Digest::compute_for_frames(frames, digests);
-        for (Sample { loop_id, period, source, values }, digest) in frames.drain(..).zip(digests) {
+        for Sample { loop_id, period, source, values } in frames.drain(..) {
             let result = lane.shard.find_loop_index(loop_id).ok_or(DropReason::OutOfRange).and_then(|loop_index| {
-                Ok(self.store_input(loop_index, clock, effects, |replica| {
-                    replica.store_hashed_frame(period, source, values, digest)
-                })?)
+                Ok(self
+                    .store_input(loop_index, clock, effects, |replica| replica.store_frame(period, source, values))?)
             });
             if let Err(reason) = result {
                 lane.count_drops(link, reason, 1);

@@ -23,7 +23,6 @@ use anyhow::{Context as _, Result, bail};
 use nodes::NodeState;
 use quorumloop_engine::{Block, Clock, LoopSet, Record, Shard, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
-use sensor_records::FrameBatch;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -181,7 +180,6 @@ impl ShardChecker {
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, block.clock, time, statistics);
-        let mut frames = FrameBatch::new();
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.
             let record = record.as_ref().map_err(|&error| error)?;
@@ -189,13 +187,10 @@ impl ShardChecker {
                 time_series.note_record(node, block.clock.now, visit.period_shift, record);
             }
             match record {
-                Record::Frame { sample, .. } if role == SENSOR_ROLE => {
-                    self.queue_frame(sample, &mut frames, statistics)?
-                }
+                Record::Frame { sample, .. } if role == SENSOR_ROLE => self.check_sensor_frame(sample, statistics)?,
                 _ => self.check_record(&visit, record, statistics)?,
             }
         }
-        self.store_frames(&mut frames)?;
         if role < REPLICA_COUNT {
             self.end_replica_block(&visit, statistics);
         }

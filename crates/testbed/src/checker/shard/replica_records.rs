@@ -11,7 +11,7 @@ use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::{Decision, LoopSet, Record, RestartCause, StepFailure};
-use quorumloop_wire::{Certificate, Digest, LoopId, Period};
+use quorumloop_wire::{Certificate, LoopId, Period};
 
 impl ShardChecker {
     #[inline]
@@ -35,9 +35,7 @@ impl ShardChecker {
                 let index = self.get_loop_index(loop_id)?;
                 self.loops[index].commands.note_saved_command(visit.role, effect_period, sequence);
             }
-            Record::Command(sample) | Record::Frame { sample, .. } => {
-                self.store_frame(&sample, &Digest::compute_for_frame(sample.period, sample.source, sample.values))?
-            }
+            Record::Command(sample) | Record::Frame { sample, .. } => self.store_frame(&sample)?,
             Record::Installed { certificate } => self.check_installation(visit, certificate, statistics)?,
             Record::Certified { certificate } => self.resume_execution(certificate, statistics)?,
             Record::Rejoined { loop_id, checkpoint_period, signers } => {
