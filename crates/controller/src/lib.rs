@@ -41,4 +41,7 @@ pub use plant::{NoisePlant, Plant, PlantSettings};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
-pub use trace::{GapPolicy, MissingValue, TRACE_EVENT_KIND, TimeUnit, Trace, TraceError, TraceOptions};
+pub use trace::{
+    FeedOptions, GapPolicy, MissingValue, Sampling, TRACE_EVENT_KIND, TimeUnit, Trace, TraceError, TraceOptions,
+    TransformerSide,
+};

@@ -5,7 +5,7 @@ use crate::manifest::Setup;
 use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::orchestration::Origin;
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
-use quorumloop_controller::PlantSettings;
+use quorumloop_controller::{PlantSettings, Trace};
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, PublishedTimeline, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
@@ -14,36 +14,53 @@ use quorumloop_node::{CheckpointFile, SimulatedSensors};
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;
 
-/// Starts the scenario's events in a loop's plant.
+/// Starts the scenario's events in a loop's plant, and replaces the readings that their traces supply.
 struct ScenarioSensors {
     sensors: SimulatedSensors,
     loop_id: LoopId,
     scenario: Arc<Scenario>,
-    origin: Origin,
-    /// The shared clock minus the monotonic clock.
-    clock_offset: Time,
+    first_period: FirstPeriod,
     next_event_index: usize,
+    /// The traces that feed this loop's channels, in the order of their start times.
+    channel_traces: Vec<(Time, Arc<Trace>)>,
+}
+
+impl ScenarioSensors {
+    /// A trace that starts at time 0 supplies its first values during the cold start.
+    fn replace_readings(&self, period: Period, channels: &mut [f32]) {
+        let timing = self.scenario.timing;
+        for (start_time, trace) in &self.channel_traces {
+            let period_count = (self.first_period)().map_or(0, |first_period| (period - first_period).max(0));
+            let elapsed = timing.get_tick(period_count) - start_time;
+            if elapsed >= 0 {
+                trace.write_channels(elapsed as f64 / 1e9, channels);
+            }
+        }
+    }
 }
 
 impl SensorDevice for ScenarioSensors {
     fn read_channels(&mut self, period: Period, applied: &[f32], channels: &mut [f32]) -> bool {
         let timing = self.scenario.timing;
         while let Some(event) = self.scenario.events.get(self.next_event_index)
-            && (self.origin)().is_some_and(|origin| {
+            && (self.first_period)().is_some_and(|first_period| {
                 // The plant next advances from the previous tick, which must be the time of a trace's first row.
                 let start_period = period - Period::from(event.trace.is_some());
-                timing.get_tick(start_period) >= origin + self.clock_offset + event.at - timing.period_ns / 2
+                timing.get_tick(start_period - first_period) >= event.at - timing.period_ns / 2
             })
         {
             self.next_event_index += 1;
             if event.loops.contains(self.loop_id) {
                 match &event.trace {
-                    Some(trace) => self.sensors.plant.follow_trace(trace.clone()),
+                    Some(trace) if trace.has_grid() => self.sensors.plant.follow_trace(trace.clone()),
+                    Some(_) => {}
                     None => self.sensors.plant.start_event(&event.kind),
                 }
             }
         }
-        self.sensors.read_channels(period, applied, channels)
+        let has_readings = self.sensors.read_channels(period, applied, channels);
+        self.replace_readings(period, channels);
+        has_readings
     }
 }
 
@@ -75,16 +92,23 @@ pub fn assemble_workers(
     host: &mut dyn Host,
 ) -> Vec<Box<dyn Worker>> {
     let (scenario, clock_offset) = (&setup.scenario, host.read_clock().get_offset());
-    let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
-        let noise_scale = scenario.get_noise_scale(loop_id);
-        let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed: scenario.seed, noise_scale });
-        let (scenario, origin) = (scenario.clone(), origin.clone());
-        let sensors = SimulatedSensors::new(plant, scenario.timing);
-        Box::new(ScenarioSensors { sensors, loop_id, scenario, origin, clock_offset, next_event_index: 0 })
-    };
     let (timing, origin) = (scenario.timing, origin.clone());
     let first_period: FirstPeriod =
         Arc::new(move || Some(timing.get_period(origin()? + clock_offset + timing.period_ns / 2)));
+    let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
+        let noise_scale = scenario.get_noise_scale(loop_id);
+        let plant = setup.registration.create_plant(&PlantSettings { loop_id, seed: scenario.seed, noise_scale });
+        let events = scenario.events.iter().filter(|event| event.loops.contains(loop_id));
+        let traces = events.filter_map(|event| Some((event.at, event.trace.clone()?)));
+        Box::new(ScenarioSensors {
+            sensors: SimulatedSensors::new(plant, timing),
+            loop_id,
+            scenario: scenario.clone(),
+            first_period: first_period.clone(),
+            next_event_index: 0,
+            channel_traces: traces.filter(|(_, trace)| trace.has_channels()).collect(),
+        })
+    };
     let create_actuator = |loop_id| -> Box<dyn ActuatorDevice> {
         let timeline = node.find_timeline(loop_id).expect("the node has the loop").clone();
         Box::new(ScenarioActuator {

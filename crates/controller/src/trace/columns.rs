@@ -1,4 +1,4 @@
-//! Finds the time, frequency and voltage columns by their names.
+//! Finds columns by their names.
 
 use super::TraceOptions;
 
@@ -58,9 +58,7 @@ enum Quantity {
 }
 
 /// Column indexes.
-pub struct Columns {
-    /// One column, a date column and a time column, or none if `sample_interval_s` is set.
-    pub time: Vec<usize>,
+pub struct GridColumns {
     pub frequency: Option<usize>,
     pub voltages: Vec<usize>,
 }
@@ -105,28 +103,49 @@ fn find_by_quantity(names: &[String], quantity: Quantity) -> Vec<usize> {
     (0..names.len()).filter(|&index| classify_name(&names[index]) == Some(quantity)).collect()
 }
 
-fn find_by_name(names: &[String], key: &str, name: &str) -> Result<usize, String> {
-    let indexes: Vec<_> = (0..names.len()).filter(|&index| names[index].eq_ignore_ascii_case(name.trim())).collect();
-    match indexes[..] {
+/// Splits `Voltage (kV)` or `Voltage [kV]` into the name and the unit, which is empty if there is none.
+pub fn split_unit(name: &str) -> (&str, &str) {
+    let parts = name.strip_suffix([')', ']']).and_then(|name| name.rsplit_once(['(', '[']));
+    parts.map_or((name, ""), |(name, unit)| (name.trim_end(), unit.trim()))
+}
+
+/// Ignores letter case and the width of spaces, with which recorders align their names.
+pub fn is_same_name(first: &str, second: &str) -> bool {
+    first.split_whitespace().map(str::to_lowercase).eq(second.split_whitespace().map(str::to_lowercase))
+}
+
+/// `name` is a column's name, which may lack its unit, or `#` and the column's number. The closest match applies.
+pub fn find_by_name(names: &[String], key: &str, name: &str) -> Result<usize, String> {
+    let number = name.strip_prefix('#').and_then(|digits| digits.parse().ok());
+    let rank_match = |index: usize| {
+        let is_same = [&names[index], split_unit(&names[index]).0].map(|candidate| is_same_name(candidate, name));
+        [names[index] == name, is_same[0], is_same[1], number == Some(index + 1)].iter().position(|&is_match| is_match)
+    };
+    let best_rank = (0..names.len()).filter_map(rank_match).min();
+    let best_rank = best_rank.ok_or_else(|| format!("{key} names {name:?}, but the columns are {names:?}"))?;
+    match Vec::from_iter((0..names.len()).filter(|&index| rank_match(index) == Some(best_rank)))[..] {
         [index] => Ok(index),
-        [] => Err(format!("{key} names {name:?}, but the columns are {names:?}")),
-        _ => Err(format!("{key} names {name:?}, but {} columns have that name", indexes.len())),
+        ref indexes => {
+            let numbers = Vec::from_iter(indexes.iter().map(|index| format!("#{}", index + 1)));
+            Err(format!("{key} names {name:?}, but {} columns have that name; use one of {numbers:?}", numbers.len()))
+        }
     }
 }
 
 /// Counts the names that are known or configured. A title above the header has at most one.
-pub fn count_known_names(names: &[String], options: &TraceOptions) -> usize {
+pub fn count_known_names(names: &[String], options: &TraceOptions, feed_names: &[&str]) -> usize {
     let configured =
         options.time_column.iter().chain(&options.frequency_column).chain(options.voltage_columns.iter().flatten());
+    let configured = configured.map(String::as_str).chain(feed_names.iter().copied());
     let is_known = |name: &&String| {
-        classify_name(name).is_some()
-            || configured.clone().any(|configured| configured.trim().eq_ignore_ascii_case(name))
+        let is_named = |configured| is_same_name(name, configured) || is_same_name(split_unit(name).0, configured);
+        classify_name(name).is_some() || configured.clone().any(is_named)
     };
     names.iter().filter(is_known).count()
 }
 
-impl Columns {
-    pub fn select(names: &[String], options: &TraceOptions) -> Result<Self, String> {
+impl GridColumns {
+    pub fn select(names: &[String], time_columns: &[usize], options: &TraceOptions) -> Result<Self, String> {
         let frequency =
             select_column(names, Quantity::Frequency, "frequency_column", options.frequency_column.as_deref())?;
         if let (Some(index), None) = (frequency, &options.frequency_column) {
@@ -135,26 +154,17 @@ impl Columns {
         let voltages = select_voltages(names, options.voltage_columns.as_deref())?;
         if frequency.is_none() && voltages.is_empty() {
             return Err(format!(
-                "none of {names:?} is a frequency or a voltage; set frequency_column or voltage_columns"
+                "none of {names:?} is a frequency or a voltage; set frequency_column, voltage_columns or channels"
             ));
         }
-        let time = match options.sample_interval_s {
-            Some(_) => Vec::new(),
-            None => select_time(names, options.time_column.as_deref())?,
-        };
-        let columns = Self { time, frequency, voltages };
-        let indexes = columns.get_indexes();
+        let indexes: Vec<_> = time_columns.iter().chain(&frequency).chain(&voltages).copied().collect();
         match (1..indexes.len()).find(|&position| indexes[..position].contains(&indexes[position])) {
             Some(position) => Err(format!(
                 "column {:?} is selected twice; check time_column, frequency_column and voltage_columns",
                 names[indexes[position]]
             )),
-            None => Ok(columns),
+            None => Ok(Self { frequency, voltages }),
         }
-    }
-
-    pub fn get_indexes(&self) -> Vec<usize> {
-        self.time.iter().chain(&self.frequency).chain(&self.voltages).copied().collect()
     }
 }
 
@@ -174,7 +184,12 @@ fn select_column(
     }
 }
 
-fn select_time(names: &[String], configured: Option<&str>) -> Result<Vec<usize>, String> {
+/// Returns one column, a date column and a time column, or none if `sample_interval_s` is set.
+pub fn select_time(names: &[String], options: &TraceOptions) -> Result<Vec<usize>, String> {
+    if options.sample_interval_s.is_some() {
+        return Ok(Vec::new());
+    }
+    let configured = options.time_column.as_deref();
     let time = select_column(names, Quantity::Time, "time_column", configured)?;
     let date = if configured.is_none() { select_column(names, Quantity::Date, "time_column", None)? } else { None };
     let indexes: Vec<_> = date.into_iter().chain(time).collect();
@@ -184,13 +199,17 @@ fn select_time(names: &[String], configured: Option<&str>) -> Result<Vec<usize>,
     Ok(indexes)
 }
 
+pub fn find_configured_voltages(names: &[String], configured: &[String]) -> Result<Vec<usize>, String> {
+    match configured.len() {
+        0 | 1 | 3 => configured.iter().map(|name| find_by_name(names, "voltage_columns", name)).collect(),
+        count => Err(format!("voltage_columns has {count} names, expected 0, 1 or 3")),
+    }
+}
+
 fn select_voltages(names: &[String], configured: Option<&[String]>) -> Result<Vec<usize>, String> {
     const KEY: &str = "voltage_columns";
     if let Some(configured) = configured {
-        return match configured.len() {
-            0 | 1 | 3 => configured.iter().map(|name| find_by_name(names, KEY, name)).collect(),
-            count => Err(format!("{KEY} has {count} names, expected 0, 1 or 3")),
-        };
+        return find_configured_voltages(names, configured);
     }
     let indexes = find_by_quantity(names, Quantity::Voltage);
     let selected = match indexes[..] {

@@ -1,25 +1,35 @@
-//! Recorded grid frequency and voltage, read from CSV, for a plant to follow.
+//! Recorded signals from a CSV file or a COMTRADE record, for a plant to follow or as a controller's readings.
 
 mod columns;
+mod comtrade;
+mod csv_file;
+mod feeds;
+mod grid;
 mod nominal_values;
 mod options;
 mod series;
+mod source;
 mod table;
+mod text;
 mod time_axis;
 mod time_unit;
 mod timestamps;
 
 use std::path::{Path, PathBuf};
 
-use columns::{Columns, count_known_names};
-use nominal_values::{find_nominal_frequency, find_nominal_voltage};
-pub use options::{GapPolicy, MissingValue, TimeUnit, TraceOptions};
+use csv_file::CsvFile;
+use feeds::{Feed, list_measured_channels, read_feeds};
+use grid::Grid;
+pub use options::{FeedOptions, GapPolicy, MissingValue, Sampling, TimeUnit, TraceOptions, TransformerSide};
 use series::{Series, compute_median_interval};
-use table::Table;
-use time_axis::TimeAxis;
+use source::Source;
 
-/// The event kind that a plant registers if it can follow a trace.
+use crate::{Program, Registration};
+
+/// The event kind of a trace. A plant registers it if it can follow a grid's frequency and voltage.
 pub const TRACE_EVENT_KIND: &str = "trace";
+/// The description lists at most this many unused columns.
+const IGNORED_NAME_COUNT_MAX: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("trace {}: {reason}", path.display())]
@@ -28,77 +38,97 @@ pub struct TraceError {
     pub reason: String,
 }
 
-/// Frequency, voltage or both against time.
+/// A grid's frequency and voltage, readings of a controller's channels, or both, against time.
 ///
-/// Values between samples are interpolated linearly, also across rows without a number. Within a gap of more than 10
-/// median sample intervals they are NaN, like the readings of a failed sensor, unless the [`GapPolicy`] is to
-/// interpolate. After the end they keep the last value.
+/// Values between samples are interpolated linearly. Where samples are missing they are NaN, like the readings of a
+/// failed sensor, unless the [`GapPolicy`] is to interpolate, or the gap is in a CSV column and lasts at most 10 median
+/// sample intervals. After the end they keep the last value.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trace {
-    frequency: Option<Series>,
-    /// None, one or three phases.
-    voltages: Vec<Series>,
-    nominal_frequency_hz: Option<f64>,
-    nominal_voltage: f64,
+    grid: Grid,
+    feeds: Vec<Feed>,
     start_s: f64,
     duration_s: f64,
     description: String,
 }
 
+/// What a trace is read for.
+#[derive(Clone, Copy)]
+struct Usage<'a> {
+    has_grid: bool,
+    fed_program: Option<&'a Program>,
+}
+
 impl Trace {
+    /// Reads a grid's frequency and voltage.
     pub fn read_file(path: &Path, options: &TraceOptions) -> Result<Self, TraceError> {
+        Self::read_for_usage(path, options, Usage { has_grid: true, fed_program: None })
+    }
+
+    /// Reads what `options` select for a controller and its plant. By default that is the grid if the plant can follow
+    /// one, and otherwise the columns that are named like the controller's channels.
+    pub fn read_for_controller(
+        path: &Path,
+        options: &TraceOptions,
+        registration: &Registration,
+    ) -> Result<Self, TraceError> {
+        let can_follow = registration.event_kinds.iter().any(|kind| kind == TRACE_EVENT_KIND);
+        if options.has_grid_key() && !can_follow {
+            let reason = "the controller's plant cannot follow a grid; replace frequency_column, voltage_columns and \
+                          nominal_voltage with channels = { CHANNEL = \"COLUMN\" }";
+            return Err(TraceError { path: path.to_owned(), reason: reason.into() });
+        }
+        let has_feeds = options.channels.is_some() || !can_follow;
+        let fed_program = has_feeds.then_some(&registration.program);
+        Self::read_for_usage(path, options, Usage { has_grid: options.has_grid_key() || !has_feeds, fed_program })
+    }
+
+    fn read_for_usage(path: &Path, options: &TraceOptions, usage: Usage) -> Result<Self, TraceError> {
         let bytes = std::fs::read(path).map_err(|error| error.to_string());
         bytes
-            .and_then(|bytes| Self::parse(&bytes, path, options))
+            .and_then(|bytes| Self::parse(&bytes, path, options, usage))
             .map_err(|reason| TraceError { path: path.to_owned(), reason })
     }
 
-    fn parse(bytes: &[u8], path: &Path, options: &TraceOptions) -> Result<Self, String> {
-        options.validate_keys()?;
-        let table = read_table(&encoding_rs::UTF_8.decode(bytes).0, options)?;
-        let columns = Columns::select(&table.names, options);
-        let columns = columns.map_err(|reason| format!("line {}: {reason}", table.header_line))?;
-        table.validate_decimal_mark(&columns.get_indexes())?;
-        let TimeAxis { times_s, description: time_description } = TimeAxis::read(&table, &columns.time, options)?;
+    fn parse(bytes: &[u8], path: &Path, options: &TraceOptions, usage: Usage) -> Result<Self, String> {
+        let parts = comtrade::Parts::find(path, bytes)?;
+        options.validate_keys(parts.is_some())?;
+        if let Some(parts) = parts {
+            return Self::read_source(&comtrade::Record::parse(&parts)?, &[], path, options, usage);
+        }
+        let feed_names: Vec<&str> = match (&options.channels, usage.fed_program) {
+            (_, None) => Vec::new(),
+            (Some(channels), _) if !channels.is_empty() => channels.values().map(|feed| &*feed.column).collect(),
+            (_, Some(program)) => list_measured_channels(program).map(|(_, channel)| &*channel.name).collect(),
+        };
+        let file = CsvFile::parse(bytes, options, &feed_names)?;
+        let trace = Self::read_source(&file, &file.time_columns, path, options, usage)?;
+        file.validate_decimal_mark(&list_used_columns(&file.time_columns, &trace.grid, &trace.feeds))?;
+        Ok(trace)
+    }
+
+    fn read_source(
+        source: &dyn Source,
+        time_columns: &[usize],
+        path: &Path,
+        options: &TraceOptions,
+        usage: Usage,
+    ) -> Result<Self, String> {
+        let times_s = source.get_times_s();
         let (start_s, duration_s) = (options.start_s, times_s[times_s.len() - 1]);
         if !(0.0..duration_s).contains(&start_s) {
             return Err(format!("start_s is {start_s}, but the trace lasts {duration_s} s"));
         }
-        let read_series = |&column: &usize| Series::read(&table, column, &times_s, options);
-        let frequency = columns.frequency.as_ref().map(read_series).transpose()?;
-        let voltages = columns.voltages.iter().map(read_series).collect::<Result<Vec<_>, _>>()?;
-
-        let [shown_duration_s, interval_s] =
-            [duration_s, compute_median_interval(&times_s)].map(|time_s| time_s as f32);
+        let [shown_duration_s, interval_s] = [duration_s, compute_median_interval(times_s)].map(|time_s| time_s as f32);
         let mut lines = vec![
             format!("Trace {}: {} rows, {shown_duration_s} s, one per {interval_s} s", path.display(), times_s.len()),
-            format!("  time       {time_description}"),
+            format!("  time       {}", source.describe_times()),
         ];
-        let (mut nominal_frequency_hz, mut nominal_voltage) = (None, 1.0);
-        if let Some(series) = &frequency {
-            let nominal_hz = nominal_frequency_hz.insert(find_nominal_frequency(&table, series)?);
-            let (name, values) = (&table.names[series.column], series.describe_values(1.0, "Hz"));
-            lines.push(format!("  frequency  {name:?}: {values}; nominal {nominal_hz} Hz"));
-        }
-        if !voltages.is_empty() {
-            let (nominal, origin) = find_nominal_voltage(&table, &voltages, options.nominal_voltage)?;
-            nominal_voltage = nominal;
-            lines.extend(voltages.iter().map(|series| {
-                let (name, values) = (&table.names[series.column], series.describe_values(nominal, "pu"));
-                format!("  voltage    {name:?}: {values}; {origin}")
-            }));
-        } else if options.nominal_voltage.is_some() {
-            return Err("nominal_voltage is set, but no voltage column is selected; set voltage_columns".into());
-        }
-        let indexes = columns.get_indexes();
-        let ignored =
-            table.names.iter().enumerate().filter(|(index, name)| !indexes.contains(index) && !name.is_empty());
-        let ignored: Vec<_> = ignored.map(|(_, name)| format!("{name:?}")).collect();
-        if !ignored.is_empty() {
-            lines.push(format!("  ignored    {}", ignored.join(", ")));
-        }
-        let description = lines.join("\n");
-        Ok(Self { frequency, voltages, nominal_frequency_hz, nominal_voltage, start_s, duration_s, description })
+        let grid = if usage.has_grid { Grid::read(source, options, &mut lines)? } else { Grid::default() };
+        let feeds = usage.fed_program.map(|program| read_feeds(source, options, program, &mut lines));
+        let feeds = feeds.transpose()?.unwrap_or_default();
+        lines.extend(describe_ignored(source.get_names(), &list_used_columns(time_columns, &grid, &feeds)));
+        Ok(Self { grid, feeds, start_s, duration_s, description: lines.join("\n") })
     }
 
     /// Returns several lines for the user: the file, its duration, and the columns and units that were read.
@@ -106,9 +136,9 @@ impl Trace {
         &self.description
     }
 
-    /// Returns 50 or 60, or `None` if the trace has no frequency.
+    /// Returns 50 or 60, or `None` if the trace does not show the nominal frequency of its grid.
     pub fn get_nominal_frequency_hz(&self) -> Option<f64> {
-        self.nominal_frequency_hz
+        self.grid.nominal_frequency_hz.or_else(|| self.feeds.iter().find_map(|feed| feed.nominal_frequency_hz))
     }
 
     /// Returns the time from the start of the replay to the last row.
@@ -118,32 +148,48 @@ impl Trace {
 
     /// Returns the frequency `time_s` after the start of the replay, if the trace has one.
     pub fn interpolate_frequency_hz(&self, time_s: f64) -> Option<f64> {
-        Some(self.frequency.as_ref()?.interpolate(self.start_s + time_s))
+        Some(self.grid.frequency.as_ref()?.interpolate(self.start_s + time_s))
     }
 
     /// Returns the three phase voltages `time_s` after the start of the replay, if the trace has any.
     pub fn interpolate_voltages_pu(&self, time_s: f64) -> Option<[f64; 3]> {
-        let interpolate = |series: &Series| series.interpolate(self.start_s + time_s) / self.nominal_voltage;
-        match &self.voltages[..] {
+        let interpolate = |series: &Series| series.interpolate(self.start_s + time_s) / self.grid.nominal_voltage;
+        match &self.grid.voltages[..] {
             [voltage] => Some([interpolate(voltage); 3]),
             [first, second, third] => Some([first, second, third].map(interpolate)),
             _ => None,
         }
     }
+
+    /// Returns whether the trace has a frequency or a voltage for a plant to follow.
+    pub fn has_grid(&self) -> bool {
+        self.grid.get_columns().next().is_some()
+    }
+
+    /// Returns whether [`write_channels`](Self::write_channels) replaces any reading.
+    pub fn has_channels(&self) -> bool {
+        !self.feeds.is_empty()
+    }
+
+    /// Replaces the readings of the channels that the trace feeds with their values `time_s` after the start of the
+    /// replay. `channels` has one entry per channel of the controller for which the trace was read.
+    pub fn write_channels(&self, time_s: f64, channels: &mut [f32]) {
+        for feed in &self.feeds {
+            channels[feed.channel_index] = feed.series.compute_value(self.start_s + time_s, feed.is_held) as f32;
+        }
+    }
 }
 
-fn read_table(text: &str, options: &TraceOptions) -> Result<Table, String> {
-    if text.lines().next().is_some_and(|line| line.contains('\0')) {
-        return Err("line 1 contains a NUL byte, expected CSV in UTF-8, or in UTF-16 with a byte order mark".into());
+fn list_used_columns(time_columns: &[usize], grid: &Grid, feeds: &[Feed]) -> Vec<usize> {
+    time_columns.iter().copied().chain(grid.get_columns()).chain(feeds.iter().map(|feed| feed.series.column)).collect()
+}
+
+fn describe_ignored(names: &[String], used_columns: &[usize]) -> Option<String> {
+    let ignored = names.iter().enumerate().filter(|(column, name)| !used_columns.contains(column) && !name.is_empty());
+    let mut ignored: Vec<_> = ignored.map(|(_, name)| format!("{name:?}")).collect();
+    if ignored.len() > IGNORED_NAME_COUNT_MAX {
+        let unlisted_count = ignored.drain(IGNORED_NAME_COUNT_MAX..).count();
+        ignored.push(format!("and {unlisted_count} more"));
     }
-    let find_table = |known_count| Table::find_in_text(text, |names| count_known_names(names, options) >= known_count);
-    let table = find_table(2).or_else(|| options.sample_interval_s.and_then(|_| find_table(1))).ok_or_else(|| {
-        let first_line: String = text.lines().next().unwrap_or_default().chars().take(200).collect();
-        format!(
-            "no row names a time column and a frequency or voltage column (line 1 is {first_line:?}); \
-             add a header or set time_column, sample_interval_s, frequency_column or voltage_columns"
-        )
-    })?;
-    table.validate_shape()?;
-    Ok(table)
+    (!ignored.is_empty()).then(|| format!("  ignored    {}", ignored.join(", ")))
 }

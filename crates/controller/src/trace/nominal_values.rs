@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use super::columns::split_words;
 use super::series::{Series, compute_median};
-use super::table::Table;
+use super::source::Source;
 
-const NOMINAL_FREQUENCIES_HZ: [f64; 2] = [50.0, 60.0];
+pub const NOMINAL_FREQUENCIES_HZ: [f64; 2] = [50.0, 60.0];
 /// A trace must start within this distance of its nominal frequency.
 const INITIAL_FREQUENCY_TOLERANCE_HZ: f64 = 4.0;
 /// No grid operates further from its nominal frequency, and meters commonly end their range there.
@@ -20,17 +20,23 @@ const VOLTAGE_MAX_PU: f64 = 2.0;
 /// Applies instead if the nominal value is the initial level, because the trace may then have started in a sag.
 const INFERRED_VOLTAGE_MAX_PU: f64 = 1.4;
 
-pub fn find_nominal_frequency(table: &Table, frequency: &Series) -> Result<f64, String> {
+/// Returns the nominal frequency near which `frequency` starts, if there is one.
+pub fn find_initial_frequency(frequency: &Series) -> Option<f64> {
     let level_hz = frequency.compute_initial_level();
-    let is_near = |nominal_hz: &f64| (level_hz - nominal_hz).abs() <= INITIAL_FREQUENCY_TOLERANCE_HZ;
-    let nominal_hz = NOMINAL_FREQUENCIES_HZ.into_iter().find(is_near).ok_or_else(|| {
+    NOMINAL_FREQUENCIES_HZ
+        .into_iter()
+        .find(|nominal_hz| (level_hz - nominal_hz).abs() <= INITIAL_FREQUENCY_TOLERANCE_HZ)
+}
+
+pub fn find_nominal_frequency(source: &dyn Source, frequency: &Series) -> Result<f64, String> {
+    let nominal_hz = find_initial_frequency(frequency).ok_or_else(|| {
         format!(
             "{} starts the frequency, expected a value in Hz near 50 or 60; set frequency_column or missing_values",
-            describe_level(table, frequency, level_hz)
+            describe_level(source, frequency, frequency.compute_initial_level())
         )
     })?;
     let (lowest_hz, highest_hz) = (nominal_hz - FREQUENCY_TOLERANCE_HZ, nominal_hz + FREQUENCY_TOLERANCE_HZ);
-    frequency.check_range(table, lowest_hz..=highest_hz, &format!("{lowest_hz} to {highest_hz} Hz"))?;
+    frequency.check_range(source, lowest_hz..=highest_hz, &format!("{lowest_hz} to {highest_hz} Hz"))?;
     Ok(nominal_hz)
 }
 
@@ -64,11 +70,11 @@ fn find_voltage_unit(column_name: &str) -> VoltageUnit {
 
 /// Returns the value that means 1 pu, and a description of where it came from. `voltages` must not be empty.
 pub fn find_nominal_voltage(
-    table: &Table,
+    source: &dyn Source,
     voltages: &[Series],
     configured: Option<f64>,
 ) -> Result<(f64, String), String> {
-    let get_label = |series: &Series| table.get_label(series.column);
+    let get_label = |series: &Series| source.get_label(series.column);
     let unit = find_voltage_unit(&get_label(&voltages[0]));
     // A phase that is labelled V looks like a unit.
     let get_scale =
@@ -76,8 +82,8 @@ pub fn find_nominal_voltage(
     if let Some(other) =
         voltages.iter().find(|&series| get_scale(find_voltage_unit(&get_label(series))) != get_scale(unit))
     {
-        let names = [&voltages[0], other].map(get_label);
-        return Err(format!("line {}: columns {names:?} have different units; set voltage_columns", table.header_line));
+        let names = [&voltages[0], other].map(|series| &source.get_names()[series.column]);
+        return Err(format!("columns {names:?} have different units; set voltage_columns"));
     }
     let level = voltages.iter().map(Series::compute_initial_level).sum::<f64>() / voltages.len() as f64;
     let (nominal, origin, highest_pu) = match (configured, unit) {
@@ -86,20 +92,20 @@ pub fn find_nominal_voltage(
         (None, VoltageUnit::Percent) => (100.0, "the unit %", VOLTAGE_MAX_PU),
         (None, VoltageUnit::Unnamed) if NORMAL_VOLTAGES_PU.contains(&level) => (1.0, "a start near 1", VOLTAGE_MAX_PU),
         (None, VoltageUnit::Unnamed) if level <= VOLTAGE_MAX_PU => {
-            let cell = describe_level(table, &voltages[0], voltages[0].compute_initial_level());
+            let cell = describe_level(source, &voltages[0], voltages[0].compute_initial_level());
             return Err(format!("{cell} could be in pu or in kV; set nominal_voltage"));
         }
         (None, _) => {
-            voltages.iter().try_for_each(|series| check_initial_level(table, series, level))?;
+            voltages.iter().try_for_each(|series| check_initial_level(source, series, level))?;
             (level, "the initial level", INFERRED_VOLTAGE_MAX_PU)
         }
     };
     let symbol = if let VoltageUnit::Absolute(symbol) = unit { format!(" {symbol}") } else { String::new() };
     let description = format!("1 pu = {}{symbol}, from {origin}", nominal as f32);
     let range_text = format!("0 to {highest_pu} pu ({description}; nominal_voltage sets it)");
-    voltages.iter().try_for_each(|series| series.check_range(table, 0.0..=highest_pu * nominal, &range_text))?;
+    voltages.iter().try_for_each(|series| series.check_range(source, 0.0..=highest_pu * nominal, &range_text))?;
     if !voltages.iter().flat_map(Series::get_values).any(|value| value >= ENERGIZED_VOLTAGE_MIN_PU * nominal) {
-        let cell = describe_level(table, &voltages[0], voltages[0].compute_initial_level());
+        let cell = describe_level(source, &voltages[0], voltages[0].compute_initial_level());
         return Err(format!(
             "{cell} and all other voltages are below {ENERGIZED_VOLTAGE_MIN_PU} pu ({description}); \
              set nominal_voltage in the unit of the column"
@@ -109,7 +115,7 @@ pub fn find_nominal_voltage(
 }
 
 /// The initial `level` of all phases is the nominal value only if each starts there, and is mostly there while energized.
-fn check_initial_level(table: &Table, series: &Series, level: f64) -> Result<(), String> {
+fn check_initial_level(source: &dyn Source, series: &Series, level: f64) -> Result<(), String> {
     let is_normal = |value: f64| level > 0.0 && NORMAL_VOLTAGES_PU.contains(&(value / level));
     let mut value = series.compute_initial_level();
     if is_normal(value) {
@@ -120,12 +126,12 @@ fn check_initial_level(table: &Table, series: &Series, level: f64) -> Result<(),
     }
     Err(format!(
         "{} does not confirm that the initial voltage {} is the nominal one; set nominal_voltage",
-        describe_level(table, series, value),
+        describe_level(source, series, value),
         level as f32
     ))
 }
 
 /// `level` is a median of `series`, and so one of its values.
-fn describe_level(table: &Table, series: &Series, level: f64) -> String {
-    series.describe_first(table, |value| value == level).unwrap_or_default()
+fn describe_level(source: &dyn Source, series: &Series, level: f64) -> String {
+    series.describe_first(source, |value| value == level).unwrap_or_default()
 }

@@ -1,6 +1,11 @@
 //! The keys of a `trace` event.
 
-use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 
 /// How to read a trace file. Without a key, only what the file states unambiguously is accepted.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,6 +28,71 @@ pub struct TraceOptions {
     pub missing_values: Vec<MissingValue>,
     /// Seconds after the first row at which the replay starts.
     pub start_s: f64,
+    /// The controller's channels that the trace feeds, by name.
+    pub channels: Option<BTreeMap<String, FeedOptions>>,
+    /// Converts the values of a COMTRADE record to this side of their transformers.
+    pub transformer_side: Option<TransformerSide>,
+}
+
+/// Where one channel's readings come from. In a file, a string stands for a table with only `column`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct FeedOptions {
+    pub column: String,
+    /// By default, a status channel of a COMTRADE record is held and any other column is linear.
+    pub sampling: Option<Sampling>,
+    /// The reading is the column's value times `scale`, plus `offset`.
+    pub scale: Option<f64>,
+    #[serde(default)]
+    pub offset: f64,
+}
+
+impl FeedOptions {
+    pub fn new(column: &str) -> Self {
+        Self { column: column.to_owned(), sampling: None, scale: None, offset: 0.0 }
+    }
+}
+
+/// An untagged enum would not name an unknown key in its error.
+impl<'de> Deserialize<'de> for FeedOptions {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct FeedVisitor;
+        impl<'de> Visitor<'de> for FeedVisitor {
+            type Value = FeedOptions;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("the name of a column, or a table with the key column")
+            }
+
+            fn visit_str<E: Error>(self, column: &str) -> Result<FeedOptions, E> {
+                Ok(FeedOptions::new(column))
+            }
+
+            fn visit_map<M: MapAccess<'de>>(self, map: M) -> Result<FeedOptions, M::Error> {
+                FeedOptions::deserialize(MapAccessDeserializer::new(map))
+            }
+        }
+        deserializer.deserialize_any(FeedVisitor)
+    }
+}
+
+/// How a column becomes one reading per period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sampling {
+    /// Interpolated between the two nearest samples.
+    Linear,
+    /// The latest sample, for states and bit fields.
+    Hold,
+    /// The root mean square over the latest cycle of the line frequency.
+    Rms,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransformerSide {
+    Primary,
+    Secondary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -59,7 +129,12 @@ pub enum MissingValue {
 }
 
 impl TraceOptions {
-    pub(super) fn validate_keys(&self) -> Result<(), String> {
+    pub(super) fn has_grid_key(&self) -> bool {
+        let has_voltages = self.voltage_columns.as_ref().is_some_and(|names| !names.is_empty());
+        self.frequency_column.is_some() || has_voltages || self.nominal_voltage.is_some()
+    }
+
+    pub(super) fn validate_keys(&self, is_comtrade: bool) -> Result<(), String> {
         for (key, value) in [("sample_interval_s", self.sample_interval_s), ("nominal_voltage", self.nominal_voltage)] {
             if let Some(value) = value.filter(|value| !(value.is_finite() && *value > 0.0)) {
                 return Err(format!("{key} is {value}, expected a positive number"));
@@ -71,6 +146,14 @@ impl TraceOptions {
         let has_time_key = self.time_column.is_some() || self.time_format.is_some() || self.time_unit.is_some();
         if self.sample_interval_s.is_some() && has_time_key {
             return Err("sample_interval_s excludes time_column, time_format and time_unit".into());
+        }
+        if is_comtrade && (has_time_key || self.sample_interval_s.is_some() || !self.missing_values.is_empty()) {
+            return Err("time_column, time_format, time_unit, sample_interval_s and missing_values apply to a CSV \
+                        file, but this is a COMTRADE record"
+                .into());
+        }
+        if !is_comtrade && self.transformer_side.is_some() {
+            return Err("transformer_side applies to a COMTRADE record, but this is a CSV file".into());
         }
         Ok(())
     }

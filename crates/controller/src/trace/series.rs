@@ -2,14 +2,17 @@
 
 use std::ops::RangeInclusive;
 
-use super::table::Table;
-use super::{GapPolicy, MissingValue, TraceOptions};
+use super::source::Source;
+use crate::math;
 
-/// A longer distance between samples, in median sample intervals, is a gap.
+/// A longer distance between the samples of a CSV column, in median sample intervals, is a gap.
 pub const GAP_INTERVAL_COUNT_MAX: f64 = 10.0;
+pub const MISSING_VALUE_ADVICE: &str = "correct it, or add it to missing_values if it marks a missing sample";
 const INITIAL_SAMPLE_COUNT: usize = 9;
-const MISSING_VALUE_MARKERS: [&str; 8] = ["", "-", "nan", "na", "n/a", "#n/a", "null", "none"];
-const MISSING_VALUE_ADVICE: &str = "correct it, or add it to missing_values if it marks a missing sample";
+/// A time this close to a sample's differs from it only by rounding.
+const TIME_TOLERANCE_S: f64 = 1e-10;
+/// The longest distance between samples within an RMS value. Recorders take at least 4 samples per cycle.
+const RMS_INTERVAL_MAX_CYCLES: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Sample {
@@ -21,7 +24,7 @@ struct Sample {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Series {
     pub column: usize,
-    /// At least two, all finite.
+    /// At least two have a number. A value is NaN if its sample is missing.
     samples: Vec<Sample>,
     row_count: usize,
     /// The time of the last row, which may have no sample.
@@ -30,39 +33,76 @@ pub struct Series {
 }
 
 impl Series {
-    pub fn read(table: &Table, column: usize, times_s: &[f64], options: &TraceOptions) -> Result<Self, String> {
-        let mut samples = Vec::new();
-        for (row_index, (row, &time_s)) in table.rows.iter().zip(times_s).enumerate() {
-            let cell = row.get_cell(column);
-            let number = table.parse_number(cell);
-            let is_configured = options.missing_values.iter().any(|marker| match marker {
-                MissingValue::Number(marker) => number == Some(*marker),
-                MissingValue::Text(marker) => marker.trim().eq_ignore_ascii_case(cell),
-            });
-            if is_configured || MISSING_VALUE_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(cell)) {
-                continue;
+    /// `values` has one entry per row, which is NaN if the sample is missing.
+    pub fn new(source: &dyn Source, column: usize, times_s: &[f64], values: &[f64]) -> Result<Self, String> {
+        let rows = times_s.iter().zip(values).enumerate();
+        let samples = rows.map(|(row_index, (&time_s, &value))| Sample { time_s, value, row_index }).collect();
+        let (row_count, end_s) = (times_s.len(), times_s[times_s.len() - 1]);
+        let series = Self { column, samples, row_count, end_s, gap_max_s: f64::INFINITY };
+        match series.get_values().count() {
+            count @ ..2 => {
+                Err(format!("column {:?} has {count} numbers, expected at least 2", source.get_names()[column]))
             }
-            let value = number.filter(|number| number.is_finite()).ok_or_else(|| {
-                format!("{} is not a number; {MISSING_VALUE_ADVICE}", table.describe_cell(row_index, column))
-            })?;
-            samples.push(Sample { time_s, value, row_index });
+            _ => Ok(series),
         }
-        if samples.len() < 2 {
-            return Err(format!(
-                "line {}: column {:?} has {} numbers, expected at least 2; set frequency_column or voltage_columns",
-                table.header_line,
-                table.names[column],
-                samples.len()
-            ));
-        }
-        let interval_s = compute_median_interval(&Vec::from_iter(samples.iter().map(|sample| sample.time_s)));
-        let is_interpolated = options.gaps == Some(GapPolicy::Interpolate);
-        let gap_max_s = if is_interpolated { f64::INFINITY } else { GAP_INTERVAL_COUNT_MAX * interval_s };
-        Ok(Self { column, samples, row_count: times_s.len(), end_s: times_s[times_s.len() - 1], gap_max_s })
     }
 
+    /// Interpolates across missing samples, for at most `interval_count_max` median intervals.
+    pub fn bridge_missing_samples(mut self, interval_count_max: f64) -> Self {
+        self.samples.retain(|sample| !sample.value.is_nan());
+        self.gap_max_s = interval_count_max * compute_median_interval(&self.get_times_s());
+        self
+    }
+
+    /// Replaces each value with the root mean square of the cycle that ends there, or of the first cycle. That is
+    /// invalid if the cycle has too few samples.
+    pub fn compute_rms(mut self, frequency_hz: f64) -> Result<Self, String> {
+        let (cycle_s, first_s) = (1.0 / frequency_hz, self.samples[0].time_s);
+        let present = Vec::from_iter(self.samples.iter().filter(|sample| !sample.value.is_nan()).copied());
+        let (mut integral, mut gaps_s) = (Self { samples: present, ..self.clone() }, Vec::new());
+        let (mut sum, mut previous) = (0.0, integral.samples[0]);
+        gaps_s.push(f64::MIN..previous.time_s);
+        for sample in &mut integral.samples {
+            let interval_s = sample.time_s - previous.time_s;
+            if interval_s > RMS_INTERVAL_MAX_CYCLES * cycle_s {
+                gaps_s.push(previous.time_s..sample.time_s);
+            }
+            sum += interval_s * (previous.value * previous.value + sample.value * sample.value) / 2.0;
+            previous = *sample;
+            sample.value = sum;
+        }
+        gaps_s.push(previous.time_s..f64::MAX);
+        for sample in &mut self.samples {
+            let end_s = math::max(sample.time_s, first_s + cycle_s);
+            let start_s = end_s - cycle_s;
+            let next_gap = &gaps_s[gaps_s.partition_point(|gap_s| gap_s.end <= start_s + TIME_TOLERANCE_S)];
+            let mean_square = (integral.interpolate(end_s) - integral.interpolate(start_s)) / cycle_s;
+            sample.value = if next_gap.start < end_s - TIME_TOLERANCE_S { f64::NAN } else { mean_square.sqrt() };
+        }
+        if self.get_values().count() < 2 {
+            return Err(format!("an RMS value needs a whole cycle of {frequency_hz} Hz with at least 4 samples"));
+        }
+        Ok(self)
+    }
+
+    pub fn scale_values(&mut self, scale: f64, offset: f64) {
+        self.samples.iter_mut().for_each(|sample| sample.value = scale * sample.value + offset);
+    }
+
+    fn get_times_s(&self) -> Vec<f64> {
+        self.samples.iter().map(|sample| sample.time_s).collect()
+    }
+
+    /// Skips missing samples.
     pub fn get_values(&self) -> impl Iterator<Item = f64> {
-        self.samples.iter().map(|sample| sample.value)
+        self.samples.iter().map(|sample| sample.value).filter(|value| !value.is_nan())
+    }
+
+    /// Returns the lowest and the highest value.
+    pub fn compute_extremes(&self) -> (f64, f64) {
+        self.get_values().fold((f64::MAX, f64::MIN), |(lowest, highest), value| {
+            (math::min(lowest, value), math::max(highest, value))
+        })
     }
 
     /// Returns the median of the first samples.
@@ -71,28 +111,26 @@ impl Series {
     }
 
     /// The start of an error message about the first sample that `predicate` accepts.
-    pub fn describe_first(&self, table: &Table, predicate: impl Fn(f64) -> bool) -> Option<String> {
-        let sample = self.samples.iter().find(|sample| predicate(sample.value))?;
-        Some(table.describe_cell(sample.row_index, self.column))
+    pub fn describe_first(&self, source: &dyn Source, predicate: impl Fn(f64) -> bool) -> Option<String> {
+        let sample = self.samples.iter().find(|sample| !sample.value.is_nan() && predicate(sample.value))?;
+        Some(source.describe_cell(sample.row_index, self.column, sample.value))
     }
 
     /// `range_text` names `range` in the error.
-    pub fn check_range(&self, table: &Table, range: RangeInclusive<f64>, range_text: &str) -> Result<(), String> {
-        let outlier = self.describe_first(table, |value| !range.contains(&value));
+    pub fn check_range(&self, source: &dyn Source, range: RangeInclusive<f64>, range_text: &str) -> Result<(), String> {
+        let outlier = self.describe_first(source, |value| !range.contains(&value));
         outlier.map_or(Ok(()), |cell| Err(format!("{cell} is outside {range_text}; {MISSING_VALUE_ADVICE}")))
     }
 
     /// Describes the range of the values, in multiples of `scale`, and the samples that are missing.
     pub fn describe_values(&self, scale: f64, unit: &str) -> String {
-        let (lowest, highest) = self.get_values().fold((f64::MAX, f64::MIN), |(lowest, highest), value| {
-            (crate::math::min(lowest, value), crate::math::max(highest, value))
-        });
-        let mut text = format!("{:.3} to {:.3} {unit}", lowest / scale, highest / scale);
-        if self.samples.len() < self.row_count {
-            text += &format!(", {} rows without a sample", self.row_count - self.samples.len());
+        let (lowest, highest) = self.compute_extremes();
+        let mut text = format!("{:.3} to {:.3} {unit}", lowest / scale, highest / scale).trim_end().to_owned();
+        let missing_count = self.row_count - self.get_values().count();
+        if missing_count > 0 {
+            text += &format!(", {missing_count} rows without a sample");
         }
-        let times_s = Vec::from_iter(self.samples.iter().map(|sample| sample.time_s));
-        let bounds_s = [&[0.0], &times_s[..], &[self.end_s]].concat();
+        let bounds_s = [&[0.0], &self.get_times_s()[..], &[self.end_s]].concat();
         let intervals_s = bounds_s.array_windows().map(|[earlier, later]| later - earlier);
         let invalid_s: f64 = intervals_s.filter(|&interval_s| interval_s > self.gap_max_s).sum();
         if invalid_s > 0.0 {
@@ -102,11 +140,17 @@ impl Series {
     }
 
     pub fn interpolate(&self, time_s: f64) -> f64 {
-        let next_index = self.samples.partition_point(|sample| sample.time_s <= time_s);
+        self.compute_value(time_s, false)
+    }
+
+    /// Returns the latest sample if `is_held`, and otherwise interpolates linearly.
+    pub fn compute_value(&self, time_s: f64, is_held: bool) -> f64 {
+        let next_index = self.samples.partition_point(|sample| sample.time_s <= time_s + TIME_TOLERANCE_S);
         let (previous, next) =
             (next_index.checked_sub(1).map(|index| &self.samples[index]), self.samples.get(next_index));
         let (interval_s, value) = match (previous, next) {
-            (Some(previous), _) if previous.time_s == time_s => (0.0, previous.value),
+            (Some(previous), _) if time_s - previous.time_s <= TIME_TOLERANCE_S => (0.0, previous.value),
+            (Some(previous), Some(next)) if is_held => (next.time_s - previous.time_s, previous.value),
             (Some(previous), Some(next)) => {
                 let interval_s = next.time_s - previous.time_s;
                 (interval_s, previous.value + (next.value - previous.value) * (time_s - previous.time_s) / interval_s)

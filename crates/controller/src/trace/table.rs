@@ -5,7 +5,7 @@ const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 const UNIT_SYMBOLS: [&str; 7] = ["hz", "v", "kv", "pu", "%", "s", "ms"];
 
 pub struct Table {
-    pub header_line: u64,
+    header_line: u64,
     pub names: Vec<String>,
     /// A row below the header that holds each column's unit.
     units: Option<Row>,
@@ -39,8 +39,7 @@ impl Table {
     /// The header is the first row that `is_header` accepts, with the first delimiter that gives one.
     pub fn find_in_text(text: &str, is_header: impl Fn(&[String]) -> bool) -> Option<Self> {
         // Comments become empty lines, which keeps the line numbers.
-        let text = text.replace("\r\n", "\n");
-        let lines: Vec<_> = text.split(['\r', '\n']).map(|line| if is_comment(line) { "" } else { line }).collect();
+        let lines: Vec<_> = text.lines().map(|line| if is_comment(line) { "" } else { line }).collect();
         let text = lines.join("\n");
         DELIMITERS.into_iter().find_map(|delimiter| {
             let mut rows = read_rows(&text, delimiter).peekable();
@@ -54,8 +53,15 @@ impl Table {
 
     /// Returns the column's name, followed by its cell in the row of units.
     pub fn get_label(&self, column: usize) -> String {
-        let unit = self.units.as_ref().map_or("", |row| row.get_cell(column));
-        format!("{} {unit}", self.names[column])
+        format!("{} {}", self.names[column], self.get_unit_cell(column))
+    }
+
+    pub fn get_unit_cell(&self, column: usize) -> &str {
+        self.units.as_ref().map_or("", |row| row.get_cell(column))
+    }
+
+    pub fn locate_in_header(&self, reason: String) -> String {
+        format!("line {}: {reason}", self.header_line)
     }
 
     pub fn validate_shape(&self) -> Result<(), String> {

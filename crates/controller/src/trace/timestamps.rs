@@ -1,6 +1,9 @@
 //! Converts timestamps to seconds since the first row.
 
-use chrono::{DateTime, NaiveDateTime, NaiveTime};
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::fmt::strtime;
+use jiff::tz::Offset;
 
 const DATE_FORMATS: [&str; 11] = [
     "%Y-%m-%dT",
@@ -15,10 +18,23 @@ const DATE_FORMATS: [&str; 11] = [
     "%d %B %Y ",
     "%B %d, %Y ",
 ];
-const SECOND_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M:%S%.f %#z", "%H:%M:%S%.f UTC", "%I:%M:%S%.f %p"];
+const SECOND_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M:%S%.f %z", "%H:%M:%S%.f UTC", "%I:%M:%S%.f %p"];
 /// Needs a date, because `12:30` alone could be minutes and seconds.
 const MINUTE_FORMAT: &str = "%H:%M";
-const COMPACT_FORMATS: [&str; 3] = ["%Y%m%d%H%M%S%.f", "%Y%m%dT%H%M%S%.f", "%Y%m%dT%H%M%S%.f%#z"];
+const COMPACT_FORMATS: [&str; 3] = ["%Y%m%d%H%M%S%.f", "%Y%m%dT%H%M%S%.f", "%Y%m%dT%H%M%S%.f%z"];
+/// The `strftime` specifiers that the parser lacks or restricts, and their replacements.
+const SPECIFIER_ALIASES: [(&str, &str); 8] = [
+    ("%+", "%FT%T%.f%z"),
+    ("%:z", "%z"),
+    ("%#z", "%z"),
+    ("%Z", "%Q"),
+    ("%c", "%a %b %e %T %Y"),
+    ("%r", "%I:%M:%S %p"),
+    ("%x", "%D"),
+    ("%X", "%T"),
+];
+/// `%z` accepts an offset in each of these forms.
+const OFFSET_FORMATS: [&str; 3] = ["%:::z", "%z", "Z"];
 
 pub struct Timestamps {
     pub format: String,
@@ -28,7 +44,7 @@ pub struct Timestamps {
 impl Timestamps {
     /// Returns whether the timestamps may follow daylight saving time.
     pub fn is_local(&self) -> bool {
-        !["%z", "%:z", "%#z", "%+", "%s", "UTC"].iter().any(|specifier| self.format.contains(specifier))
+        !["%z", "%s", "UTC"].iter().any(|specifier| expand_aliases(&self.format).contains(specifier))
     }
 }
 
@@ -82,21 +98,24 @@ pub fn parse_timestamps(
     })
 }
 
-fn parse_timestamp(cell: &str, format: &str) -> Option<NaiveDateTime> {
-    let with_offset = DateTime::parse_from_str(cell, format).map(|time| time.naive_utc());
-    let with_date = with_offset.or_else(|_| NaiveDateTime::parse_from_str(cell, format));
-    let has_date = ["%d", "%e", "%j", "%F", "%D"].iter().any(|specifier| format.contains(specifier));
-    match with_date {
-        Err(_) if !has_date => {
-            Some(DateTime::UNIX_EPOCH.date_naive().and_time(NaiveTime::parse_from_str(cell, format).ok()?))
-        }
-        parsed => parsed.ok(),
-    }
+fn expand_aliases(format: &str) -> String {
+    SPECIFIER_ALIASES.iter().fold(format.to_owned(), |format, (alias, replacement)| format.replace(alias, replacement))
+}
+
+fn parse_timestamp(cell: &str, format: &str) -> Option<Timestamp> {
+    let fields = strtime::parse(format, cell).ok()?;
+    fields.timestamp().or_else(|| {
+        let has_date = fields.day().is_some() || fields.day_of_year().is_some();
+        let date = if has_date { fields.to_date().ok()? } else { Date::ZERO };
+        fields.offset().unwrap_or(Offset::UTC).to_timestamp(date.to_datetime(fields.to_time().ok()?)).ok()
+    })
 }
 
 /// Returns each cell's offset from the first, or the index of the first cell that does not fit `format`.
 fn parse_offsets(cells: &[String], format: &str) -> Result<Vec<f64>, usize> {
-    let parse_cell = |index: usize| parse_timestamp(&cells[index], format).ok_or(index);
+    let formats = OFFSET_FORMATS.map(|offset_format| expand_aliases(format).replace("%z", offset_format));
+    let parse_cell =
+        |index: usize| formats.iter().find_map(|format| parse_timestamp(&cells[index], format)).ok_or(index);
     let first = parse_cell(0)?;
-    (0..cells.len()).map(|index| Ok((parse_cell(index)? - first).as_seconds_f64())).collect()
+    (0..cells.len()).map(|index| Ok(parse_cell(index)?.duration_since(first).as_secs_f64())).collect()
 }

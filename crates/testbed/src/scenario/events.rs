@@ -2,9 +2,13 @@
 
 use super::file::Checked;
 use super::{Event, Scenario};
-use quorumloop_controller::{GapPolicy, MissingValue, Registry, TRACE_EVENT_KIND, TimeUnit, Trace, TraceOptions};
+use quorumloop_controller::{
+    Description, FeedOptions, GapPolicy, MissingValue, Registry, TRACE_EVENT_KIND, TimeUnit, Trace, TraceOptions,
+    TransformerSide,
+};
 use quorumloop_wire::LoopId;
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,13 +32,17 @@ pub struct EventTable {
     missing_values: Vec<MissingValue>,
     #[serde(default)]
     start_s: f64,
+    channels: Option<BTreeMap<String, FeedOptions>>,
+    transformer_side: Option<TransformerSide>,
 }
 
 impl Scenario {
     pub(super) fn convert_event(&self, table: EventTable, reads_trace: bool) -> Checked<Event> {
         let kind = table.kind;
         let event_kinds = &self.registration.event_kinds;
-        if !event_kinds.contains(&kind) {
+        if kind != TRACE_EVENT_KIND && !event_kinds.contains(&kind) {
+            let other_kinds = event_kinds.iter().map(String::as_str).filter(|&kind| kind != TRACE_EVENT_KIND);
+            let event_kinds = Vec::from_iter(other_kinds.chain([TRACE_EVENT_KIND]));
             return Err(format!("kind = {kind:?} is unknown: expected one of {event_kinds:?}"));
         }
         let options = TraceOptions {
@@ -48,10 +56,13 @@ impl Scenario {
             nominal_voltage: table.nominal_voltage,
             missing_values: table.missing_values,
             start_s: table.start_s,
+            channels: table.channels,
+            transformer_side: table.transformer_side,
         };
         let trace = if kind == TRACE_EVENT_KIND {
             let path = self.directory.join(table.file.ok_or("the key file is missing")?);
-            let trace = reads_trace.then(|| Trace::read_file(&path, &options).map(Arc::new));
+            let trace =
+                reads_trace.then(|| Trace::read_for_controller(&path, &options, &self.registration).map(Arc::new));
             trace.transpose().map_err(|error| error.to_string())?
         } else if table.file.is_some() || options != TraceOptions::default() {
             return Err(format!("the key file and its options apply to kind = {TRACE_EVENT_KIND:?}, not to {kind:?}"));
@@ -85,7 +96,12 @@ impl Scenario {
             return Err(format!("one trace is from a {frequency_hz} Hz grid and another from a {other_hz} Hz grid"));
         }
         if let Some(variant) = registry.find_frequency_variant(&self.controller, frequency_hz) {
-            self.controller.clone_from(&variant.program.get_description().name);
+            let Description { name, channels, .. } = variant.program.get_description();
+            let has_feeds = self.events.iter().any(|event| event.trace.as_deref().is_some_and(Trace::has_channels));
+            if has_feeds && *channels != self.registration.program.get_description().channels {
+                return Err(format!("the trace is from a {frequency_hz} Hz grid; set controller = {name:?}"));
+            }
+            self.controller.clone_from(name);
             self.registration = variant.clone();
         } else if let Some(variant_hz) = find_variant_frequency_hz(&self.controller).filter(|&hz| hz != frequency_hz) {
             let name = &self.controller;
