@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::init::{self, DeploymentParameters};
-use quorumloop_operations::{Daemon, DaemonOptions, NodeKind, RenumberedLoops, StartCancelled, TransientError};
+use quorumloop_operations::{
+    Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled, TransientError,
+};
+use quorumloop_sunspec::Gateway;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
@@ -109,9 +112,11 @@ impl NodeArguments {
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };
         match Daemon::open(&options, kind, registry) {
             Err(error) if error.is::<StartCancelled>() => tracing::info!("{error}"),
-            result => run(result?).map_err(|error| match error.is::<RenumberedLoops>() {
-                true => error,
-                false => TransientError(error).into(),
+            result => run(result?).map_err(|error| {
+                match error.is::<RenumberedLoops>() || error.is::<DeviceSettingsError>() {
+                    true => error,
+                    false => TransientError(error).into(),
+                }
             })?,
         }
         Ok(ExitCode::SUCCESS)
@@ -122,10 +127,19 @@ pub fn run_replica(arguments: NodeArguments, registry: &Registry) -> Result<Exit
     arguments.run_daemon(NodeKind::Replica, registry, Daemon::run_replica)
 }
 
+/// Runs the SunSpec gateway if the configuration gives the node one, and otherwise the program's own devices.
+fn run_devices(daemon: Daemon, run_own_devices: impl FnOnce(Daemon) -> Result<()>) -> Result<()> {
+    match Gateway::find_for_node(&daemon).map_err(DeviceSettingsError)? {
+        Some(gateway) => gateway.run_node(daemon),
+        None => run_own_devices(daemon),
+    }
+}
+
 pub fn run_sensor(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
-    arguments.run_daemon(NodeKind::Sensor, registry, |daemon| devices.run_sensor(daemon))
+    arguments.run_daemon(NodeKind::Sensor, registry, |daemon| run_devices(daemon, |daemon| devices.run_sensor(daemon)))
 }
 
 pub fn run_actuator(arguments: NodeArguments, registry: &Registry, devices: &dyn Devices) -> Result<ExitCode> {
-    arguments.run_daemon(NodeKind::Actuator, registry, |daemon| devices.run_actuator(daemon))
+    arguments
+        .run_daemon(NodeKind::Actuator, registry, |daemon| run_devices(daemon, |daemon| devices.run_actuator(daemon)))
 }

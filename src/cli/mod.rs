@@ -9,6 +9,7 @@ mod operations;
 mod progress;
 mod recordings;
 mod replay;
+mod sunspec;
 mod testbed;
 
 use crate::devices::{Devices, SimulatedDevices};
@@ -64,6 +65,8 @@ enum Command {
     Dispatch(dispatch::DispatchArguments),
     /// Measure whether this host and its links can hold the period and the delay bound; exit with 1 if not
     Preflight(operations::PreflightArguments),
+    /// Read the configured SunSpec equipment without writing to it, and show each channel; exit with 1 after an error
+    CheckSunspec(sunspec::CheckSunspecArguments),
     /// Wait until a time service has synchronized this host's clock; exit with 1 after the timeout
     WaitForClock(clock::WaitForClockArguments),
     /// Show the state of every node and site; exit with 1 unless all is well
@@ -104,6 +107,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Actuator(arguments) => deployment::run_actuator(arguments, registry, devices),
         Command::Dispatch(arguments) => dispatch::run_dispatch(arguments, registry),
         Command::Preflight(arguments) => operations::check_host(arguments, registry),
+        Command::CheckSunspec(arguments) => sunspec::run_check(arguments, registry),
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),

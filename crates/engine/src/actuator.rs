@@ -34,6 +34,11 @@ pub trait ActuatorDevice: Send {
     fn is_reset_requested(&mut self, _period: Period) -> bool {
         false
     }
+    /// Called after each application and miss. Return false while the equipment may not have the setpoints. The node
+    /// then sends no feedback for the loop, so the controller's feedback channels become invalid.
+    fn is_output_confirmed(&self) -> bool {
+        true
+    }
 }
 
 struct Loop {
@@ -242,7 +247,7 @@ impl ActuatorService {
                     state.device.apply_setpoints(period, state.held.get_values());
                     let delay = visit.latest_clock.monotonic - visit.clock.monotonic;
                     visit.block.push_record(&Record::Applied { loop_id, epoch, period, voters, delay, setpoints });
-                    self.push_feedback(loop_id, period, state.held.get_values());
+                    self.push_feedback(loop_id, period, &*state.device, state.held.get_values());
                     if !state.actuator.has_quorum() {
                         return;
                     }
@@ -269,7 +274,7 @@ impl ActuatorService {
         if held.is_latched() && device.is_reset_requested(last_period) {
             held.reset_latch();
         }
-        self.push_feedback(loop_id, last_period, held.get_values());
+        self.push_feedback(loop_id, last_period, &**device, held.get_values());
         self.setpoint_bytes.clear();
         encode_floats(held.get_values(), &mut self.setpoint_bytes);
         let setpoints = &self.setpoint_bytes;
@@ -278,7 +283,10 @@ impl ActuatorService {
     }
 
     #[inline]
-    fn push_feedback(&mut self, loop_id: LoopId, period: Period, setpoints: &[f32]) {
+    fn push_feedback(&mut self, loop_id: LoopId, period: Period, device: &dyn ActuatorDevice, setpoints: &[f32]) {
+        if !device.is_output_confirmed() {
+            return;
+        }
         Sample::encode_in_buffer(
             &mut self.feedback,
             self.feedback_kind,

@@ -51,6 +51,7 @@ define_alarm_kinds! {
     StateLost = "state_lost", Loops, "critical", "state lost";
     Latched = "latched", Loops, "critical", "latched";
     StepFailed = "step_failed", Loops, "critical", "step failed";
+    DeviceFailed = "device_failed", Loops, "critical", "device failed";
 }
 
 pub struct AlarmDefinition {

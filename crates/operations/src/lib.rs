@@ -22,6 +22,9 @@ mod server;
 pub mod status;
 
 pub use address::Address;
-pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
-pub use daemon::{Daemon, DaemonOptions, RenumberedLoops, StartCancelled, TransientError};
+pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site, check_range};
+pub use daemon::{
+    Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, RenumberedLoops, StartCancelled,
+    TransientError,
+};
 pub use replacement::replace_node;

@@ -55,6 +55,9 @@ impl Exposition<'_> {
         self.add_family("node_info", "The kind and the version of the node.", [(labels, 1)]);
         if self.node.kind != NodeKind::Replica {
             self.add_value("simulated", "1 if the node runs the simulated plant.", u8::from(report.is_simulated));
+            let counters = &report.counters;
+            self.add_value("device_successes_total", "Successful polls or writes.", counters.device_success_count);
+            self.add_value("device_errors_total", "Failed polls or writes.", counters.device_error_count);
         }
         self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
         let shifts = report.shards.iter().map(|(id, shard)| (format!(",shard=\"{id}\""), shard.shift_ns as f64 / 1e9));

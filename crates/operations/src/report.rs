@@ -129,6 +129,9 @@ pub struct Counters {
     pub rejoin_count: u64,
     pub self_repair_count: u64,
     pub lost_block_count: u64,
+    /// The exchanges with equipment that the node's devices have reported.
+    pub device_success_count: u64,
+    pub device_error_count: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -51,6 +51,9 @@ pub struct SiteTable {
     pub shard_size: Option<usize>,
     pub sensor: Vec<NodeTable>,
     pub actuator: NodeTable,
+    /// The crate `quorumloop-sunspec` reads these tables, on the site's sensor and actuator nodes.
+    #[serde(default, rename = "sunspec")]
+    _sunspec: de::IgnoredAny,
 }
 
 #[derive(Clone, Deserialize)]
@@ -66,6 +69,7 @@ pub struct NodeTable {
     pub polling: Option<Polling>,
     #[serde(default)]
     pub cores: Vec<usize>,
+    pub device: Option<toml::Table>,
 }
 
 fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {

@@ -19,7 +19,7 @@ use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use validation::check_range;
+pub use validation::check_range;
 
 const DEFAULT_CANDIDATE_LIMIT: usize = 8;
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
@@ -45,6 +45,8 @@ pub struct NodeConfiguration {
     pub worker_count: Option<usize>,
     pub polling: Option<Polling>,
     pub cores: Vec<usize>,
+    /// The settings of the user's own devices.
+    pub device: Option<toml::Table>,
 }
 
 /// Loops that share their sensor and actuator nodes.
@@ -249,7 +251,19 @@ fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
     let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
         validation::check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
         let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
-        Ok(NodeConfiguration { id, name, kind, address, public_key, metrics_address, worker_count, polling, cores })
+        let device = table.device.clone();
+        Ok(NodeConfiguration {
+            id,
+            name,
+            kind,
+            address,
+            public_key,
+            metrics_address,
+            worker_count,
+            polling,
+            cores,
+            device,
+        })
     };
     (0..).zip(tables).map(convert_node).collect()
 }

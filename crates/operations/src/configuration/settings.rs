@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use toml::{Table, Value};
 
 /// The keys of a node's table that the other nodes either apply while running or do not use.
-const PEER_KEYS: [&str; 6] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores"];
+const PEER_KEYS: [&str; 7] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores", "device"];
 /// Longer values are keys or hashes, whose start identifies them.
 const SHOWN_LENGTH_MAX: usize = 40;
 
@@ -92,6 +92,15 @@ fn list_node_tables(root: &mut Table) -> Vec<&mut Table> {
     tables.collect()
 }
 
+/// A site's SunSpec tables concern only its sensor and actuator nodes, so each of those gets their hash instead.
+fn move_sunspec_tables(root: &mut Table) {
+    for site in root.get_mut("site").map(list_tables).unwrap_or_default() {
+        let Some(tables) = site.remove("sunspec") else { continue };
+        let hash = format!("hash {:016x}", hash_state(tables.to_string().as_bytes()));
+        list_node_tables(site).into_iter().for_each(|table| _ = table.insert("sunspec".into(), hash.clone().into()));
+    }
+}
+
 fn get_name(node_table: &Table) -> String {
     node_table.get("name").and_then(Value::as_str).unwrap_or_default().into()
 }
@@ -118,9 +127,10 @@ impl SettingsFile {
     pub fn parse(text: &str) -> Result<Self> {
         let root: Table = text.parse()?;
         let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
+        move_sunspec_tables(&mut remainder);
         for table in list_node_tables(&mut remainder) {
             node_tables.insert(get_name(table), table.clone());
-            table.retain(|key, _| !PEER_KEYS.contains(&key));
+            table.retain(|key, _| !PEER_KEYS.contains(&key) && key != "sunspec");
         }
         let defaults: [(_, Value); _] = [
             ("sensor_delay_us", 0.into()),

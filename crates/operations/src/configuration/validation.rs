@@ -10,6 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
+/// Fails with an error that names `key`, its value and the range.
 pub fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
     ensure!(range.contains(&value), "{key} is {value}, expected {} to {}", range.start(), range.end());
     Ok(())
@@ -26,6 +27,10 @@ pub fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
     ensure!(is_valid && (1..=64).contains(&table.name.len()), "a name must be 1 to 64 letters, digits, - or _");
     ensure!(table.name != OPERATOR_NAME, "this name is reserved for the operator's key");
     ensure!(kind == NodeKind::Sensor || table.sources.is_none(), "only a sensor node has the key `sources`");
+    ensure!(
+        kind != NodeKind::Replica || table.device.is_none(),
+        "only a sensor or an actuator node has the key `device`"
+    );
     ensure!(table.sources.as_ref().is_none_or(|names| !names.is_empty()), "sources is empty");
     let core_count = table.cores.len();
     let worker_count = table.worker_count.unwrap_or(core_count.max(1));

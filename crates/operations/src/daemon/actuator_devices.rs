@@ -45,6 +45,10 @@ impl ActuatorDevice for ObservedDevice {
         self.note_call(period, held_setpoints).signal_miss(period, held_setpoints);
     }
 
+    fn is_output_confirmed(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.device.is_output_confirmed())
+    }
+
     /// The engine asks exactly while the loop is latched, and only a reset ends that.
     fn is_reset_requested(&mut self, period: Period) -> bool {
         let is_requested = self.state.as_mut().is_some_and(|state| state.device.is_reset_requested(period));

@@ -9,11 +9,21 @@ use std::io::{self, ErrorKind};
 #[derive(Debug)]
 pub struct TransientError(pub anyhow::Error);
 
+/// The configuration of a node's devices is wrong. Unlike any other error of a device, a restart does not end it.
+#[derive(Debug)]
+pub struct DeviceSettingsError(pub anyhow::Error);
+
 /// SIGTERM or SIGINT arrived while the node was starting.
 #[derive(Debug)]
 pub struct StartCancelled;
 
 impl fmt::Display for TransientError {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:#}", self.0)
+    }
+}
+
+impl fmt::Display for DeviceSettingsError {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{:#}", self.0)
     }
@@ -26,6 +36,8 @@ impl fmt::Display for StartCancelled {
 }
 
 impl std::error::Error for TransientError {}
+
+impl std::error::Error for DeviceSettingsError {}
 
 impl std::error::Error for StartCancelled {}
 

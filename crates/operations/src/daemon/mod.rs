@@ -3,6 +3,7 @@
 mod actuator_devices;
 mod alarms;
 mod clock_monitor;
+mod device_health;
 mod directory_lock;
 mod failure;
 mod loop_numbers;
@@ -15,7 +16,8 @@ mod stored_state;
 mod supervisor;
 mod telemetry;
 
-pub use failure::{StartCancelled, TransientError};
+pub use device_health::{DeviceHealth, DeviceReporter};
+pub use failure::{DeviceSettingsError, StartCancelled, TransientError};
 pub use loop_numbers::RenumberedLoops;
 pub(crate) use scheduling::plan_workers;
 
@@ -31,7 +33,7 @@ use crate::report::{NodeReport, ReportRequest};
 use crate::server::bind_listener;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use actuator_devices::ActuatorDevices;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clock_monitor::ClockMonitor;
 use directory_lock::DirectoryLock;
 use failure::{classify_startup_error, classify_system_error};
@@ -48,11 +50,12 @@ use quorumloop_node::{
 };
 use quorumloop_wire::{LoopId, Time};
 use reload::Reloader;
+use serde::de::DeserializeOwned;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use stored_state::StoredStateSummary;
-use supervisor::{Signals, supervise_node};
+use supervisor::{DeviceReports, Signals, supervise_node};
 use telemetry::Telemetry;
 
 #[derive(Clone, Debug)]
@@ -71,6 +74,8 @@ pub struct Daemon {
     pub node: NodeConfiguration,
     /// Add to these before running the node.
     pub handlers: Handlers,
+    /// Takes the errors of the node's devices to the log, `status` and the metrics.
+    pub device_health: DeviceHealth,
     open_node: OpenNode,
     scheduling: Scheduling,
     management_listener: TcpListener,
@@ -132,6 +137,7 @@ impl Daemon {
         }
         Ok(Self {
             reloader: Reloader::new(&configuration, &node, secret_key),
+            device_health: DeviceHealth::new(configuration.cluster.clone()),
             configuration,
             node,
             handlers: Handlers::default(),
@@ -162,6 +168,22 @@ impl Daemon {
     /// The node's loops, in the order in which their devices are created.
     pub fn get_loops(&self) -> impl Iterator<Item = LoopId> {
         self.get_engine_node().get_shards().flat_map(|shard| shard.loops.clone())
+    }
+
+    /// Converts the node's table `device`, which is empty if the configuration has none.
+    pub fn parse_device_settings<Settings: DeserializeOwned>(&self) -> Result<Settings, DeviceSettingsError> {
+        self.node.device.clone().unwrap_or_default().try_into().map_err(|error| {
+            let message = error.to_string().trim_end().replace('\n', " ");
+            DeviceSettingsError(anyhow!("the table `device` of {}: {message}", self.node.name))
+        })
+    }
+
+    /// A node whose configuration describes real devices must not silently run the simulated plant.
+    fn select_simulation(&mut self) -> Result<(), DeviceSettingsError> {
+        self.is_simulated = true;
+        let Some(_) = self.node.device else { return Ok(()) };
+        let name = &self.node.name;
+        Err(DeviceSettingsError(anyhow!("{name} has a table `device`, but this program has only the simulated plant")))
     }
 
     pub fn run_replica(mut self) -> Result<()> {
@@ -218,7 +240,7 @@ impl Daemon {
 
     /// Runs a sensor node on the controller's simulated plant. It sends frames only to a simulated actuator node's loops.
     pub fn run_simulated_sensor(mut self) -> Result<()> {
-        self.is_simulated = true;
+        self.select_simulation()?;
         let configuration = self.configuration.clone();
         self.run_sensor(|loop_id| {
             let plant = configuration.registration.create_plant(&PlantSettings { loop_id, seed: 1, noise_scale: 1.0 });
@@ -228,7 +250,7 @@ impl Daemon {
 
     /// Runs an actuator node that drives only the simulated plant.
     pub fn run_simulated_actuator(mut self) -> Result<()> {
-        self.is_simulated = true;
+        self.select_simulation()?;
         self.run_actuator(|_| Ok(Box::new(SimulatedActuator)))
     }
 
@@ -286,7 +308,7 @@ impl Daemon {
             &self.reloader,
             &telemetry,
             &clock_monitor,
-            actuator_devices.as_ref(),
+            DeviceReports { health: &self.device_health, actuator_devices: actuator_devices.as_ref() },
             &self.signals,
         );
         if is_replica {

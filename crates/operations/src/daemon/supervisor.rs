@@ -3,6 +3,7 @@
 use super::actuator_devices::ActuatorDevices;
 use super::alarms::AlarmLog;
 use super::clock_monitor::ClockMonitor;
+use super::device_health::DeviceHealth;
 use super::peers::Peers;
 use super::reload::Reloader;
 use super::telemetry::Telemetry;
@@ -38,6 +39,12 @@ impl Signals {
     }
 }
 
+/// What the devices of a sensor or an actuator node report.
+pub struct DeviceReports<'a> {
+    pub health: &'a DeviceHealth,
+    pub actuator_devices: Option<&'a ActuatorDevices>,
+}
+
 /// Returns on SIGTERM or SIGINT.
 pub fn supervise_node(
     host: &SystemHost,
@@ -45,7 +52,7 @@ pub fn supervise_node(
     reloader: &Reloader,
     telemetry: &Telemetry,
     clock_monitor: &ClockMonitor,
-    actuator_devices: Option<&ActuatorDevices>,
+    DeviceReports { health, actuator_devices }: DeviceReports,
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
@@ -59,6 +66,7 @@ pub fn supervise_node(
             probed_at = Instant::now();
         }
         if logged_at.elapsed() >= ALARM_INTERVAL {
+            health.update_observer(&mut telemetry.observer.lock_observer());
             if let Some(devices) = actuator_devices {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }

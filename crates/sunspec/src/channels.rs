@@ -1,0 +1,105 @@
+//! How a channel's reading follows from points: one entry of `[site.sunspec.channels]`.
+
+use crate::configuration::parse_entry;
+use crate::connection::Connection;
+use crate::points::{Kind, Point, find_point};
+use crate::units::compute_base;
+use anyhow::{Result, bail, ensure};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TermTable {
+    point: Option<String>,
+    constant: Option<f64>,
+    base: Option<f64>,
+    #[serde(default)]
+    negate: bool,
+    is_one_of: Option<Vec<u16>>,
+    has_any_bit: Option<Vec<u8>>,
+    then: Option<f64>,
+    otherwise: Option<f64>,
+}
+
+enum Condition {
+    IsOneOf(Vec<u16>),
+    HasAnyBit(Vec<u8>),
+}
+
+enum Term {
+    Constant(f64),
+    Measurement { point: &'static Point, base: f64 },
+    Flag { point: &'static Point, condition: Condition, then: f64, otherwise: f64 },
+}
+
+pub struct ChannelMapping {
+    pub channel_index: usize,
+    /// The reading is their sum.
+    terms: Vec<Term>,
+}
+
+impl Term {
+    fn parse(entry: &toml::Value, unit: &str) -> Result<Self> {
+        let TermTable { point, constant, base, negate, is_one_of, has_any_bit, then, otherwise } = parse_entry(entry)?;
+        for number in [constant, then, otherwise].into_iter().flatten() {
+            ensure!(number.is_finite(), "expected a finite number, not {number}");
+        }
+        let (is_scaled, has_results) = (base.is_some() || negate, then.or(otherwise).is_some());
+        let point = point.as_deref().map(find_point).transpose()?;
+        let (point, condition) = match (point.map(|point| (point, point.kind)), constant, is_one_of, has_any_bit) {
+            (None, Some(constant), None, None) if !is_scaled && !has_results => return Ok(Self::Constant(constant)),
+            (Some((point, Kind::Enum16)), None, Some(values), None) if !is_scaled => {
+                (point, Condition::IsOneOf(values))
+            }
+            (Some((point, Kind::Bitfield32)), None, None, Some(bits)) if !is_scaled => {
+                ensure!(bits.iter().all(|&bit| bit < 31), "has_any_bit is {bits:?}, expected bit numbers from 0 to 30");
+                (point, Condition::HasAnyBit(bits))
+            }
+            // A channel is an `f32`, which would lose the low bits.
+            (Some((point, Kind::Bitfield32)), ..) => bail!("{point} is a bit field: expected {{ point, has_any_bit }}"),
+            (Some((point, _)), None, None, None) if !has_results => {
+                return Ok(Self::Measurement { point, base: compute_base(point, unit, base, negate)? });
+            }
+            _ => bail!(
+                "expected {{ constant }}, {{ point, base, negate }}, or for an enumeration {{ point, is_one_of, then, \
+                 otherwise }}"
+            ),
+        };
+        Ok(Self::Flag { point, condition, then: then.unwrap_or(1.0), otherwise: otherwise.unwrap_or(0.0) })
+    }
+
+    async fn read_value(&self, connection: &mut Connection) -> Result<f64> {
+        match self {
+            Self::Constant(constant) => Ok(*constant),
+            Self::Measurement { point, base } => Ok(connection.read_measurement(point).await? / base),
+            Self::Flag { point, condition, then, otherwise } => {
+                let integer = connection.read_measurement(point).await? as u32;
+                let is_met = match condition {
+                    Condition::IsOneOf(values) => values.iter().any(|&value| u32::from(value) == integer),
+                    Condition::HasAnyBit(bits) => bits.iter().any(|bit| integer >> bit & 1 == 1),
+                };
+                Ok(if is_met { *then } else { *otherwise })
+            }
+        }
+    }
+}
+
+impl ChannelMapping {
+    pub fn parse(entry: &toml::Value, channel_index: usize, unit: &str) -> Result<Self> {
+        let entries = entry.as_array().map_or(std::slice::from_ref(entry), Vec::as_slice);
+        ensure!(!entries.is_empty(), "the list is empty");
+        Ok(Self { channel_index, terms: entries.iter().map(|entry| Term::parse(entry, unit)).collect::<Result<_>>()? })
+    }
+
+    pub fn is_constant(&self) -> bool {
+        self.terms.iter().all(|term| matches!(term, Term::Constant(_)))
+    }
+
+    pub async fn read_value(&self, connection: &mut Connection) -> Result<f32> {
+        let mut sum = 0.0;
+        for term in &self.terms {
+            sum += term.read_value(connection).await?;
+        }
+        Ok(sum as f32)
+    }
+}

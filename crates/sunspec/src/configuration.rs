@@ -1,0 +1,231 @@
+//! Reads and validates the `[[site.sunspec]]` tables.
+
+use crate::channels::ChannelMapping;
+use crate::connection::{Connection, Endpoint};
+use crate::setpoints::SetpointMapping;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorumloop_controller::Description;
+use quorumloop_files::toml_file::parse_toml;
+use quorumloop_operations::{Address, Configuration, Site, check_range};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use toml::{Table, Value};
+
+const DEFAULT_INTERVAL_MS: u32 = 40;
+const DEFAULT_TIMEOUT_MS: u32 = 500;
+const DEFAULT_REVERT_TIMEOUT_S: u32 = 3;
+const DEFAULT_HEARTBEAT_TIMEOUT_S: u32 = 3;
+/// The entry of a setpoint that no point takes.
+const UNUSED: &str = "unused";
+
+#[derive(Deserialize)]
+struct RootTable {
+    site: Vec<SiteTable>,
+}
+
+#[derive(Deserialize)]
+struct SiteTable {
+    #[serde(default)]
+    sunspec: Vec<GroupTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GroupTable {
+    addresses: Vec<Address>,
+    unit_ids: Option<Vec<u8>>,
+    interval_ms: Option<u32>,
+    timeout_ms: Option<u32>,
+    revert_timeout_s: Option<u32>,
+    heartbeat_timeout_s: Option<u32>,
+    #[serde(default)]
+    channels: Table,
+    #[serde(default)]
+    setpoints: Table,
+}
+
+/// One `[[site.sunspec]]` table: a piece of equipment for each loop of a site, all with the same mapping.
+pub struct EquipmentGroup {
+    pub site: Site,
+    /// By the loop's index in the site.
+    pub(crate) endpoints: Vec<Endpoint>,
+    pub(crate) interval: Duration,
+    request_timeout: Duration,
+    heartbeat_timeout: Option<Duration>,
+    pub(crate) channels: Vec<ChannelMapping>,
+    pub(crate) setpoints: Vec<SetpointMapping>,
+    pub(crate) unused_setpoint_indexes: Vec<usize>,
+}
+
+/// A string stands for a table with only the key `point`.
+pub(crate) fn parse_entry<Entry: DeserializeOwned>(entry: &Value) -> Result<Entry> {
+    let table = match entry {
+        Value::String(_) => Table::from_iter([("point".into(), entry.clone())]),
+        Value::Table(table) => table.clone(),
+        _ => bail!("the value is {entry}, expected a point's name in quotes, or a table"),
+    };
+    table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim_end().replace('\n', " ")))
+}
+
+/// The age beyond which the controller takes a channel as stale.
+pub(crate) fn get_age_limit(configuration: &Configuration, channel_index: usize) -> Duration {
+    let cluster = &configuration.cluster;
+    let two_periods = Duration::from_nanos(2 * cluster.settings.timing.period_ns as u64);
+    Duration::from_millis(cluster.program.get_age_limit_ms(channel_index).into()).max(two_periods)
+}
+
+fn find_index<'a>(name: &str, names: impl Iterator<Item = &'a str>) -> Result<usize> {
+    let names: Vec<_> = names.collect();
+    let index = names.iter().position(|&known_name| known_name == name);
+    index.with_context(|| format!("the controller has none of that name, expected one of: {}", names.join(", ")))
+}
+
+fn list_endpoints(table: &GroupTable, loop_count: usize) -> Result<Vec<Endpoint>> {
+    let unit_ids = table.unit_ids.as_deref().unwrap_or(&[1]);
+    for (key, count) in [("addresses", table.addresses.len()), ("unit_ids", unit_ids.len())] {
+        ensure!([1, loop_count].contains(&count), "{key} has {count} entries, but loop_count is {loop_count}");
+    }
+    let pairs = table.addresses.iter().cycle().zip(unit_ids.iter().cycle()).take(loop_count);
+    Ok(pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id }).collect())
+}
+
+impl EquipmentGroup {
+    fn new(table: GroupTable, site: &Site, configuration: &Configuration) -> Result<Self> {
+        let interval_ms = table.interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
+        let timeout_ms = table.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
+        let heartbeat_timeout_s = table.heartbeat_timeout_s.unwrap_or(DEFAULT_HEARTBEAT_TIMEOUT_S);
+        let revert_timeout_s =
+            Some(table.revert_timeout_s.unwrap_or(DEFAULT_REVERT_TIMEOUT_S)).filter(|&time| time > 0);
+        check_range("interval_ms", interval_ms, 1..=60_000)?;
+        check_range("timeout_ms", timeout_ms, 1..=60_000)?;
+        if let Some(timeout_s) = revert_timeout_s.filter(|_| !table.setpoints.is_empty()) {
+            // The timer counts whole seconds, and must outlast one failed cycle.
+            let timeout_min_s = 1 + (2 * interval_ms + timeout_ms).div_ceil(1000);
+            check_range("for this interval_ms and timeout_ms, revert_timeout_s", timeout_s, timeout_min_s..=3600)?;
+        }
+        let mut group = Self {
+            site: site.clone(),
+            endpoints: list_endpoints(&table, site.loops.len())?,
+            interval: Duration::from_millis(interval_ms.into()),
+            request_timeout: Duration::from_millis(timeout_ms.into()),
+            heartbeat_timeout: (heartbeat_timeout_s > 0).then(|| Duration::from_secs(heartbeat_timeout_s.into())),
+            channels: Vec::new(),
+            setpoints: Vec::new(),
+            unused_setpoint_indexes: Vec::new(),
+        };
+        for (name, entry) in &table.channels {
+            group.add_channel(name, entry, configuration).with_context(|| format!("channel {name}"))?;
+        }
+        let description = configuration.cluster.program.get_description();
+        for (name, entry) in &table.setpoints {
+            group
+                .add_setpoint(name, entry, description, revert_timeout_s)
+                .with_context(|| format!("setpoint {name}"))?;
+        }
+        ensure!(!table.channels.is_empty() || !table.setpoints.is_empty(), "it has neither channels nor setpoints");
+        Ok(group)
+    }
+
+    fn add_channel(&mut self, name: &str, entry: &Value, configuration: &Configuration) -> Result<()> {
+        let program = &configuration.cluster.program;
+        let channels = &program.get_description().channels;
+        let index = find_index(name, channels.iter().map(|channel| &*channel.name))?;
+        ensure!(channels[index].feedback_setpoint.is_none(), "it is a feedback channel, which the node fills itself");
+        let age_limit = get_age_limit(configuration, index);
+        ensure!(
+            !program.is_channel_used(index) || 2 * self.interval <= age_limit,
+            "the controller takes it as stale after {} ms, so interval_ms = {} must be at most half of that",
+            age_limit.as_millis(),
+            self.interval.as_millis()
+        );
+        self.channels.push(ChannelMapping::parse(entry, index, &channels[index].unit)?);
+        Ok(())
+    }
+
+    fn add_setpoint(
+        &mut self,
+        name: &str,
+        entry: &Value,
+        description: &Description,
+        revert_timeout_s: Option<u32>,
+    ) -> Result<()> {
+        let index = find_index(name, description.setpoints.iter().map(|setpoint| &*setpoint.name))?;
+        match entry.as_str() {
+            Some(UNUSED) => self.unused_setpoint_indexes.push(index),
+            _ => self.setpoints.push(SetpointMapping::parse(
+                entry,
+                index,
+                &description.setpoints[index],
+                revert_timeout_s,
+            )?),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn create_connection(&self, loop_index: usize) -> Connection {
+        Connection::new(self.endpoints[loop_index].clone(), self.request_timeout, self.heartbeat_timeout)
+    }
+}
+
+/// A node that runs the gateway runs no other device, so the gateway must supply all that the controller needs of it.
+fn check_coverage(groups: &[EquipmentGroup], site: &Site, configuration: &Configuration) -> Result<()> {
+    let program = &configuration.cluster.program;
+    let Description { channels, sources, setpoints, .. } = program.get_description();
+    let mut mapped_indexes = BTreeSet::new();
+    for index in groups.iter().flat_map(|group| &group.channels).map(|mapping| mapping.channel_index) {
+        ensure!(mapped_indexes.insert(index), "two tables have the channel {}", channels[index].name);
+    }
+    for &node_id in &site.sources {
+        let node_sources = sources.iter().zip(&site.sources).filter(|(_, id)| **id == node_id);
+        let indexes: BTreeSet<_> = node_sources.flat_map(|(source, _)| source.channel_indexes.clone()).collect();
+        let missing = indexes.difference(&mapped_indexes).filter(|&&index| program.is_channel_used(index));
+        let missing = missing.map(|&index| &channels[index]).filter(|channel| channel.feedback_setpoint.is_none());
+        let names: Vec<_> = missing.map(|channel| &*channel.name).collect();
+        let is_complete = names.is_empty() || indexes.is_disjoint(&mapped_indexes);
+        ensure!(is_complete, "the controller needs these channels too: {}", names.join(", "));
+    }
+    let mapped_indexes = groups.iter().flat_map(|group| &group.setpoints).map(|mapping| &mapping.setpoint_index);
+    let listed_indexes: BTreeSet<_> =
+        mapped_indexes.chain(groups.iter().flat_map(|group| &group.unused_setpoint_indexes)).collect();
+    for (index, setpoint) in setpoints.iter().enumerate().filter(|_| !listed_indexes.is_empty()) {
+        ensure!(listed_indexes.contains(&index), "the setpoint {} needs a point, or {UNUSED:?}", setpoint.name);
+    }
+    Ok(())
+}
+
+fn check_exclusive_writers(groups: &[EquipmentGroup]) -> Result<()> {
+    let mut targets = BTreeSet::new();
+    for group in groups {
+        for point in group.setpoints.iter().map(SetpointMapping::get_exclusive_point) {
+            for endpoint in &group.endpoints {
+                let is_new = targets.insert((endpoint, point.model_id, point.offset));
+                ensure!(
+                    is_new,
+                    "two loops or setpoints would write {point} at {endpoint}: check addresses and unit_ids"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the tables of all sites, in the order of the file.
+pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGroup>> {
+    let convert_tables = || {
+        let (root, mut groups) =
+            (parse_toml::<RootTable>(&configuration.text).map_err(anyhow::Error::msg)?, Vec::new());
+        for (site, table) in configuration.sites.iter().zip(root.site) {
+            let first_index = groups.len();
+            for (number, table) in (1..).zip(table.sunspec) {
+                let group = EquipmentGroup::new(table, site, configuration);
+                groups.push(group.with_context(|| format!("[[site.sunspec]] number {number} of site {}", site.name))?);
+            }
+            check_coverage(&groups[first_index..], site, configuration)
+                .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
+        }
+        check_exclusive_writers(&groups).map(|()| groups)
+    };
+    convert_tables().with_context(|| configuration.path.display().to_string())
+}

@@ -1,0 +1,131 @@
+//! Runs a sensor or an actuator node on its site's SunSpec equipment.
+
+use crate::actuator::GatewayActuator;
+use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
+use crate::connection::Connection;
+use crate::sensor::{GatewaySensor, Poller};
+use anyhow::{Result, ensure};
+use quorumloop_engine::LoopName;
+use quorumloop_operations::{Daemon, DeviceHealth, NodeKind};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// The time for the last cycles, which write the safe setpoints, when a node stops.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a node does with one piece of equipment in each interval.
+pub(crate) trait Cycle: Send + 'static {
+    fn run_cycle(&mut self, connection: &mut Connection) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// The thread that runs all cycles of a node.
+struct Scheduler {
+    runtime: Runtime,
+    health: DeviceHealth,
+    /// Each task holds a receiver, and ends one cycle after a message.
+    stop_sender: watch::Sender<()>,
+}
+
+impl Scheduler {
+    fn new(daemon: &Daemon) -> Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("sunspec").enable_all().build()?;
+        Ok(Self { runtime, health: daemon.device_health.clone(), stop_sender: watch::Sender::new(()) })
+    }
+
+    fn start_cycles(&self, group: &EquipmentGroup, name: LoopName, mut cycle: impl Cycle) {
+        let (mut connection, interval) = (group.create_connection(name.index as usize), group.interval);
+        let (reporter, mut stop_receiver) = (self.health.create_reporter(name), self.stop_sender.subscribe());
+        self.runtime.spawn(async move {
+            let (mut start_at, mut is_stopping) = (Instant::now(), false);
+            loop {
+                match cycle.run_cycle(&mut connection).await {
+                    Ok(()) => reporter.report_success(),
+                    Err(error) => reporter.report_error(error.context(connection.endpoint.to_string())),
+                }
+                if is_stopping {
+                    return;
+                }
+                start_at = Instant::now().max(start_at + interval);
+                is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok();
+            }
+        });
+    }
+
+    fn stop_cycles(self) {
+        self.stop_sender.send_replace(());
+        _ = self.runtime.block_on(async { timeout(STOP_TIMEOUT, self.stop_sender.closed()).await });
+        self.runtime.shutdown_background();
+    }
+}
+
+/// The SunSpec equipment of one node.
+pub struct Gateway {
+    groups: Vec<Arc<EquipmentGroup>>,
+    /// By channel index. `None` for a channel that the node does not supply.
+    age_limits: Arc<[Option<Duration>]>,
+}
+
+impl Gateway {
+    /// Returns `None` if the configuration maps none of the node's channels or setpoints.
+    pub fn find_for_node(daemon: &Daemon) -> Result<Option<Self>> {
+        let (configuration, node_id) = (&daemon.configuration, daemon.node.id);
+        let description = configuration.cluster.program.get_description();
+        let mut age_limits = vec![None; description.channels.len()];
+        let sources = configuration.sites.iter().flat_map(|site| description.sources.iter().zip(&site.sources));
+        for &index in sources.filter(|(_, id)| **id == node_id).flat_map(|(source, _)| &source.channel_indexes) {
+            age_limits[index] = Some(get_age_limit(configuration, index));
+        }
+        let is_used = |group: &EquipmentGroup| {
+            let has_channels = group.channels.iter().any(|mapping| age_limits[mapping.channel_index].is_some());
+            let has_setpoints = !group.setpoints.is_empty() || !group.unused_setpoint_indexes.is_empty();
+            group.site.sources.contains(&node_id) && has_channels || group.site.actuator == node_id && has_setpoints
+        };
+        let groups: Vec<_> = list_equipment(configuration)?.into_iter().filter(is_used).map(Arc::new).collect();
+        let name = &daemon.node.name;
+        ensure!(
+            groups.is_empty() || daemon.node.device.is_none(),
+            "{name} has both a table `device` and [[site.sunspec]]"
+        );
+        Ok((!groups.is_empty()).then(|| Self { groups, age_limits: age_limits.into() }))
+    }
+
+    /// Runs the node until SIGTERM or SIGINT.
+    pub fn run_node(self, daemon: Daemon) -> Result<()> {
+        let scheduler = Scheduler::new(&daemon)?;
+        tracing::info!("{} is a SunSpec gateway", daemon.node.name);
+        let result = match daemon.node.kind {
+            NodeKind::Sensor => self.run_sensor(daemon, &scheduler),
+            _ => self.run_actuator(daemon, &scheduler),
+        };
+        scheduler.stop_cycles();
+        result
+    }
+
+    fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+        daemon.run_named_sensor(|name| {
+            let start_poller = |group: &Arc<EquipmentGroup>| {
+                let (readings, output) = triple_buffer::triple_buffer(&Vec::new());
+                let poller = Poller { group: group.clone(), age_limits: self.age_limits.clone(), readings };
+                scheduler.start_cycles(group, name, poller);
+                output
+            };
+            Ok(Box::new(GatewaySensor(self.groups.iter().map(start_poller).collect())))
+        })
+    }
+
+    fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
+        let cluster = daemon.configuration.cluster.clone();
+        let period = Duration::from_nanos(cluster.settings.timing.period_ns as u64);
+        daemon.run_named_actuator(|name| {
+            let mut actuator = GatewayActuator::default();
+            for group in self.groups.iter().filter(|group| !group.setpoints.is_empty()) {
+                let writer = actuator.add_writer(group.setpoints.clone(), &cluster.program, period);
+                scheduler.start_cycles(group, name, writer);
+            }
+            Ok(Box::new(actuator))
+        })
+    }
+}

@@ -1,0 +1,18 @@
+//! A gateway between loops and SunSpec equipment on Modbus TCP. `docs/sunspec.md` is its manual.
+//!
+//! The engine's workers only exchange values with wait-free buffers. One other thread does all Modbus I/O.
+
+mod actuator;
+mod channels;
+mod check;
+mod configuration;
+mod connection;
+mod gateway;
+mod points;
+mod sensor;
+mod setpoints;
+mod units;
+
+pub use check::check_equipment;
+pub use configuration::{EquipmentGroup, list_equipment};
+pub use gateway::Gateway;
