@@ -135,7 +135,8 @@ impl Cluster {
             return Err(ClusterError::InvalidSensorDelay { sensor_delay_us, max_us });
         }
         let description = program.get_description();
-        let replica_count = if mode == ExecutionMode::Unreplicated { 1 } else { REPLICA_COUNT };
+        let replica_count =
+            if shards.first().is_some_and(|shard| shard.replicas.len() == 1) { 1 } else { REPLICA_COUNT };
         for (index, shard) in shards.iter().enumerate() {
             let has_role = |node_id: NodeId, role| {
                 usize::from(node_id) < public_keys.len() && shard.find_role(node_id) == Some(role)
@@ -153,6 +154,7 @@ impl Cluster {
         let has_large_shard = shards.iter().any(|shard| shard.loops.len() > DEFAULT_SHARD_SIZE);
         let settings = Settings {
             timing,
+            replica_count,
             mode,
             candidate_limit,
             early_votes: false,

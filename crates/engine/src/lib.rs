@@ -41,3 +41,13 @@ pub use replica::{LoopSet, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
 pub use timeline::PublishedTimeline;
+
+/// The parts of which the roles are built, for a role that is defined outside this crate.
+pub mod service {
+    pub use crate::budget::Budget;
+    pub use crate::lane::Lane;
+    pub use crate::link::Datagram;
+    pub use crate::schedule::{Service, WorkerContext, create_workers};
+    pub use crate::timeline::{ClockOutbox, follow_timeline};
+    pub use crate::vote_verifier::{ROOT_BURST, ROOT_RATE};
+}

@@ -59,6 +59,7 @@ pub struct ClockOutbox {
 }
 
 impl ClockOutbox {
+    #[expect(clippy::new_without_default, reason = "it allocates")]
     pub fn new() -> Self {
         Self { messages: Vec::with_capacity(LinkSet::BITS as usize + 1), buffer: DatagramBuffer::new(1) }
     }

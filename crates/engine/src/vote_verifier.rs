@@ -13,8 +13,8 @@ use quorumloop_wire::{Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, REPLICA_C
 /// How often a replica signs a shard's waiting outputs per period, and how often at once. Each time yields up to
 /// [`Shard::get_batch_count`] signed batches. The actuator verifies 1.5 times as many, so a correct replica is never
 /// refused and a faulty one cannot use up its time.
-pub(crate) const ROOT_RATE: usize = 8;
-pub(crate) const ROOT_BURST: usize = 4;
+pub const ROOT_RATE: usize = 8;
+pub const ROOT_BURST: usize = 4;
 /// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
 pub(crate) const EARLY_ROOT_RATE: usize = 4;
 pub(crate) const EARLY_ROOT_BURST: usize = 2;

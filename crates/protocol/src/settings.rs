@@ -126,13 +126,13 @@ pub enum ExecutionMode {
     Eager,
     /// Decide, then execute. A baseline.
     Sequential,
-    /// One replica decides its own observation. A baseline that tolerates no fault.
-    Unreplicated,
 }
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub timing: Timing,
+    /// The replicas whose votes an actuator expects: 4, or 1 for a baseline that runs no replica of this crate.
+    pub replica_count: usize,
     pub mode: ExecutionMode,
     /// Executions per slot before the decision.
     pub candidate_limit: usize,
@@ -152,6 +152,6 @@ pub struct Settings {
 impl Settings {
     /// The number of matching final votes on which an actuator applies.
     pub fn get_vote_quorum(&self) -> usize {
-        if self.mode == ExecutionMode::Unreplicated { 1 } else { WEAK_QUORUM_SIZE }
+        WEAK_QUORUM_SIZE.min(self.replica_count)
     }
 }

@@ -5,6 +5,7 @@ use crate::manifest::Setup;
 use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::orchestration::Origin;
 use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
+use crate::unreplicated::create_unreplicated_workers;
 use quorumloop_controller::{PlantSettings, Trace};
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, PublishedTimeline, SensorDevice, Worker, create_actuator_workers,
@@ -121,6 +122,9 @@ pub fn assemble_workers(
     let mut workers = injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
         SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
         ACTUATOR_NODE => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
+        _ if scenario.is_unreplicated() => {
+            create_unreplicated_workers(node.clone(), host.read_clock(), !scenario.commands.is_empty())
+        }
         _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
     }));
     if !scenario.commands.is_empty() {

@@ -18,4 +18,5 @@ pub mod report;
 pub mod scenario;
 pub mod simulator;
 pub mod timed_load;
+mod unreplicated;
 mod verdict;

@@ -115,6 +115,7 @@ impl Default for ReplicaFuzzer {
     fn default() -> Self {
         let settings = Settings {
             timing: TIMING,
+            replica_count: quorumloop_wire::REPLICA_COUNT,
             mode: ExecutionMode::Eager,
             candidate_limit: 4,
             early_votes: true,

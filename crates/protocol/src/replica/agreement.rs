@@ -42,20 +42,16 @@ impl Replica {
             can_propose: self.can_propose(),
             local_frames: &self.local_frames,
         };
-        let is_unreplicated = self.is_unreplicated();
         let decide_value = |slot: &mut Slot| {
             slot.expand_short_observations(&context);
-            if is_unreplicated {
-                return slot.decide_local_value(&context);
-            }
             execution_lag < Log::CAPACITY && slot.decide_value(&context)
         };
         let Window { previous, slots, recovery_pool, .. } = &mut self.window;
         let (open_slot, loop_id, epoch) = (&mut *slots[0], self.loop_id, head.epoch);
         previous.iter_mut().for_each(|slot| slot.expand_short_observations(&context));
         let mut is_decided = decide_value(open_slot);
-        if is_decided || is_unreplicated {
-            return is_decided;
+        if is_decided {
+            return true;
         }
         let mut send = |slot, recipients, body: Body| {
             effects.send_message(recipients, &Message { loop_id, voters, epoch, slot, body });

@@ -150,7 +150,7 @@ impl Replica {
             });
             // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
             let has_command = !entry.value.frames[SOURCE_COUNT_MAX - 1].is_absent();
-            if (is_new_interval || has_command) && !self.is_unreplicated() {
+            if is_new_interval || has_command {
                 self.checkpoints.store_snapshot(position, period, state, is_voted, self.clock);
                 (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
             }

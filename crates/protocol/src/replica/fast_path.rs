@@ -254,7 +254,7 @@ impl Replica {
             if !self.fast_path.is_active {
                 return;
             }
-            if has_value && (self.fast_path.open_votes.committers.has_quorum() || self.is_unreplicated()) {
+            if has_value && self.fast_path.open_votes.committers.has_quorum() {
                 self.decide_unanimous_value();
                 continue;
             }
@@ -375,10 +375,10 @@ impl Replica {
     #[inline]
     fn decide_unanimous_value(&mut self) {
         self.update_evidence();
-        let (has_votes, milestones) = (!self.is_unreplicated(), self.take_milestones());
+        let milestones = self.take_milestones();
         let Self { fast_path, window, log, local_frames, .. } = self;
         let period = fast_path.value.period;
-        fast_path.decided_votes = Some(std::mem::take(&mut fast_path.open_votes)).filter(|_| has_votes);
+        fast_path.decided_votes = Some(std::mem::take(&mut fast_path.open_votes));
         (fast_path.origin, fast_path.has_new_observation, fast_path.has_peer_readings) =
             (ValueOrigin::None, false, false);
         fast_path.previous_period = window.head_period;

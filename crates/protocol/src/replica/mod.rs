@@ -22,7 +22,7 @@ use crate::retransmission::Retransmission;
 use crate::suspicion::Suspicion;
 use crate::transfer::Transfer;
 use crate::window::Window;
-use crate::{Clock, Effects, ExecutionMode, LocalFrames, Milestones, Settings};
+use crate::{Clock, Effects, LocalFrames, Milestones, Settings};
 use epoch_change::EpochChange;
 use fast_path::FastPath;
 use quorumloop_wire::{Body, CheckpointId, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
@@ -126,7 +126,7 @@ impl Replica {
     #[inline]
     fn may_fetch(&self) -> bool {
         let has_missed_period = self.window.head_period + 1 < self.period;
-        !self.is_unreplicated() && if has_missed_period { self.may_retry } else { self.may_fetch_early }
+        if has_missed_period { self.may_retry } else { self.may_fetch_early }
     }
 
     /// True if the open slot is contested.
@@ -144,7 +144,7 @@ impl Replica {
     #[inline]
     pub fn is_voting(&self) -> bool {
         let get_period = || self.window.previous.as_ref().map_or(self.window.head_period, |slot| slot.previous_period);
-        self.fast_path.is_active || get_period() >= self.fence || self.is_unreplicated()
+        self.fast_path.is_active || get_period() >= self.fence
     }
 
     #[inline]
@@ -155,10 +155,6 @@ impl Replica {
     /// The peers that cannot contest a slot, because a recent vote proved them faulty.
     pub fn get_suspects(&self) -> ReplicaSet {
         self.suspicion.suspects
-    }
-
-    fn is_unreplicated(&self) -> bool {
-        self.settings.mode == ExecutionMode::Unreplicated
     }
 
     /// False if the input since the last [`Self::apply_rules`] has enabled nothing, so that the call can be skipped.

@@ -134,9 +134,7 @@ impl Replica {
         if (certified.is_reset() || certified.period < self.period) && certified.id > self.executor.position {
             self.install_checkpoint(effects);
         }
-        if !self.is_unreplicated() {
-            self.apply_epoch_rules(effects);
-        }
+        self.apply_epoch_rules(effects);
         let has_background_work = self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
         self.has_new_background_work |= has_background_work;
         self.has_deferred_rejoin_rule = has_background_work || certified.period >= self.period;

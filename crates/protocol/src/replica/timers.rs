@@ -116,7 +116,7 @@ impl Replica {
     /// True if the open slot has no message, and no timer can enable a rule of the last decided one.
     pub(super) fn is_window_idle(&self) -> bool {
         self.window.get_open_slot().is_unused()
-            && self.window.previous.as_ref().is_none_or(|slot| self.is_unreplicated() || slot.is_finished(self.index))
+            && self.window.previous.as_ref().is_none_or(|slot| slot.is_finished(self.index))
     }
 }
 

@@ -16,12 +16,6 @@ impl Slot {
         self.votes.tallies.decision.is_some()
     }
 
-    /// Decides the local value without votes, for the unreplicated baseline.
-    pub(crate) fn decide_local_value(&mut self, context: &Context) -> bool {
-        self.votes.tallies.decision = self.intern_proposal(context);
-        self.votes.tallies.decision.is_some()
-    }
-
     /// Applies the first enabled rule after D, in the order K, O, C, S, R, V. Returns false if none is enabled.
     #[inline]
     pub fn apply_next_rule(

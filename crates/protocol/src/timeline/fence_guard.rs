@@ -1,7 +1,7 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
 use super::{STARTUP_PERIODS, TimelineFollower, get_unused_time};
-use crate::{Clock, ExecutionMode, Replica, Settings, Timing};
+use crate::{Clock, Replica, Settings, Timing};
 use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// Tells a new process when to call [`Replica::renew_fence`]: in every period until it has evidence that its clock is
@@ -33,7 +33,7 @@ impl FenceGuard {
             offset: clock.get_offset(),
             was_in_doubt: true,
             was_past_logs: false,
-            is_active: settings.mode != ExecutionMode::Unreplicated,
+            is_active: true,
         }
     }
 

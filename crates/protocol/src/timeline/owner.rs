@@ -1,7 +1,7 @@
 //! The timeline as the actuator node keeps it: the monotonic clock plus an offset that no single clock can change.
 
 use super::{CLOCK_REQUEST_PERIODS, compute_shift, get_unused_time};
-use crate::{Clock, ExecutionMode, Settings, Timing};
+use crate::{Clock, Settings, Timing};
 use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 /// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter.
@@ -41,7 +41,7 @@ impl TimelineOwner {
         Self {
             timing: settings.timing,
             weak_quorum_size: settings.get_vote_quorum(),
-            quorum_size: if settings.mode == ExecutionMode::Unreplicated { 1 } else { QUORUM_SIZE },
+            quorum_size: QUORUM_SIZE.min(settings.replica_count),
             offset: wall.get_offset(),
             wall_offset: wall.get_offset(),
             reports: [None; _],

@@ -16,6 +16,7 @@ pub const PROOF: [u8; 66] = [1; _];
 pub fn create_settings() -> Settings {
     Settings {
         timing: TIMING,
+        replica_count: quorumloop_wire::REPLICA_COUNT,
         mode: ExecutionMode::Eager,
         candidate_limit: 4,
         early_votes: true,

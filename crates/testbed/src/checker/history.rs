@@ -6,7 +6,7 @@ use super::frames::FrameStore;
 use super::votes::Vote;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::{Check, Discontinuity, Stage};
-use quorumloop_engine::{Cluster, ExecutionMode, hash_state};
+use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{Certificate, CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
 use std::collections::VecDeque;
 
@@ -123,7 +123,7 @@ impl History {
         outcome: Outcome,
         context: &mut Context,
     ) -> Option<&mut Slot> {
-        if position.slot == 1 && context.cluster.settings.mode == ExecutionMode::Unreplicated {
+        if position.slot == 1 && context.cluster.settings.replica_count == 1 {
             self.create_epoch(position.epoch, context);
         }
         let index = self.open_epoch(position.epoch, context);

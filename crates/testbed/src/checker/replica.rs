@@ -4,7 +4,7 @@ use super::epoch_log::Outcome;
 use super::findings::Context;
 use super::history::History;
 use crate::report::Check;
-use quorumloop_engine::{Decision, ExecutionMode};
+use quorumloop_engine::Decision;
 use quorumloop_wire::{Certificate, CheckpointId, Period, ReplicaSet};
 
 /// Matching slots after which a replica whose state was corrupted counts as correct again.
@@ -41,7 +41,7 @@ impl ReplicaState {
     }
 
     pub fn check_rejoin(&mut self, origin: (Period, ReplicaSet), period: Period, context: &mut Context) {
-        let is_unreplicated = context.cluster.settings.mode == ExecutionMode::Unreplicated;
+        let is_unreplicated = context.cluster.settings.replica_count == 1;
         if !is_unreplicated && (origin.1.is_empty() || origin != self.origin) {
             let detail = format_args!("a replica rejoined from a checkpoint whose certificate it did not install");
             context.report_absence(Check::Certificate, period, detail);
@@ -69,7 +69,7 @@ impl ReplicaState {
             // The fence moves with the clock.
             self.fence = 0;
         }
-        if is_output && period <= self.fence && context.cluster.settings.mode != ExecutionMode::Unreplicated {
+        if is_output && period <= self.fence && context.cluster.settings.replica_count > 1 {
             let detail = format_args!("replica {replica} signed for a period in which it may have voted before");
             context.report_violation(Check::VoteBeforeRejoin, period, detail);
         }

@@ -78,7 +78,8 @@ fn render_header(setup: &Setup, report: &Report, verdict: &Verdict) -> Markup {
                 "quorumloop · " (report.loop_count) " × " (scenario.controller) " at "
                 (format!("{:.0}", 1e9 / timing.period_ns as f64)) " Hz for "
                 (convert_to_seconds(timing.get_tick(report.period_count))) " s · "
-                (format!("{:?}", scenario.mode).to_lowercase()) " execution · " (driver) " · seed " (scenario.seed)
+                @if scenario.is_unreplicated() { "unreplicated" } @else { (format!("{:?}", scenario.mode).to_lowercase()) }
+                " execution · " (driver) " · seed " (scenario.seed)
             }
             @for warning in report.get_warnings() { p.alert { "Warning: " (warning) } }
         }

@@ -192,8 +192,7 @@ impl Scenario {
         let timing = table.convert_timing()?;
         let mode = match table.execution {
             Execution::Eager => ExecutionMode::Eager,
-            Execution::Sequential => ExecutionMode::Sequential,
-            Execution::Unreplicated => ExecutionMode::Unreplicated,
+            Execution::Sequential | Execution::Unreplicated => ExecutionMode::Sequential,
         };
         let replica_node_count = check_range("replica_node_count", table.replica_node_count, 4..=256)?;
         let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
@@ -216,7 +215,7 @@ impl Scenario {
             short_votes: table.short_votes,
             step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
                 .map(|value| value * 1000),
-            replica_node_count: if mode == ExecutionMode::Unreplicated { 1 } else { replica_node_count },
+            replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
             worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
             sensor_worker_count: check_optional("sensor_worker_count", table.sensor_worker_count, 1..=64)?,
             actuator_worker_count: check_optional("actuator_worker_count", table.actuator_worker_count, 1..=64)?,

@@ -218,6 +218,10 @@ impl FaultKind {
 }
 
 impl Scenario {
+    pub fn is_unreplicated(&self) -> bool {
+        self.replica_node_count == 1
+    }
+
     /// By default, enough shards that every worker of every replica node has one.
     pub fn get_shard_count_min(&self, worker_count: usize) -> usize {
         self.shard_count.unwrap_or(worker_count * self.replica_node_count.div_ceil(quorumloop_wire::REPLICA_COUNT))

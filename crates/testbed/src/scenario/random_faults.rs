@@ -73,7 +73,7 @@ impl Generator {
 impl Scenario {
     /// A gap precedes the first fault and follows each one. Every kind occurs once before any occurs again.
     pub(super) fn draw_random_faults(&self, table: RandomFaultsTable) -> Checked<Vec<Fault>> {
-        if self.mode == ExecutionMode::Unreplicated {
+        if self.is_unreplicated() {
             return Err("execution = \"unreplicated\" tolerates no fault".into());
         }
         let longest = convert_time("longest_ms", table.longest_ms, 0.001..=DURATION_MS_MAX)?;

@@ -174,3 +174,19 @@ fn two_hundred_inverter_loops_meet_every_deadline_through_the_built_in_faults() 
         assert!(run.report.stale_input_count == 0 && run.report.eager_hit_ratio > 0.99, "{run}");
     }
 }
+
+#[test]
+fn the_unreplicated_baseline_follows_commands_and_outlasts_lost_frames_failed_steps_and_a_restart() {
+    let keys = "duration_ms = 400; loop_count = 5; execution = 'unreplicated'; \
+                command = [{ at_ms = 20, loops = [1], values = [0, 0, 0] }]";
+    let lost_frames = "kind = 'link', from = ['sensors'], loss = 1, at_ms = 40, duration_ms = 10";
+    let run = Run::simulate(keys, &[lost_frames]).expect_no_miss();
+    let records = run.get_records(get_replica_node(0));
+    assert_eq!(records.filter(|(_, record)| matches!(record, Record::Command(_))).count(), 1, "{run}");
+
+    for fault in ["'fail_step', failure = 'panic'", "'fail_step', failure = 'crash'", "'crash', node = 'replica0'"] {
+        let run = Run::simulate(keys, &[format!("kind = {fault}, at_ms = 100, duration_ms = 20")]);
+        let periods = Vec::from_iter(run.report.missed_periods.iter().map(|missed| missed.period));
+        assert!(periods.len() >= 10 && periods.iter().all(|period| (50..70).contains(period)), "{run}");
+    }
+}

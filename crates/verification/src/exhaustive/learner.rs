@@ -17,6 +17,7 @@ fn create_clock(period: Period) -> Clock {
 pub fn can_apply(votes: &[Votes; BYZANTINE], value: Proposal) -> bool {
     let settings = Settings {
         timing: TIMING,
+        replica_count: quorumloop_wire::REPLICA_COUNT,
         mode: ExecutionMode::Eager,
         candidate_limit: 1,
         early_votes: true,

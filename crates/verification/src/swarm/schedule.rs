@@ -73,6 +73,7 @@ pub struct Schedule<'a> {
 fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, random: &mut Random) -> Settings {
     Settings {
         timing: Timing::new(random.draw_item(&[8 * HOP + 2, 10 * HOP]), HOP),
+        replica_count: quorumloop_wire::REPLICA_COUNT,
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
         early_votes,
