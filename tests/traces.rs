@@ -1,6 +1,8 @@
-//! Trace files that are easy to misread, through the `quorumloop` binary.
+//! Trace files, through the `quorumloop` binary.
 
 use serde_json::Value;
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::process::Command;
 
 /// The dispatch of 750 kW, plus the 68.3 % of 2,500 kW that Dynamic Containment gives at 49.6 Hz.
@@ -94,4 +96,54 @@ fn a_marker_for_a_missing_sample_is_refused_until_it_is_declared() {
         let messages = expect_response(&csv, &format!("missing_values = [{marker}]"));
         assert!(messages.contains("1 rows without a sample"), "{messages}");
     }
+}
+
+/// Runs the C example with `command` on two traces, and returns its decided pressure readings by period.
+fn replay_pressure(command: &str, timing: &str) -> BTreeMap<i64, f64> {
+    let (directory, root) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")));
+    let record = root.join("tests/data/comtrade/sample-2013-ascii.cfg");
+    let scenario = format!(
+        "controller_library = 'libpressure.so'\nloop_count = 2\nworker_count = 1\nduration_ms = 2000\n{timing}\n\
+         [[event]]\nkind = 'trace'\nfile = {record:?}\nchannels.pressure = {{ column = 'ia', scale = 2 }}\n\
+         [[event]]\nkind = 'trace'\nfile = 'ramp.csv'\nat_ms = 100\n\
+         [[event]]\nkind = 'trace'\nfile = 'ramp.csv'\nloops = [1]\n"
+    );
+    std::fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    std::fs::write(directory.path().join("ramp.csv"), "Time (ms),Pressure (bar)\n0,0\n2000,2000\n").unwrap();
+    let run_program = |program: &str, arguments: &[&str]| {
+        let output = Command::new(program).args(arguments).current_dir(&directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let [source, include] = ["examples/c/pressure.c", "include"].map(|path| root.join(path).display().to_string());
+    run_program("cc", &["-ffp-contract=off", "-shared", "-fPIC", &source, "-I", &include, "-o", "libpressure.so"]);
+    for arguments in [
+        &format!("{command} scenario.toml --output-directory output"),
+        "replay output --loop 0 --controller-library libpressure.so --csv loop.csv",
+    ] {
+        run_program(env!("CARGO_BIN_EXE_quorumloop"), &Vec::from_iter(arguments.split(' ')));
+    }
+    let text = std::fs::read_to_string(directory.path().join("loop.csv")).unwrap();
+    let column = text.split(',').position(|name| name == "input.sensor_a.pressure").unwrap();
+    let parse_row = |row: &str| Some((row.split_once(',')?.0.parse().ok()?, row.split(',').nth(column)?.parse().ok()?));
+    text.lines().filter_map(parse_row).collect()
+}
+
+#[test]
+fn a_comtrade_record_and_then_a_csv_file_feed_a_c_controller_in_virtual_time() {
+    let readings = replay_pressure("simulate", "period_us = 2500");
+    // The record has 3 samples per period. The file holds what the Python package reads.
+    let rows = include_str!("data/comtrade/sample-2013-ascii.csv").lines().step_by(3);
+    for (period, row) in (0..).zip(rows) {
+        let expected = 2.0 * row.split(',').nth(1).unwrap().parse::<f64>().unwrap();
+        assert!((readings[&period] - expected).abs() < 1e-5, "{} in period {period}", readings[&period]);
+    }
+    assert_eq!(readings[&39], readings[&13]);
+    assert!((40..800).all(|period| readings[&period] == (period - 40) as f64 * 2.5), "{readings:?}");
+}
+
+#[test]
+fn real_processes_get_the_reading_of_each_period_from_a_trace() {
+    let readings = replay_pressure("run", "period_us = 50000\ndelay_bound_us = 6000").split_off(&2);
+    assert!(!readings.is_empty());
+    assert!(readings.iter().all(|(period, &reading)| reading == (period - 2) as f64 * 50.0), "{readings:?}");
 }

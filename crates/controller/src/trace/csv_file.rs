@@ -19,8 +19,11 @@ pub struct CsvFile {
 impl CsvFile {
     /// `feed_names` are the names of columns that may feed a controller's channels, and help to find the header.
     pub fn parse(bytes: &[u8], options: &TraceOptions, feed_names: &[&str]) -> Result<Self, String> {
-        let table = read_table(&decode_text(bytes), options, feed_names)?;
+        let mut table = read_table(&decode_text(bytes), options, feed_names)?;
         let time_columns = select_time(&table.names, options).map_err(|reason| table.locate_in_header(reason))?;
+        if let Some(&column) = time_columns.first() {
+            table.detect_unit_row(column);
+        }
         table.validate_decimal_mark(&time_columns)?;
         let time_axis = TimeAxis::read(&table, &time_columns, options)?;
         Ok(Self { table, time_columns, time_axis })

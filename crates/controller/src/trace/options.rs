@@ -147,10 +147,10 @@ impl TraceOptions {
         if self.sample_interval_s.is_some() && has_time_key {
             return Err("sample_interval_s excludes time_column, time_format and time_unit".into());
         }
-        if is_comtrade && (has_time_key || self.sample_interval_s.is_some() || !self.missing_values.is_empty()) {
-            return Err("time_column, time_format, time_unit, sample_interval_s and missing_values apply to a CSV \
-                        file, but this is a COMTRADE record"
-                .into());
+        if is_comtrade && (has_time_key || self.sample_interval_s.is_some()) {
+            return Err(
+                "time_column, time_format, time_unit and sample_interval_s do not apply to a COMTRADE record".into()
+            );
         }
         if !is_comtrade && self.transformer_side.is_some() {
             return Err("transformer_side applies to a COMTRADE record, but this is a CSV file".into());

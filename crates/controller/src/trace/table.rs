@@ -56,6 +56,16 @@ impl Table {
         format!("{} {}", self.names[column], self.get_unit_cell(column))
     }
 
+    /// Takes a first row with neither a time nor a number for the row of units, whatever its symbols are.
+    pub fn detect_unit_row(&mut self, time_column: usize) {
+        let row = &self.rows[0];
+        let has_time = row.get_cell(time_column).contains(|character: char| character.is_ascii_digit());
+        let has_number = row.cells.iter().any(|cell| self.parse_number(cell).is_some());
+        if self.units.is_none() && self.rows.len() > 2 && !has_time && !has_number {
+            self.units = Some(self.rows.remove(0));
+        }
+    }
+
     pub fn get_unit_cell(&self, column: usize) -> &str {
         self.units.as_ref().map_or("", |row| row.get_cell(column))
     }

@@ -23,18 +23,20 @@ const SECOND_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M:%S%.f %z", "%H:%M:%S%.f
 const MINUTE_FORMAT: &str = "%H:%M";
 const COMPACT_FORMATS: [&str; 3] = ["%Y%m%d%H%M%S%.f", "%Y%m%dT%H%M%S%.f", "%Y%m%dT%H%M%S%.f%z"];
 /// The `strftime` specifiers that the parser lacks or restricts, and their replacements.
-const SPECIFIER_ALIASES: [(&str, &str); 8] = [
+const SPECIFIER_ALIASES: [(&str, &str); 9] = [
     ("%+", "%FT%T%.f%z"),
     ("%:z", "%z"),
     ("%#z", "%z"),
     ("%Z", "%Q"),
     ("%c", "%a %b %e %T %Y"),
     ("%r", "%I:%M:%S %p"),
+    ("%v", "%e-%b-%Y"),
     ("%x", "%D"),
     ("%X", "%T"),
 ];
 /// `%z` accepts an offset in each of these forms.
-const OFFSET_FORMATS: [&str; 3] = ["%:::z", "%z", "Z"];
+const OFFSET_FORMATS: [&str; 4] = ["%:::z", "%z", "Z", "z"];
+const FRACTION_DIGIT_COUNT_MAX: usize = 9;
 
 pub struct Timestamps {
     pub format: String,
@@ -102,6 +104,13 @@ fn expand_aliases(format: &str) -> String {
     SPECIFIER_ALIASES.iter().fold(format.to_owned(), |format, (alias, replacement)| format.replace(alias, replacement))
 }
 
+/// Removes the digits below a nanosecond, which the parser refuses.
+fn truncate_fraction(cell: &str) -> String {
+    let Some((seconds, fraction)) = cell.rsplit_once('.') else { return cell.to_owned() };
+    let digit_count = fraction.bytes().take_while(u8::is_ascii_digit).count();
+    format!("{seconds}.{}{}", &fraction[..digit_count.min(FRACTION_DIGIT_COUNT_MAX)], &fraction[digit_count..])
+}
+
 fn parse_timestamp(cell: &str, format: &str) -> Option<Timestamp> {
     let fields = strtime::parse(format, cell).ok()?;
     fields.timestamp().or_else(|| {
@@ -114,8 +123,12 @@ fn parse_timestamp(cell: &str, format: &str) -> Option<Timestamp> {
 /// Returns each cell's offset from the first, or the index of the first cell that does not fit `format`.
 fn parse_offsets(cells: &[String], format: &str) -> Result<Vec<f64>, usize> {
     let formats = OFFSET_FORMATS.map(|offset_format| expand_aliases(format).replace("%z", offset_format));
-    let parse_cell =
-        |index: usize| formats.iter().find_map(|format| parse_timestamp(&cells[index], format)).ok_or(index);
+    // `%B` also accepts the abbreviated name of a month.
+    let formats = [formats.clone(), formats.map(|format| format.replace("%B", "%b"))].concat();
+    let parse_cell = |index: usize| {
+        let cell = truncate_fraction(&cells[index]);
+        formats.iter().find_map(|format| parse_timestamp(&cell, format)).ok_or(index)
+    };
     let first = parse_cell(0)?;
     (0..cells.len()).map(|index| Ok(parse_cell(index)?.duration_since(first).as_secs_f64())).collect()
 }

@@ -3,7 +3,9 @@
 use std::f64::consts::{SQRT_2, TAU};
 use std::path::{Path, PathBuf};
 
-use quorumloop_controller::{Channel, FeedOptions, GapPolicy, Sampling, Trace, TraceOptions, TransformerSide, math};
+use quorumloop_controller::{
+    Channel, FeedOptions, GapPolicy, MissingValue, Sampling, Trace, TraceOptions, TransformerSide, math,
+};
 
 use crate::trace_channels::{map_channels, read_for_channels};
 
@@ -137,6 +139,8 @@ fn keys_convert_between_primary_and_secondary_values_and_bridge_missing_samples(
     assert_eq!(read_sample(select_side(TransformerSide::Secondary), 1.0), [Some(10.0), Some(0.9), Some(0.0)]);
     let interpolated = TraceOptions { gaps: Some(GapPolicy::Interpolate), ..map_all_channels() };
     assert_eq!(read_sample(interpolated, 0.002)[0], Some(2.0));
+    let marked = TraceOptions { missing_values: vec![MissingValue::Number(10.0)], ..map_all_channels() };
+    assert_eq!(read_sample(marked, 1.0), [None, Some(18.0), Some(0.0)]);
 }
 
 #[test]
@@ -174,6 +178,18 @@ fn a_plant_follows_the_rms_phase_voltages_of_a_relay_record() {
     }
     let error = Trace::read_file(&get_published_path("sample-2013-ascii.cfg"), &TraceOptions::default()).unwrap_err();
     assert!(error.reason.contains("with the key channels. The record's channels are [\"IA\", \"IB\""), "{error}");
+}
+
+#[test]
+fn phase_voltages_without_a_phase_field_are_found_by_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let configuration = "Station,Recorder\n5,5A,0D\n1,UC,,,kV,1\n2,UA,,,kV,1\n3,UB,,,kV,1\n4,UAB,,,kV,1\n5,F,,,Hz,0.1\n\
+                         60\n1\n1,3\n,\n,\nASCII\n";
+    std::fs::write(directory.path().join("a.cfg"), configuration).unwrap();
+    std::fs::write(directory.path().join("a.dat"), "1,,10,10,10,17,600\n2,,10,10,10,17,600\n3,,3,1,2,3,590\n").unwrap();
+    let trace = Trace::read_file(&directory.path().join("a.cfg"), &TraceOptions::default()).unwrap();
+    assert_eq!(trace.interpolate_voltages_pu(2.0), Some([0.1, 0.2, 0.3]));
+    assert_eq!(trace.interpolate_frequency_hz(2.0), Some(59.0));
 }
 
 #[test]

@@ -25,6 +25,8 @@ fn the_same_trace_is_read_in_every_common_form() {
         "timestamp,f,rocof\n2025-10-26T23:59:59.5Z,50,0\n2025-10-27T00:00:01.5Z,49.5,0\n",
         "Date,Time,f\n30/04/2025,23:59:59,50\n01/05/2025,00:00:01,49.5\n",
         "time,f\n01/02/2024 11:59:59 AM,50\n01/02/2024 12:00:01 PM,49.5\n",
+        "time,f\n2025-10-26 02:59:59 +0200,50\n2025-10-26 02:00:01 +01,49.5\n",
+        "time,f\n31 Mar 2025 23:59:59.5000000000001,50\n1 April 2025 00:00:01.5,49.5\n",
         "time,f\n15:52:00,50\n15:52:02,49.5\n",
         "# comment\ntime,f\n1565365920000,50\n1565365922000,49.5\n",
         "time,f\n20250301235959,50\n20250302000001,49.5\n",
@@ -124,6 +126,21 @@ fn options_name_the_columns_the_format_and_the_start() {
     };
     let trace = read_trace("when,west,east\n01/02/2024 23:59,50,60\n02/02/2024 00:00,50,59\n", &options).unwrap();
     assert_eq!((trace.interpolate_frequency_hz(0.0), trace.get_duration_s()), (Some(59.5), 30.0));
+}
+
+#[test]
+fn time_format_accepts_the_composite_and_zone_specifiers_of_strftime() {
+    for (format, first, second, duration_s) in [
+        ("%+", "2025-01-01T00:00:00Z", "2025-01-01T01:00:02.5+01:00", 2.5),
+        ("%c", "Sun Jul  8 00:34:00 2001", "Sun Jul  8 00:34:02 2001", 2.0),
+        ("%v %r %Z", "8-Jul-2001 11:59:59 AM CEST", "8-Jul-2001 12:00:01 PM CEST", 2.0),
+        ("%s%.f", "1730000000.5", "1730000002", 1.5),
+        ("%x %X", "07/08/01 00:00:00", "07/09/01 00:00:00", 86_400.0),
+    ] {
+        let options = TraceOptions { time_format: Some(format.into()), ..Default::default() };
+        let trace = read_trace(format!("t,f\n{first},50\n{second},50\n"), &options);
+        assert_eq!(trace.map(|trace| trace.get_duration_s()), Ok(duration_s), "{format}");
+    }
 }
 
 #[test]

@@ -62,6 +62,8 @@ fn columns_with_the_names_of_channels_feed_them_by_default() {
     let expected = [[1.5, 10.0, -1.0, -1.0], [2.0, 20.0, -1.0, -1.0], [2.5, 30.0, -1.0, -1.0]];
     assert_eq!([0.0, 1.0, 9.0].map(|time_s| sample_channels(&trace, time_s)), expected);
     assert!(trace.has_channels() && !trace.has_grid() && trace.get_nominal_frequency_hz().is_none());
+    let reason = read_csv("time,level\n,km\n0,1\n1,2\n", &TraceOptions::default()).unwrap_err();
+    assert!(reason.contains("is in km, but the channel is in m"), "{reason}");
 }
 
 #[test]

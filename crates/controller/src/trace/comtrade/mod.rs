@@ -4,7 +4,7 @@ mod configuration;
 mod data;
 mod parts;
 
-use configuration::{AnalogChannel, Configuration};
+use configuration::Configuration;
 use data::{Data, FIRST_CHANNEL_FIELD, SAMPLE_NUMBER_FIELD, TIMESTAMP_FIELD};
 pub use parts::Parts;
 
@@ -12,9 +12,9 @@ use super::columns::{GridColumns, find_by_name, find_configured_voltages};
 use super::series::Series;
 use super::source::Source;
 use super::text::decode_text;
-use super::{GapPolicy, TraceOptions, TransformerSide};
+use super::{GapPolicy, MissingValue, TraceOptions, TransformerSide};
 
-/// The phase fields of three line-to-neutral voltages.
+/// The phase fields of three line-to-neutral voltages, or what follows `U` or `V` at the end of their names.
 const PHASE_LABELS: [[&str; 3]; 5] =
     [["A", "B", "C"], ["AN", "BN", "CN"], ["L1", "L2", "L3"], ["1", "2", "3"], ["R", "S", "T"]];
 
@@ -32,17 +32,20 @@ impl Record {
         Ok(Self { configuration, data, times_s })
     }
 
-    fn find_analog_columns(&self, predicate: impl Fn(&AnalogChannel) -> bool) -> Vec<usize> {
-        let channels = self.configuration.analog_channels.iter().enumerate();
-        channels.filter(|(_, channel)| predicate(channel)).map(|(column, _)| column).collect()
+    /// `units` are in lowercase.
+    fn find_by_unit(&self, units: &[&str]) -> Vec<usize> {
+        (0..self.get_names().len()).filter(|&column| units.contains(&&*self.get_unit(column).to_lowercase())).collect()
     }
 
-    /// Returns the columns of the three phase voltages, if the record has exactly one set.
-    fn find_phase_voltages(&self) -> Option<Vec<usize>> {
+    /// Returns the three phases among `voltage_columns`, if there is exactly one set.
+    fn find_phase_voltages(&self, voltage_columns: &[usize]) -> Option<Vec<usize>> {
         let find_phase = |phase: &&str| {
-            let is_voltage = |unit: &str| ["v", "kv"].contains(&&*unit.to_lowercase());
-            let columns = self.find_analog_columns(|channel| is_voltage(&channel.unit) && channel.phase == *phase);
-            (columns.len() == 1).then(|| columns[0])
+            let mut columns = voltage_columns.iter().copied().filter(|&column| {
+                let name = self.get_names()[column].to_uppercase();
+                self.configuration.analog_channels[column].phase == *phase
+                    || name.strip_suffix(phase).is_some_and(|prefix| prefix.ends_with(['U', 'V']))
+            });
+            columns.next().filter(|_| columns.next().is_none())
         };
         PHASE_LABELS.iter().find_map(|phases| phases.iter().map(find_phase).collect())
     }
@@ -94,6 +97,11 @@ impl Source for Record {
             values.iter_mut().for_each(|value| *value = (channel.multiplier * *value + channel.offset) * factor);
             skew_s = channel.skew_s;
         }
+        for marker in &options.missing_values {
+            let MissingValue::Number(marker) = *marker else { continue };
+            // Error messages show values with this precision.
+            values.iter_mut().filter(|value| **value as f32 == marker as f32).for_each(|value| *value = f64::NAN);
+        }
         let times_s = Vec::from_iter(self.times_s.iter().map(|time_s| time_s + skew_s));
         let series = Series::new(self, column, &times_s, &values)?;
         let is_interpolated = options.gaps == Some(GapPolicy::Interpolate);
@@ -102,7 +110,7 @@ impl Source for Record {
 
     fn select_grid_columns(&self, options: &TraceOptions) -> Result<GridColumns, String> {
         let names = self.get_names();
-        let frequencies = self.find_analog_columns(|channel| channel.unit.eq_ignore_ascii_case("hz"));
+        let (frequencies, all_voltages) = (self.find_by_unit(&["hz"]), self.find_by_unit(&["v", "kv"]));
         let frequency = match (&options.frequency_column, &frequencies[..]) {
             (Some(name), _) => Some(find_by_name(names, "frequency_column", name)?),
             (None, [] | [_]) => frequencies.first().copied(),
@@ -110,8 +118,8 @@ impl Source for Record {
         };
         let voltages = match &options.voltage_columns {
             Some(configured) => Some(find_configured_voltages(names, configured)?),
-            None if self.find_analog_columns(|channel| channel.unit.ends_with(['V', 'v'])).is_empty() => Some(vec![]),
-            None => self.find_phase_voltages(),
+            None if all_voltages.is_empty() => Some(Vec::new()),
+            None => self.find_phase_voltages(&all_voltages),
         };
         let voltages = voltages.filter(|voltages| frequency.is_some() || !voltages.is_empty()).ok_or_else(|| {
             format!(
