@@ -1,80 +1,23 @@
-//! What all nodes must agree on: the controller, the timing, the keys and which node holds which loop.
+//! What all nodes must agree on: the controller, the timing, the keys and the placement.
 
 use crate::simulation_guard::DeviceKind;
-use crate::{CommandMailbox, EarlierLayouts, PublishedTimeline, Sites};
-use arrayvec::ArrayVec;
+use crate::{
+    CommandMailbox, DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard,
+    Sites,
+};
 use quorumloop_controller::{Program, Retention, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
 use quorumloop_wire::{
-    BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey,
-    REPLICA_COUNT, SOURCE_COUNT_MAX, SecretKey, ShardId, Time,
+    ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT, SecretKey, ShardId, Time,
 };
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// At 512 loops a shard's system calls cost a replica less than its loops do, so larger shards would gain little.
-pub const SHARD_SIZE_MAX: usize = BUILDER_BATCH_COUNT * BATCH_SIZE_MAX;
-/// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
-pub const DEFAULT_SHARD_SIZE: usize = 64;
 /// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that
 /// makes observations differ must not cause them for long.
 const LARGE_SHARD_READINGS_PERIODS: u32 = 2;
-pub(crate) const LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
-
-/// Consecutive loops on the same nodes. They share datagrams, signatures and, within a node, a lock.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Shard {
-    pub id: ShardId,
-    pub loops: Range<LoopId>,
-    /// By replica index. The unreplicated baseline has only one.
-    pub replicas: Vec<NodeId>,
-    /// The sensor node of each source.
-    pub sources: Vec<NodeId>,
-    pub actuator: NodeId,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// With its replica index.
-    Replica(usize),
-    Sensor,
-    Actuator,
-}
-
-impl Shard {
-    pub fn find_role(&self, node_id: NodeId) -> Option<Role> {
-        (self.replicas.iter().position(|&id| id == node_id).map(Role::Replica))
-            .or(self.sources.contains(&node_id).then_some(Role::Sensor))
-            .or((self.actuator == node_id).then_some(Role::Actuator))
-    }
-
-    /// The nodes with which `node_id` exchanges this shard's datagrams. The order defines the link indexes.
-    pub fn get_peers(&self, node_id: NodeId) -> ArrayVec<NodeId, LINK_COUNT_MAX> {
-        let is_sensor = self.sources.contains(&node_id);
-        let sensors = self.sources.iter().filter(|_| !is_sensor);
-        let mut peers = ArrayVec::new();
-        for &peer in sensors.chain(&self.replicas).chain([&self.actuator]) {
-            if peer != node_id && !peers.contains(&peer) {
-                peers.push(peer);
-            }
-        }
-        peers
-    }
-
-    /// The signed batches that one statement per loop fills. Budgets of signatures are multiples of it.
-    pub fn get_batch_count(&self) -> usize {
-        self.loops.len().div_ceil(BATCH_SIZE_MAX)
-    }
-
-    /// The index of `loop_id` within the shard.
-    #[inline]
-    pub fn find_loop_index(&self, loop_id: LoopId) -> Option<usize> {
-        self.loops.contains(&loop_id).then(|| (loop_id - self.loops.start) as usize)
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClusterError {
@@ -86,7 +29,10 @@ pub enum ClusterError {
         "sensor_delay_us={sensor_delay_us} is out of range: expected 0 to {max_us}, the period less 8 delay bounds"
     )]
     InvalidSensorDelay { sensor_delay_us: i64, max_us: i64 },
-    #[error("shard {0} must have 1 to {SHARD_SIZE_MAX} loops, and each of its roles on a different known node")]
+    #[error(
+        "shard {0} must have 1 to {SHARD_SIZE_MAX} loops on at most {DEVICE_COUNT_MAX} devices, and each of its roles on \
+         a different known node"
+    )]
     InvalidShard(ShardId),
     #[error(transparent)]
     Key(#[from] KeyError),
@@ -99,6 +45,8 @@ pub struct Cluster {
     pub settings: Settings,
     /// Indexed by shard id, in loop order.
     pub shards: Vec<Shard>,
+    /// [`Shard::select_device`] of each device of each shard.
+    device_shards: Vec<Shard>,
     /// Indexed by node id.
     pub public_keys: Vec<PublicKey>,
     pub fingerprint: Fingerprint,
@@ -138,15 +86,10 @@ impl Cluster {
         let replica_count =
             if shards.first().is_some_and(|shard| shard.replicas.len() == 1) { 1 } else { REPLICA_COUNT };
         for (index, shard) in shards.iter().enumerate() {
-            let has_role = |node_id: NodeId, role| {
-                usize::from(node_id) < public_keys.len() && shard.find_role(node_id) == Some(role)
-            };
             let is_valid = usize::from(shard.id) == index
-                && (1..=SHARD_SIZE_MAX).contains(&shard.loops.len())
-                && (shard.replicas.len(), shard.sources.len()) == (replica_count, description.sources.len())
-                && shard.replicas.iter().enumerate().all(|(index, &id)| has_role(id, Role::Replica(index)))
-                && shard.sources.iter().all(|&id| has_role(id, Role::Sensor))
-                && has_role(shard.actuator, Role::Actuator);
+                && shard.replicas.len() == replica_count
+                && shard.devices.iter().all(|device| device.sources.len() == description.sources.len())
+                && shard.is_valid(public_keys.len());
             if !is_valid {
                 return Err(ClusterError::InvalidShard(shard.id));
             }
@@ -165,7 +108,10 @@ impl Cluster {
         };
         let sites = Sites::new_single(&shards);
         let (program, fingerprint) = bind_program(&program, timing, &shards, &sites);
+        let device_shards =
+            shards.iter().flat_map(|shard| shard.devices.iter().map(|device| shard.select_device(device)));
         Ok(Self {
+            device_shards: device_shards.collect(),
             sites,
             carry_over: BTreeMap::new(),
             id,
@@ -226,9 +172,11 @@ impl Cluster {
         self.get_shards_of(node_id).map(|shard| shard.loops.len()).sum()
     }
 
-    /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes.
+    /// The shards in which `node_id` has a role. Their positions in this sequence are the node's lane indexes. For a
+    /// sensor or actuator node, each has only that node's device and its loops.
     pub fn get_shards_of(&self, node_id: NodeId) -> impl Iterator<Item = &Shard> + Clone {
-        self.shards.iter().filter(move |shard| shard.find_role(node_id).is_some())
+        let replicated = self.shards.iter().filter(move |shard| shard.replicas.contains(&node_id));
+        replicated.chain(self.device_shards.iter().filter(move |shard| shard.find_device_index(node_id).is_some()))
     }
 
     pub fn find_shard(&self, loop_id: LoopId) -> Option<&Shard> {
@@ -247,8 +195,11 @@ fn compute_fingerprint(program: &Program, timing: Timing, shards: &[Shard], site
         xxh3_64(&numbers.into_iter().flat_map(i64::to_le_bytes).collect::<Vec<_>>())
     }
     let placement = shards.iter().flat_map(|shard| {
-        let nodes = shard.replicas.iter().chain(&shard.sources).chain([&shard.actuator]).map(|&id| i64::from(id));
-        nodes.chain([shard.loops.start.into(), shard.loops.end.into()])
+        let devices = shard.devices.iter().flat_map(|device| {
+            let nodes = device.sources.iter().chain([&device.actuator]).map(|&id| i64::from(id));
+            nodes.chain([device.loops.start.into(), device.loops.end.into()])
+        });
+        shard.replicas.iter().map(|&id| i64::from(id)).chain(devices)
     });
     let site_ids = sites.0.iter().map(|(site_id, _)| xxh3_64(site_id.as_bytes()) as i64);
     Fingerprint {
@@ -328,30 +279,4 @@ impl Node {
     pub fn get_usual_worker(&self, lane_index: usize) -> usize {
         lane_index % self.worker_count
     }
-}
-
-/// Splits loops `0..loop_count` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and
-/// spreads those evenly over `replica_nodes`. The result depends only on the arguments, so each node can compute it.
-pub fn place_loops(
-    loop_count: usize,
-    shard_size: usize,
-    shard_count_min: usize,
-    replica_nodes: &[NodeId],
-    sources: &[NodeId],
-    actuator: NodeId,
-) -> Vec<Shard> {
-    let replica_count = replica_nodes.len().min(REPLICA_COUNT);
-    let required_count = loop_count.div_ceil(shard_size);
-    let shard_count = required_count.next_multiple_of(shard_count_min).min(loop_count);
-    let get_first_loop = |index: usize| (index * loop_count / shard_count) as LoopId;
-    let create_shard = |index: usize| Shard {
-        id: index as ShardId,
-        loops: get_first_loop(index)..get_first_loop(index + 1),
-        replicas: (0..replica_count)
-            .map(|i| replica_nodes[(index * replica_count + i) % replica_nodes.len()])
-            .collect(),
-        sources: sources.to_vec(),
-        actuator,
-    };
-    (0..shard_count).map(create_shard).collect()
 }

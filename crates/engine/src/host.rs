@@ -9,7 +9,7 @@ use std::time::Duration;
 pub const RECEIVE_SIZE_MAX: usize = 65536;
 
 /// Bit `i` represents link `i` of a shard, in the order of [`Shard::get_peers`](crate::Shard::get_peers).
-pub type LinkSet = u16;
+pub type LinkSet = u128;
 
 /// One thread's share of a node. Workers of one node may be polled concurrently.
 pub trait Worker: Send {

@@ -3,10 +3,10 @@
 use crate::budget::Budget;
 use crate::timeline::PublishedTimeline;
 use crate::vote_verifier::get_vote_datagram_rate;
-use crate::{BlockWriter, DropReason, Host, Node, Record, Role, Shard};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::{Clock, FRAME_PERIODS, Rejection};
-use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Time};
+use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
@@ -22,6 +22,8 @@ const DISCARD_BURST: usize = 256;
 pub struct Link {
     pub peer: NodeId,
     pub role: Role,
+    /// The index of the peer's device in the lane's shard; 0 for a replica.
+    pub device_index: usize,
     /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer, until an idle worker discards them.
     pub receive_budget: Budget,
     /// In reads that discard datagrams.
@@ -44,6 +46,7 @@ pub struct InputClaim {
 
 pub struct Lane<State> {
     pub shard: Shard,
+    /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
     pub links: Vec<Link>,
     pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
@@ -69,19 +72,23 @@ pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
 /// A loop has one frame per source, or at most one checkpoint, in a period. A worker may repeat them, and after a stall
 /// those of [`FRAME_PERIODS`] are still valid.
 fn create_hash_budget(shard: &Shard, peer: NodeId, period_ns: Time) -> Budget {
-    let source_count = shard.sources.iter().filter(|&&node_id| node_id == peer).count();
+    let source_count = shard.devices[0].sources.iter().filter(|&&node_id| node_id == peer).count();
     let usual_count = shard.loops.len() * source_count.max(1);
     Budget::new(3 * usual_count, period_ns, 3 * FRAME_PERIODS as usize * usual_count)
 }
 
-impl<State> Lane<State> {
-    pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
+impl Link {
+    /// A device's budgets are those of its own loops, whatever else the shard holds.
+    fn new(node: &Node, shard: &Shard, peer: NodeId) -> Self {
         let (settings, period_ns) = (&node.cluster.settings, node.cluster.settings.timing.period_ns);
-        let is_actuator = node.get_id() == shard.actuator;
+        let device_index = shard.find_device_index(peer);
+        let shard = &device_index.map_or_else(|| shard.clone(), |index| shard.select_device(&shard.devices[index]));
+        let is_actuator = shard.find_role(node.get_id()) == Some(Role::Actuator);
         let rate = if is_actuator { get_vote_datagram_rate(settings, shard) } else { get_datagram_rate(node, shard) };
-        let links = shard.get_peers(node.get_id()).into_iter().map(|peer| Link {
+        Self {
             peer,
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
+            device_index: device_index.unwrap_or(0),
             receive_budget: Budget::new(rate, period_ns, 8 * rate),
             discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
             paused_until: AtomicI64::new(Time::MIN),
@@ -89,10 +96,23 @@ impl<State> Lane<State> {
             hash_budget: create_hash_budget(shard, peer, period_ns),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
-        });
+        }
+    }
+
+    /// True if the peer is the sensor node of the source of `frame`, for its loop. `shard` is the lane's.
+    #[inline]
+    pub fn may_send_frame(&self, shard: &Shard, frame: &Sample) -> bool {
+        let device = &shard.devices[self.device_index];
+        device.loops.contains(&frame.loop_id) && device.sources.get(frame.source) == Some(&self.peer)
+    }
+}
+
+impl<State> Lane<State> {
+    pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
+        let period_ns = node.cluster.settings.timing.period_ns;
         Self {
             shard: shard.clone(),
-            links: links.collect(),
+            links: shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect(),
             timeline: node.timelines[usize::from(shard.id)].clone(),
             state: SpinMutex::new(state).into(),
             claimed_until: AtomicI64::new(Time::MIN).into(),
@@ -102,6 +122,13 @@ impl<State> Lane<State> {
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
             has_drops: AtomicBool::new(false),
         }
+    }
+
+    /// Returns the links to the actuator nodes of `devices`, whose bit `i` represents device `i`. This node must not be
+    /// an actuator node.
+    #[inline]
+    pub fn select_actuators(&self, devices: u32) -> LinkSet {
+        LinkSet::from(devices) << (self.links.len() - self.shard.devices.len())
     }
 
     /// True while a worker reads the lane's links or holds its lock.

@@ -16,7 +16,9 @@ mod host;
 mod lane;
 mod layout;
 mod link;
+mod output_sender;
 mod parallel;
+mod placement;
 mod record;
 mod replica;
 mod roots;
@@ -29,10 +31,14 @@ mod vote_verifier;
 
 pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, EarlierLayouts, OpenError};
-pub use cluster::{Cluster, ClusterError, DEFAULT_SHARD_SIZE, Node, Role, SHARD_SIZE_MAX, Shard, place_loops};
+pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use layout::{Layout, LoopName, Sites};
+pub use placement::{
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, SHARD_SIZE_MAX, Shard, place_devices,
+    place_loops, split_evenly,
+};
 pub use quorumloop_protocol::{
     Clock, ExecutionMode, Milestones, RestartCause, Settings, StepFailure, Timing, allocate_vector,
 };
@@ -47,6 +53,7 @@ pub mod service {
     pub use crate::budget::Budget;
     pub use crate::lane::Lane;
     pub use crate::link::Datagram;
+    pub use crate::output_sender::send_outputs;
     pub use crate::schedule::{Service, WorkerContext, create_workers};
     pub use crate::timeline::{ClockOutbox, follow_timeline};
     pub use crate::vote_verifier::{ROOT_BURST, ROOT_RATE};

@@ -1,6 +1,5 @@
 //! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
 
-use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
@@ -31,9 +30,9 @@ pub struct Inbox {
     used_size: usize,
     datagrams: Vec<(usize, Kind, Range<usize>)>,
     /// Per link: the datagrams read, including those that were dropped.
-    read_counts: [usize; LINK_COUNT_MAX],
+    read_counts: Box<[usize]>,
     /// Per link: the earliest cause of its datagrams.
-    pub caused_at: [Time; LINK_COUNT_MAX],
+    pub caused_at: Box<[Time]>,
     /// The monotonic time at which the poll that read them began.
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
@@ -47,13 +46,14 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new() -> Self {
+    pub fn new<State>(lanes: &[Lane<State>]) -> Self {
+        let link_count = lanes.iter().map(|lane| lane.links.len()).max().unwrap_or(0);
         Self {
             bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
             used_size: 0,
-            datagrams: Vec::with_capacity(LINK_COUNT_MAX * (VISIT_DATAGRAM_COUNT + 128)),
-            read_counts: [0; _],
-            caused_at: [Time::MAX; _],
+            datagrams: Vec::with_capacity(link_count * (VISIT_DATAGRAM_COUNT + 128)),
+            read_counts: vec![0; link_count].into(),
+            caused_at: vec![Time::MAX; link_count].into(),
             polled_at: 0,
             unfinished_links: 0,
             unshifted_links: 0,
@@ -65,8 +65,9 @@ impl Inbox {
 
     #[inline]
     pub fn clear(&mut self) {
-        (self.used_size, self.unfinished_links, self.caused_at) = (0, 0, [Time::MAX; _]);
-        self.read_counts = [0; _];
+        (self.used_size, self.unfinished_links) = (0, 0);
+        self.read_counts.fill(0);
+        self.caused_at.fill(Time::MAX);
         (self.unshifted_links, self.shifted_links, self.has_clock_messages) = (0, 0, false);
         self.datagrams.clear();
     }
@@ -74,6 +75,16 @@ impl Inbox {
     pub fn get_datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
         let datagrams = self.datagrams.iter().cloned();
         datagrams.map(|(link_index, kind, range)| Datagram { link_index, kind, payload: &self.bytes[range] })
+    }
+
+    /// True if the visit has left so much unread that this node must have fallen behind. One link with more to read may
+    /// be a flood, and so may all links of one device among several.
+    #[inline]
+    pub fn has_backlog<State>(&self, lane: &Lane<State>) -> bool {
+        let is_only_device = lane.shard.devices.len() == 1;
+        let links = select_links(lane, self.unfinished_links);
+        links.filter(|(_, link)| is_only_device || matches!(link.role, Role::Replica(_))).count() >= 2
+            || is_only_device && self.unfinished_links & 1 == 1
     }
 
     /// Replaces the contents with datagrams from `links`. Returns true if anything was read, even if it was dropped.
@@ -216,8 +227,14 @@ impl Inbox {
     }
 }
 
-fn select_links<State>(lane: &Lane<State>, links: LinkSet) -> impl Iterator<Item = (usize, &Link)> {
-    lane.links.iter().enumerate().filter(move |(index, _)| links >> index & 1 == 1)
+/// Returns each of `links` with its index.
+#[inline]
+pub fn select_links<State>(lane: &Lane<State>, mut links: LinkSet) -> impl Iterator<Item = (usize, &Link)> {
+    std::iter::from_fn(move || {
+        let index = links.trailing_zeros() as usize;
+        links &= links.wrapping_sub(1);
+        Some((index, lane.links.get(index)?))
+    })
 }
 
 fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<(), DropReason> {
@@ -266,7 +283,7 @@ impl Sender {
         links: LinkSet,
     ) {
         let (sender, shard, fingerprint) = (node.get_id(), lane.shard.id, node.cluster.fingerprint);
-        let has_shift = lane.timeline.is_shifted() && sender != lane.shard.actuator;
+        let has_shift = lane.timeline.is_shifted() && sender != lane.shard.devices[0].actuator;
         let overflow_count = buffer.take_overflow_count();
         for (_, link) in select_links(lane, links) {
             let is_shifted = has_shift && matches!(link.role, Role::Replica(_));

@@ -151,7 +151,7 @@ pub fn create_workers<S: Service>(
         other_lanes.rotate_left(rotation);
         let context = WorkerContext {
             pool: pool.clone(),
-            inbox: Inbox::new(),
+            inbox: Inbox::new(&pool.lanes),
             sender: Sender::new(&pool.node, index),
             block: BlockWriter::new(block_capacity),
             assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },

@@ -4,11 +4,13 @@ use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role};
 use quorumloop_protocol::{Clock, TimelineFollower, TimelineOwner};
-use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, Time};
+use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, REPLICA_COUNT, SOURCE_COUNT_MAX, Time};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// Answers per link and period, at most. It bounds the system calls that a faulty replica can cause.
 const ANSWER_RATE: Time = 4;
+/// The links of an actuator node.
+const DEVICE_LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
 /// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
 #[derive(Default)]
@@ -61,14 +63,14 @@ pub struct ClockOutbox {
 impl ClockOutbox {
     #[expect(clippy::new_without_default, reason = "it allocates")]
     pub fn new() -> Self {
-        Self { messages: Vec::with_capacity(LinkSet::BITS as usize + 1), buffer: DatagramBuffer::new(1) }
+        Self { messages: Vec::with_capacity(DEVICE_LINK_COUNT_MAX + 1), buffer: DatagramBuffer::new(1) }
     }
 
     /// Queues a follower's request, if there is one.
     #[inline]
-    pub fn push_request<State>(&mut self, lane: &Lane<State>, request: Option<ClockMessage>) {
-        if let Some(request) = request {
-            self.messages.push((select_roles(lane, |role| role == Role::Actuator), request));
+    pub fn push_request<State>(&mut self, lane: &Lane<State>, request: Option<(u32, ClockMessage)>) {
+        if let Some((devices, request)) = request {
+            self.messages.push((lane.select_actuators(devices), request));
         }
     }
 
@@ -108,8 +110,9 @@ pub fn follow_timeline<State>(
 ) -> Clock {
     if inbox.has_clock_messages {
         read_messages(lane, inbox, |link_index, message| {
-            let is_from_actuator = lane.links[link_index].role == Role::Actuator;
-            is_from_actuator.then(|| follower.store_message(message, wall)).is_some()
+            let link = &lane.links[link_index];
+            let is_from_actuator = link.role == Role::Actuator;
+            is_from_actuator.then(|| follower.store_message(link.device_index, message, wall)).is_some()
         });
     }
     let clock = follower.convert_clock(wall);
@@ -122,7 +125,7 @@ pub struct OwnedTimeline {
     pub owner: TimelineOwner,
     answer_interval: Time,
     /// By link: the monotonic time from which a request is answered.
-    answer_times: [Time; LinkSet::BITS as usize],
+    answer_times: [Time; DEVICE_LINK_COUNT_MAX],
     /// The replicas, and the sensor nodes that have sent a request. Other sensor nodes may not know the message.
     follower_links: LinkSet,
 }

@@ -117,7 +117,7 @@ impl Lane {
             epoll::add(
                 &lane.epoll,
                 &link.socket,
-                epoll::EventData::new_u64(1 << lane.links.len()),
+                epoll::EventData::new_u64(lane.links.len() as u64),
                 epoll::EventFlags::IN,
             )?;
             lane.links.push(link);
@@ -149,7 +149,7 @@ impl Network {
                 let lane = Lane::open(address, remotes.collect::<Result<_, _>>()?);
                 network.lanes.push(lane.map_err(|cause| NetworkError::Socket { address, cause })?);
             }
-            for node_id in shard.get_peers(shard.actuator).into_iter().chain([shard.actuator]) {
+            for node_id in shard.get_nodes() {
                 lane_counts[usize::from(node_id)] += 1;
             }
         }
@@ -205,7 +205,7 @@ impl Network {
         let mut events = [MaybeUninit::uninit(); LinkSet::BITS as usize];
         let result =
             epoll::wait(&self.lanes[self.get_lane_index(shard)].epoll, &mut events, Some(&Timespec::default()));
-        result.map_or(0, |(events, _)| events.iter().map(|event| event.data.u64() as LinkSet).sum())
+        result.map_or(0, |(events, _)| events.iter().map(|event| 1 << event.data.u64()).sum())
     }
 
     #[inline]

@@ -4,13 +4,13 @@ use crate::recorded_controller::{ControllerMatch, select_named_controller, selec
 use crate::scenario::{ACTUATOR_NODE, DEFAULT_CONTROLLER, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, Registration, Registry};
-use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Shard, Sites, place_loops};
-use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, Time};
-use serde::{Deserialize, Serialize};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_loops};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 pub const FILE_NAME: &str = "manifest.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,11 +71,35 @@ fn get_default_shard_size() -> usize {
 pub struct Deployment {
     /// By node id.
     pub node_names: Vec<String>,
+    #[serde(deserialize_with = "deserialize_shards")]
     pub shards: Vec<Shard>,
     /// Version 1 has none.
     pub sites: Option<Sites>,
     /// Keys that a node had before or after its host was replaced.
     pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredShard {
+    Current(Shard),
+    /// Up to version 2, a shard has the fields of its one device.
+    SingleDevice {
+        id: ShardId,
+        replicas: Vec<NodeId>,
+        #[serde(flatten)]
+        device: Device,
+    },
+}
+
+fn deserialize_shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
+    let convert_shard = |shard| match shard {
+        StoredShard::Current(shard) => shard,
+        StoredShard::SingleDevice { id, replicas, device } => {
+            Shard { id, loops: device.loops.clone(), replicas, devices: vec![device] }
+        }
+    };
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_shard).collect())
 }
 
 impl From<PublicKey> for NodeKeys {

@@ -81,8 +81,9 @@ pub struct StartDetector {
 impl StartDetector {
     pub fn new(shards: &[Shard]) -> Self {
         let waiting = shards.iter().flat_map(|shard| {
-            let nodes = shard.replicas.iter().chain([&shard.actuator]);
-            nodes.flat_map(|&node| shard.loops.clone().map(move |loop_id| (node, loop_id)))
+            let replicas = shard.replicas.iter().map(|&node| (node, shard.loops.clone()));
+            let nodes = replicas.chain(shard.devices.iter().map(|device| (device.actuator, device.loops.clone())));
+            nodes.flat_map(|(node, loops)| loops.map(move |loop_id| (node, loop_id)))
         });
         Self { waiting: waiting.collect() }
     }

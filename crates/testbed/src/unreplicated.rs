@@ -3,11 +3,12 @@
 
 use quorumloop_controller::{COMMAND_SOURCE, StepContext, StepError};
 use quorumloop_engine::service::{
-    Budget, ClockOutbox, Datagram, Lane, ROOT_BURST, ROOT_RATE, Service, WorkerContext, create_workers, follow_timeline,
+    Budget, ClockOutbox, Datagram, Lane, ROOT_BURST, ROOT_RATE, Service, WorkerContext, create_workers,
+    follow_timeline, send_outputs,
 };
 use quorumloop_engine::{
-    BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, Role, SHARD_SIZE_MAX,
-    Shard, Step, StepFailure, Timing, Work, Worker, hash_state, truncate_digest,
+    BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, SHARD_SIZE_MAX, Shard,
+    Step, StepFailure, Timing, Work, Worker, hash_state, truncate_digest,
 };
 use quorumloop_protocol::{FollowerKind, TimelineFollower};
 use quorumloop_wire::{
@@ -113,7 +114,7 @@ impl UnreplicatedShard {
         while !reader.is_empty() {
             let frame = Sample::decode(reader)?;
             if datagram.kind != Kind::Frames
-                || lane.shard.sources.get(frame.source) != Some(&lane.links[datagram.link_index].peer)
+                || !lane.links[datagram.link_index].may_send_frame(&lane.shard, &frame)
                 || frame.values.len() != self.frame_sizes[frame.source]
             {
                 return Err(DropReason::Malformed);
@@ -149,7 +150,7 @@ pub fn create_unreplicated_workers(node: Node, wall: Clock, has_commands: bool) 
         Loop { id, state, setpoints, slot: 0, period, inputs: Default::default() }
     };
     let create_lane = |shard: &Shard| {
-        let timeline = TimelineFollower::new(settings.timing, FollowerKind::Replica);
+        let timeline = TimelineFollower::new(settings.timing, FollowerKind::Replica(shard.devices.len()));
         let (loops, frame_sizes) = (shard.loops.clone().map(create_loop).collect(), program.get_frame_sizes().to_vec());
         let root_budget = Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST);
         Lane::new(&node, shard, UnreplicatedShard { timeline, loops, frame_sizes, root_budget })
@@ -281,9 +282,7 @@ impl Service for UnreplicatedService {
         lane.record_block(block, host);
         drop(state);
         if !self.batch.is_empty() {
-            let signature_count = self.batch.sign_batch(Kind::Outputs, &node.keyring, &mut self.signed);
-            (0..signature_count).for_each(|_| host.note_work(Work::Sign));
-            sender.send_buffer(node, lane, &mut self.signed, executed_at, host, |role| role == Role::Actuator);
+            send_outputs(node, lane, (Kind::Outputs, executed_at), &mut self.batch, &mut self.signed, sender, host);
         }
         self.clock_outbox.send_messages(node, lane, sender, host);
         true

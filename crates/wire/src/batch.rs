@@ -219,29 +219,57 @@ impl BatchBuilder {
     /// Signs each [`BATCH_SIZE_MAX`] statements, appends the datagrams to `output`, and empties the builder, which must
     /// not be empty. Returns the number of signatures.
     pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) -> usize {
+        let mut total_count = 0;
+        self.sign_groups(kind, keyring, output, |_| 0, |_, signature_count, _| total_count += signature_count);
+        total_count
+    }
+
+    /// As [`Self::sign_batch`], for statements that go to several recipients. A group is consecutive statements for which
+    /// `get_recipient` is equal. It shares signatures with other groups, but no datagram, and is in as few batches as it
+    /// would fill alone. `finish_group` follows its datagrams, with the recipient and the number of new signatures.
+    pub fn sign_groups(
+        &mut self,
+        kind: Kind,
+        keyring: &Keyring,
+        output: &mut DatagramBuffer,
+        get_recipient: impl Fn(&[u8]) -> usize,
+        mut finish_group: impl FnMut(usize, usize, &mut DatagramBuffer),
+    ) {
         let statement_count = std::mem::take(&mut self.statement_count);
         let statement_size = self.statements.len() / statement_count;
-        for statements in self.statements.chunks(BATCH_SIZE_MAX * statement_size) {
-            let leaf_count = statements.len() / statement_size;
+        let get_recipient = |index: usize| get_recipient(&self.statements[index * statement_size..][..statement_size]);
+        let is_boundary = |&index: &usize| index == statement_count || get_recipient(index - 1) != get_recipient(index);
+        let (mut first, mut signature_count) = (0, 0);
+        while first < statement_count {
+            let limit = statement_count.min(first + BATCH_SIZE_MAX);
+            let leaf_count = (first + 1..=limit).rfind(is_boundary).unwrap_or(limit) - first;
+            let statements = &self.statements[first * statement_size..][..leaf_count * statement_size];
             let digest = self.tree.compute_root(leaf_count, 0, statements.chunks_exact(statement_size), &[]);
             let digest = digest.expect("a batch has 1 to BATCH_SIZE_MAX statements");
             let mut root = Root { leaf_count: leaf_count as u8, digest, signature: [0; _] };
             root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
+            signature_count += 1;
 
             let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
             let batch = SignedBatch { statement_size, statements, proof };
             // The path of a range has up to two nodes per level.
             let path_size_max = 2 * leaf_count.next_power_of_two().ilog2() as usize * Digest::SIZE;
             let capacity = (PAYLOAD_SIZE_MAX - 4 - SIGNATURE_SIZE - path_size_max) / statement_size;
-            for start in (0..leaf_count).step_by(capacity) {
-                self.payload.clear();
-                batch.select_range(start..leaf_count.min(start + capacity), &self.tree, |part| {
-                    part.encode(&mut self.payload)
-                });
-                output.push_datagram(kind, &self.payload);
+            let mut start = 0;
+            for end in 1..=leaf_count {
+                let is_group_end = is_boundary(&(first + end));
+                if is_group_end || end == leaf_count.min(start + capacity) {
+                    self.payload.clear();
+                    batch.select_range(start..end, &self.tree, |part| part.encode(&mut self.payload));
+                    output.push_datagram(kind, &self.payload);
+                    start = end;
+                }
+                if is_group_end {
+                    finish_group(get_recipient(first + end - 1), std::mem::take(&mut signature_count), output);
+                }
             }
+            first += leaf_count;
         }
         self.statements.clear();
-        statement_count.div_ceil(BATCH_SIZE_MAX)
     }
 }

@@ -15,6 +15,7 @@ mod step_timeouts;
 mod steps;
 
 use crate::lane::{InputClaim, Lane};
+use crate::output_sender::send_outputs;
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::timeline::ClockOutbox;
@@ -171,14 +172,12 @@ impl ReplicaService {
         match task {
             Task::None => return,
             Task::SignOutputs(ready_at) => {
-                self.sign_batch(node, Kind::Outputs, host);
-                sender.send_buffer(node, lane, &mut self.signed, ready_at, host, |role| role == Role::Actuator);
+                send_outputs(node, lane, (Kind::Outputs, ready_at), &mut self.batch, &mut self.signed, sender, host);
                 return self.outbox.send_messages(node, lane, sender, caused_at, host);
             }
             Task::SignEarlyOutputs => {
-                self.sign_batch(node, Kind::EarlyOutputs, host);
-                let is_actuator = |role| role == Role::Actuator;
-                return sender.send_buffer(node, lane, &mut self.signed, clock.now, host, is_actuator);
+                let header = (Kind::EarlyOutputs, clock.now);
+                return send_outputs(node, lane, header, &mut self.batch, &mut self.signed, sender, host);
             }
             Task::SignCheckpoints => {
                 self.sign_batch(node, Kind::Checkpoints, host);

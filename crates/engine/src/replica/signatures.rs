@@ -1,9 +1,8 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
-use crate::cluster::LINK_COUNT_MAX;
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
-use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, SHARD_SIZE_MAX, Shard, Work};
+use crate::{CertificateOpener, DropReason, Host, LinkSet, Node, OpenError, Role, SHARD_SIZE_MAX, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
     Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet, SignedBatch,
@@ -102,7 +101,7 @@ impl Verifier {
         inbox: &Inbox,
         host: &mut dyn Host,
     ) {
-        let mut root_counts = [0; LINK_COUNT_MAX];
+        let mut root_counts = [0; LinkSet::BITS as usize];
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
             let (link, root_count) = (&lane.links[datagram.link_index], &mut root_counts[datagram.link_index]);
             if let Err(reason) =

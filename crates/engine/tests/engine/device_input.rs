@@ -232,7 +232,7 @@ fn a_replica_hashes_only_3_frames_per_source_and_period() {
             }
         }
     });
-    let usual_count = 50 * create_cluster(1).shards[0].sources.len();
+    let usual_count = 50 * create_cluster(1).shards[0].devices[0].sources.len();
     let hashed_count = 10 * 20 * usual_count - host.over_budget_count;
     assert!((20 * usual_count..=3 * 24 * usual_count).contains(&hashed_count), "hashed_count={hashed_count}");
 }

@@ -5,7 +5,7 @@ use super::validation::check_range;
 use super::{NodeConfiguration, NodeKind, Site};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
-use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, Shard, place_loops};
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, Device, SHARD_SIZE_MAX, Shard, place_devices};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{HashMap, HashSet};
 
@@ -37,16 +37,13 @@ pub fn place_sites(
         let sources: Vec<_> = sources.into_iter().map(|name| node_ids[name]).collect();
         let actuator = node_ids[&*table.actuator.name];
 
-        let placed = place_loops(table.loop_count, shard_size, shard_count, &replicas, &sources, actuator);
+        let loops = first_loop..first_loop + table.loop_count as LoopId;
+        let device = Device { loops: loops.clone(), sources: sources.clone(), actuator };
+        let placed = place_devices(&[device], shard_size, shard_count, &replicas);
         check_range("the number of shards", shards.len() + placed.len(), 1..=ShardId::MAX.into())?;
         let (rotation, first_shard) = (placed.len() * REPLICA_COUNT % replicas.len(), shards.len() as ShardId);
         replicas.rotate_left(rotation);
-        shards.extend(placed.into_iter().map(|shard| Shard {
-            id: first_shard + shard.id,
-            loops: first_loop + shard.loops.start..first_loop + shard.loops.end,
-            ..shard
-        }));
-        let loops = first_loop..first_loop + table.loop_count as LoopId;
+        shards.extend(placed.into_iter().map(|shard| Shard { id: first_shard + shard.id, ..shard }));
         sites.push(Site { name: name.clone(), id: id.clone(), loops, sources, actuator });
     }
     ensure!(

@@ -64,7 +64,10 @@ impl Observer {
             clock_offset: 0,
             shift: 0,
             links: shard.get_peers(node.get_id()).into_iter().map(|peer| (peer, LinkState::default())).collect(),
-            loops: vec![LoopVotes::default(); if shard.actuator == node.get_id() { shard.loops.len() } else { 0 }],
+            loops: vec![
+                LoopVotes::default();
+                if shard.devices[0].actuator == node.get_id() { shard.loops.len() } else { 0 }
+            ],
             signed_periods: vec![0; shard.loops.len()],
             verified_roots: [None; _],
         };

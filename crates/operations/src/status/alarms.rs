@@ -15,7 +15,9 @@ impl<'a> ConfirmedAlarms<'a> {
         let (mut confirmed, mut first_reporters) = (Self(BTreeMap::new()), BTreeMap::<_, NodeId>::new());
         for (node, report) in configuration.nodes.iter().zip(reports) {
             let has_role = |loop_id: &&LoopId| {
-                configuration.cluster.find_shard(**loop_id).is_some_and(|shard| shard.find_role(node.id).is_some())
+                configuration.cluster.find_shard(**loop_id).is_some_and(|shard| {
+                    shard.replicas.contains(&node.id) || shard.get_device(**loop_id).get_nodes().any(|id| id == node.id)
+                })
             };
             for alarm in report.iter().flat_map(|report| &report.alarms) {
                 let key = (&*alarm.name, &*alarm.cause);

@@ -177,7 +177,8 @@ impl NodeStatus {
         for shard in shards.clone() {
             let replica = shard.replicas.iter().position(|&id| id == node_id).expect("the node is a replica");
             worst = worst.max(node_reports.evaluate_replica(shard, replica));
-            voting_loop_count += node_reports.find_votes(shard, replica).map_or(0, |votes| votes.matching_loop_count);
+            let votes = shard.devices.iter().filter_map(|device| node_reports.find_votes(shard, device, replica));
+            voting_loop_count += votes.map(|votes| votes.matching_loop_count).sum::<usize>();
         }
         (self.state, self.voting_loop_count) = (worst.0, Some(voting_loop_count));
         self.warnings.splice(..0, (worst.0 != State::Voting).then(|| worst.1.into()));

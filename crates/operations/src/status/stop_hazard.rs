@@ -56,7 +56,7 @@ impl Stop<'_> {
         if let Some(peer) = peers.clone().find(|&peer| !is_heard(peer, node_id)) {
             return Some(format!("{} does not confirm that it hears {name}", self.get_name(peer)));
         }
-        for reporter in peers.chain([shard.actuator]) {
+        for reporter in peers.chain(self.reports.get_witnesses(shard).map(|device| device.actuator)) {
             if let Some(complaint) = self.reports.find_link(shard, reporter, node_id).and_then(|link| link.complaint) {
                 return Some(format!(
                     "{} reports of {name} that {}",
@@ -66,8 +66,8 @@ impl Stop<'_> {
             }
         }
         // A sensor node that no replica hears is no reason against the stop.
-        let sensor =
-            shard.sources.iter().find(|&&sensor| is_heard(self.stopped, sensor) && !is_heard(node_id, sensor))?;
+        let mut sensors = shard.devices.iter().flat_map(|device| &device.sources);
+        let sensor = sensors.find(|&&sensor| is_heard(self.stopped, sensor) && !is_heard(node_id, sensor))?;
         Some(format!("{name} does not confirm that it hears {}", self.get_name(*sensor)))
     }
 }

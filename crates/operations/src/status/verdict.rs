@@ -2,7 +2,7 @@
 
 use crate::alarm::{Alarm, AlarmKind};
 use crate::report::{Complaint, LinkReport, NodeReport, VoteCounts};
-use quorumloop_engine::Shard;
+use quorumloop_engine::{Device, Shard};
 use quorumloop_wire::NodeId;
 use serde::Serialize;
 
@@ -32,8 +32,8 @@ impl NodeReports<'_> {
         self.0[usize::from(reporter)]?.shards.get(&shard.id)?.links.get(&peer).copied()
     }
 
-    pub fn find_votes(self, shard: &Shard, replica: usize) -> Option<VoteCounts> {
-        Some(self.0[usize::from(shard.actuator)]?.shards.get(&shard.id)?.votes?[replica])
+    pub fn find_votes(self, shard: &Shard, device: &Device, replica: usize) -> Option<VoteCounts> {
+        Some(self.0[usize::from(device.actuator)]?.shards.get(&shard.id)?.votes?[replica])
     }
 
     /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.
@@ -43,21 +43,36 @@ impl NodeReports<'_> {
     }
 
     /// The loops for which no replica has setpoints to sign: 2 replicas report a failed step, and nothing is applied.
-    fn count_failing_loops(self, shard: &Shard) -> usize {
+    fn count_failing_loops(self, shard: &Shard, device: &Device) -> usize {
         let alarms = shard.replicas.iter().filter_map(|&node| self.0[usize::from(node)]).map(|report| &report.alarms);
         let is_failing = |loop_id: &_| {
             let names_loop =
                 |alarm: &Alarm| alarm.find_kind() == Some(AlarmKind::StepFailed) && alarm.loops.contains(loop_id);
             alarms.clone().filter(|alarms| alarms.iter().any(names_loop)).count() >= 2
         };
-        let actuator = self.0[usize::from(shard.actuator)].and_then(|report| report.shards.get(&shard.id));
+        let actuator = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
         let uncontrolled_count =
-            actuator.map_or(0, |report| shard.loops.len().saturating_sub(report.controlled_loop_count));
-        shard.loops.clone().filter(is_failing).take(uncontrolled_count).count()
+            actuator.map_or(0, |report| device.loops.len().saturating_sub(report.controlled_loop_count));
+        device.loops.clone().filter(is_failing).take(uncontrolled_count).count()
     }
 
     /// Returns the state and, unless that is [`State::Voting`], the reason.
     pub fn evaluate_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
+        let verdicts = self.get_witnesses(shard).map(|device| self.evaluate_for_device(shard, device, replica));
+        verdicts.max().expect("a shard has a witness")
+    }
+
+    /// The devices by which the shard's replicas are judged. One that applies nothing while others do is itself at fault.
+    pub fn get_witnesses(self, shard: &Shard) -> impl Iterator<Item = &Device> {
+        let rank_device = move |device: &Device| {
+            let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+            report.map(|report| report.controlled_loop_count > 0)
+        };
+        let best_rank = shard.devices.iter().map(rank_device).max();
+        shard.devices.iter().filter(move |device| Some(rank_device(device)) == best_rank)
+    }
+
+    fn evaluate_for_device(self, shard: &Shard, device: &Device, replica: usize) -> (State, &'static str) {
         let node = shard.replicas[replica];
         let peers = shard.replicas.iter().filter(|&&peer| peer != node);
         let links: Vec<_> = peers.filter_map(|&peer| self.find_link(shard, peer, node)).collect();
@@ -67,11 +82,11 @@ impl NodeReports<'_> {
         complaints.sort();
         let complaint = complaints.iter().rev().nth(1).copied();
         let unheard_count = links.iter().filter(|link| !link.is_heard).count();
-        let is_heard_by_actuator = self.find_link(shard, shard.actuator, node).is_some_and(|link| link.is_heard);
+        let is_heard_by_actuator = self.find_link(shard, device.actuator, node).is_some_and(|link| link.is_heard);
         if let Some(complaint) = complaint.filter(|&complaint| complaint > Complaint::AbsentVotes) {
             return (State::Disagreeing, complaint.get_description());
         }
-        match self.find_votes(shard, replica) {
+        match self.find_votes(shard, device, replica) {
             _ if refusals.len() >= 2 => (State::Disagreeing, refusals[0].get_description()),
             Some(votes) if votes.contradicting_loop_count > 0 => (State::Disagreeing, "it signed false setpoints"),
             _ if unheard_count >= 2 => (State::Unreachable, "its peers do not hear it"),
@@ -79,7 +94,9 @@ impl NodeReports<'_> {
             _ if complaint == Some(Complaint::AbsentVotes) => {
                 (State::Recovering, Complaint::AbsentVotes.get_description())
             }
-            Some(votes) if votes.matching_loop_count + self.count_failing_loops(shard) >= shard.loops.len() => {
+            Some(votes)
+                if votes.matching_loop_count + self.count_failing_loops(shard, device) >= device.loops.len() =>
+            {
                 (State::Voting, "")
             }
             _ if unheard_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),

@@ -112,7 +112,7 @@ fn loops_are_spread_evenly_over_distinct_hosts() {
         let cluster = &configuration.cluster;
         for site in &configuration.sites {
             for shard in site.loops.clone().map(|loop_id| cluster.find_shard(loop_id).unwrap()) {
-                assert_eq!((BTreeSet::from_iter(&shard.replicas).len(), shard.actuator), (4, site.actuator));
+                assert_eq!((BTreeSet::from_iter(&shard.replicas).len(), shard.devices[0].actuator), (4, site.actuator));
             }
         }
         let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica);

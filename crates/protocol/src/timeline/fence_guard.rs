@@ -9,7 +9,8 @@ use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 #[derive(Clone)]
 pub struct FenceGuard {
     timing: Timing,
-    /// See [`Self::note_unshifted_peer`].
+    /// The peers that were not ahead of this process, and those of them whose timeline is their wall clock.
+    reached_peers: ReplicaSet,
     confirming_peers: ReplicaSet,
     /// The monotonic time from which those count. Peers that have restarted too know no more than this process.
     peers_count_at: Time,
@@ -27,6 +28,7 @@ impl FenceGuard {
     pub fn new(settings: &Settings, clock: Clock) -> Self {
         Self {
             timing: settings.timing,
+            reached_peers: ReplicaSet::EMPTY,
             confirming_peers: ReplicaSet::EMPTY,
             peers_count_at: clock.monotonic + settings.timing.get_tick(STARTUP_PERIODS),
             period: settings.timing.get_period(clock.now),
@@ -50,11 +52,14 @@ impl FenceGuard {
         self.is_active && self.was_in_doubt && !self.was_past_logs
     }
 
-    /// `peer`, whose timeline is its wall clock, sent a message at its time `sent_at`. Two such peers that are not
-    /// ahead of `clock` stand in for an actuator node that is down, or that does not keep a timeline.
-    pub fn note_unshifted_peer(&mut self, peer: usize, sent_at: Time, clock: Clock) {
+    /// `peer` sent a message at its time `sent_at`. Two peers that are not ahead of `clock` stand in for actuator nodes
+    /// that are down or keep no timeline: for all if their timelines are their wall clocks, and otherwise for all but one.
+    pub fn note_peer(&mut self, peer: usize, is_unshifted: bool, sent_at: Time, clock: Clock) {
         if sent_at < clock.now + self.timing.period_ns {
-            self.confirming_peers = self.confirming_peers.add_replica(peer);
+            self.reached_peers = self.reached_peers.add_replica(peer);
+            if is_unshifted {
+                self.confirming_peers = self.confirming_peers.add_replica(peer);
+            }
         }
     }
 
@@ -65,7 +70,8 @@ impl FenceGuard {
         }
         if std::mem::replace(&mut self.offset, clock.get_offset()) > clock.get_offset() {
             // The fence has moved back too. That is right only if the peers' timelines have not gone on.
-            (self.confirming_peers, self.was_in_doubt) = (ReplicaSet::EMPTY, true);
+            (self.reached_peers, self.confirming_peers, self.was_in_doubt) =
+                (ReplicaSet::EMPTY, ReplicaSet::EMPTY, true);
         }
         let last_period = std::mem::replace(&mut self.period, self.timing.get_period(clock.now));
         let log_period = replicas.iter().map(Replica::get_log_period).max().unwrap_or(0);
@@ -73,9 +79,10 @@ impl FenceGuard {
         self.was_past_logs = log_period == 0 || clock.now >= get_unused_time(self.timing, log_period);
         let needs_renewal = (self.was_in_doubt || is_log_ahead) && self.period != last_period;
         self.is_active = self.was_in_doubt || is_log_ahead || !replicas.iter().any(Replica::is_voting);
-        let have_peers_confirmed =
-            self.confirming_peers.len() >= WEAK_QUORUM_SIZE && clock.monotonic >= self.peers_count_at;
-        self.was_in_doubt = !timeline.is_confirmed() && !have_peers_confirmed;
+        let (confirmation_count, other_count) = timeline.count_confirmations(clock);
+        let peers = if confirmation_count > 0 { self.reached_peers } else { self.confirming_peers };
+        let have_peers_confirmed = peers.len() >= WEAK_QUORUM_SIZE && clock.monotonic >= self.peers_count_at;
+        self.was_in_doubt = confirmation_count <= other_count && !have_peers_confirmed;
         needs_renewal
     }
 }

@@ -1,6 +1,6 @@
 //! A shard's *timeline*: the time that defines its periods. It equals the wall clock until a clock steps.
 //!
-//! The actuator node owns the timeline, and only moves it forward. Replicas and sensor nodes follow it by adding whole
+//! An actuator node owns its timeline, and only moves it forward. Replicas and sensor nodes follow it by adding whole
 //! periods to their wall clocks. So the wall clock supplies the phase of the tick, to microseconds, and messages supply
 //! only the period number, which tolerates their delay. An *offset* here is a time minus the local monotonic clock.
 
@@ -17,6 +17,9 @@ use quorumloop_wire::{Period, Time};
 
 /// Periods between a follower's requests while nothing changes.
 pub const CLOCK_REQUEST_PERIODS: Period = 16;
+
+/// Periods for which a replica's request counts. One of them may be lost.
+const REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
 
 /// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer.
 const STARTUP_PERIODS: Period = 8;

@@ -1,13 +1,11 @@
 //! The timeline as the actuator node keeps it: the monotonic clock plus an offset that no single clock can change.
 
-use super::{CLOCK_REQUEST_PERIODS, compute_shift, get_unused_time};
+use super::{REPORT_PERIODS, compute_shift, get_unused_time};
 use crate::{Clock, Settings, Timing};
-use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
+use quorumloop_wire::{ClockMessage, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 /// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter.
 const ALIGNMENT_MISS_COUNT: u32 = 16;
-/// Periods for which a replica's request counts. One of them may be lost.
-const REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
 /// The year 2079. It leaves room below the largest time that a message can hold.
 const TIME_MAX: Time = 3 << 60;
 

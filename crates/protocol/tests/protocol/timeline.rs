@@ -25,7 +25,7 @@ struct Shard {
 }
 
 fn create_follower(node: usize) -> TimelineFollower {
-    TimelineFollower::new(TIMING, if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica })
+    TimelineFollower::new(TIMING, if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica(1) })
 }
 
 impl Shard {
@@ -82,7 +82,7 @@ impl Shard {
         for (_, node, is_request, message) in arrived {
             if !is_request {
                 let wall = self.read_wall_clock(node);
-                self.followers[node].store_message(&message, wall);
+                self.followers[node].store_message(0, &message, wall);
                 continue;
             }
             if node != SENSOR {
@@ -97,7 +97,7 @@ impl Shard {
         for node in 0..=SENSOR {
             let wall = self.read_wall_clock(node);
             let clock = self.followers[node].convert_clock(wall);
-            let request = self.followers[node].take_request(clock, || self.log_period);
+            let request = self.followers[node].take_request(clock, || self.log_period).map(|(_, request)| request);
             self.messages.extend(request.map(|request| (now + self.delay, node, true, request)));
             self.messages.extend(announcement.map(|message| (now + self.delay, node, false, message)));
         }
@@ -233,16 +233,16 @@ fn a_new_process_stays_fenced_until_the_actuator_or_two_unshifted_peers_confirm_
         let (settings, clock) = (&create_settings(), create_clock(START, 0));
         let replicas = [Replica::new(settings, 0, 0, 0, &vec![0; settings.state_size], clock)];
         let (mut guard, mut follower) = (FenceGuard::new(settings, clock), create_follower(0));
-        let request = follower.take_request(clock, || 0).unwrap();
-        guard.note_unshifted_peer(3, clock.now, clock);
-        guard.note_unshifted_peer(2, clock.now + 2 * PERIOD, clock);
+        let (_, request) = follower.take_request(clock, || 0).unwrap();
+        guard.note_peer(3, true, clock.now, clock);
+        guard.note_peer(2, true, clock.now + 2 * PERIOD, clock);
         for period in START + 1..START + 10 {
             assert!(guard.needs_renewal(&follower, create_clock(period, 0), &replicas));
         }
         let clock = create_clock(START + 10, 0);
         match is_actuator_heard {
-            true => follower.store_message(&ClockMessage { time: clock.now, ..request }, clock),
-            false => guard.note_unshifted_peer(1, clock.now, clock),
+            true => follower.store_message(0, &ClockMessage { time: clock.now, ..request }, clock),
+            false => guard.note_peer(1, true, clock.now, clock),
         }
         assert!(guard.needs_renewal(&follower, clock, &replicas));
         assert!(!guard.needs_renewal(&follower, create_clock(START + 11, 0), &replicas));

@@ -60,7 +60,7 @@ impl Attributor {
         let replicas = 0..shard.replicas.len();
         let mut signers = replicas.clone().filter(is_available).filter(|&replica| outputs.contains(replica));
         let result = if facts.is_down[ACTUATOR_ROLE] {
-            (Stage::Application, shard.actuator)
+            (Stage::Application, shard.devices[0].actuator)
         } else if condition.suspects.is_empty() {
             // The replica that failed last is the one that stopped the loop.
             let unavailable = replicas.filter(|replica| !is_available(replica));
@@ -75,7 +75,7 @@ impl Attributor {
         } else if signers.clone().count() >= quorum {
             // If the actuator had one vote, it was running, and the delay was on the way from another signer.
             let silent_signer = signers.find(|&replica| !votes.is_empty() && !votes.contains(replica));
-            (Stage::Application, silent_signer.map_or(shard.actuator, |replica| shard.replicas[replica]))
+            (Stage::Application, silent_signer.map_or(shard.devices[0].actuator, |replica| shard.replicas[replica]))
         } else {
             let replica = replicas.filter(is_available).find(|&replica| !outputs.contains(replica));
             self.previous.unwrap_or((Stage::Decision, shard.replicas[replica.unwrap_or(0)]))

@@ -49,8 +49,10 @@ impl ClockAgreement {
             let common_error = [self.common_error].into_iter().chain(errors.iter().copied()).find(is_common);
             let common_error = common_error.unwrap_or(self.common_error);
             self.has_common_step |= std::mem::replace(&mut self.common_error, common_error) != common_error;
-            self.may_be_shifted |= get_error(shard.actuator, time) != 0 || errors.iter().any(|&error| error != 0);
-            let roles = errors.into_iter().enumerate().chain([(ACTUATOR_ROLE, get_error(shard.actuator, time))]);
+            self.may_be_shifted |=
+                get_error(shard.devices[0].actuator, time) != 0 || errors.iter().any(|&error| error != 0);
+            let roles =
+                errors.into_iter().enumerate().chain([(ACTUATOR_ROLE, get_error(shard.devices[0].actuator, time))]);
             roles.for_each(|(role, error)| self.is_deviating[role] |= differs(error, common_error));
         }
         if self.has_common_step {

@@ -184,7 +184,7 @@ impl Condition {
 
     /// A replica that does not hear the actuator node may not know the timeline.
     fn add_timeline_faults<'a>(&mut self, shard: &Shard, links: impl Iterator<Item = &'a Link> + Clone, is_down: bool) {
-        let links = links.filter(|link| link.senders.contains(&shard.actuator));
+        let links = links.filter(|link| link.senders.contains(&shard.devices[0].actuator));
         for (replica, node) in shard.replicas.iter().enumerate() {
             if is_down || links.clone().any(|link| link.recipients.contains(node)) {
                 self.add_fault(shard, ReplicaSet::from_replica(replica));

@@ -126,7 +126,7 @@ impl<W: Write> Printer<'_, W> {
             epoch: decision.position.epoch,
             slot: decision.position.slot,
             period,
-            frames: &frames[..shard.sources.len()],
+            frames: &frames[..shard.devices[0].sources.len()],
             command: &frames[COMMAND_SOURCE],
             setpoints: Floats(decision.setpoints),
             state_digest: Hex(decision.state_hash.to_be_bytes()),
@@ -202,7 +202,7 @@ impl<W: Write> Exporter<'_, W> {
         let block = Block::parse(bytes)?;
         let clock_offset = self.step_meter.measure_offset(block.clock);
         let (time, period_shift) = (block.clock.now - clock_offset, &mut self.period_shifts[usize::from(shard.id)]);
-        if node == shard.actuator {
+        if node == shard.devices[0].actuator {
             *period_shift = self.printer.setup.scenario.timing.round_to_periods(clock_offset);
         }
         self.printer.period_shift = *period_shift;

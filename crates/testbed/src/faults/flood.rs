@@ -2,6 +2,7 @@
 
 use super::transport::Outgoing;
 use fastrand::Rng;
+use quorumloop_engine::Role;
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet, ShortValue,
     Time, Value,
@@ -33,7 +34,7 @@ impl Flooder {
 
     /// Adds one datagram that will pass the MAC check.
     pub fn push_datagram(&mut self, outgoing: &mut Outgoing) {
-        let is_for_actuator = outgoing.peer == outgoing.shard.actuator;
+        let is_for_actuator = outgoing.shard.find_role(outgoing.peer) == Some(Role::Actuator);
         match outgoing.random.u8(..4) {
             0 => {
                 let mut garbage = vec![0; outgoing.random.usize(..=PAYLOAD_SIZE_MAX)];

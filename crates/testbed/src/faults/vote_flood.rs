@@ -4,7 +4,7 @@ use super::extra_traffic::ExtraTraffic;
 use super::links::Route;
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
-use quorumloop_engine::{Host, Node, Shard};
+use quorumloop_engine::{Device, Host, Node};
 use quorumloop_wire::{BATCH_SIZE_MAX, Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, Proof, Time};
 
 /// One send, which the actuator's kernel can deliver in one read.
@@ -21,7 +21,7 @@ pub struct VoteFlooder {
 }
 
 impl VoteFlooder {
-    /// Sends this worker's share to each shard's actuator, and returns the monotonic time at which more is due.
+    /// Sends this worker's share to each actuator, and returns the monotonic time at which more is due.
     pub fn send_votes(
         &mut self,
         injector: &Injector,
@@ -41,26 +41,28 @@ impl VoteFlooder {
         // A random interval puts the bursts at every phase of the period.
         let mean_interval = (BURST_DATAGRAM_COUNT * node.worker_count) as f64 * 1e9 / rate_per_s;
         self.due_at = clock.monotonic + (mean_interval * (0.5 + traffic.random.f64())) as Time;
-        for shard in node.get_shards() {
+        for (shard, device) in
+            node.get_shards().flat_map(|shard| shard.devices.iter().map(move |device| (shard, device)))
+        {
             let shift = node.timelines[usize::from(shard.id)].get_shift();
             // The actuator has no quorum for this period yet. It does not store these votes, so they raise no suspicion.
             let period = node.cluster.settings.timing.get_period(clock.now + shift) + 3;
-            (0..BURST_BATCH_COUNT).for_each(|_| push_batch(node, shard, period, is_signed, traffic));
+            (0..BURST_BATCH_COUNT).for_each(|_| push_batch(node, device, period, is_signed, traffic));
             let payloads: Vec<_> = traffic.buffer.get_payloads().map(|(_, payload)| payload.to_vec()).collect();
             for payload in payloads.iter().cycle().take(BURST_DATAGRAM_COUNT.saturating_sub(payloads.len())) {
                 traffic.buffer.push_datagram(Kind::Outputs, payload);
             }
-            traffic.send_buffer(Route::new(injector, active, shard.id, shard.actuator, clock.now), host);
+            traffic.send_buffer(Route::new(injector, active, shard.id, device.actuator, clock.now), host);
         }
         self.due_at
     }
 }
 
 /// Each vote has a random epoch, so no two batches are equal and none joins a quorum.
-fn push_batch(node: &Node, shard: &Shard, period: Period, is_signed: bool, traffic: &mut ExtraTraffic) {
+fn push_batch(node: &Node, device: &Device, period: Period, is_signed: bool, traffic: &mut ExtraTraffic) {
     let ExtraTraffic { buffer, batch, random, .. } = traffic;
     let (setpoints, mut statements) = (node.cluster.program.get_default_setpoints(), Vec::new());
-    for loop_id in shard.loops.clone().cycle().take(BATCH_SIZE_MAX) {
+    for loop_id in device.loops.clone().cycle().take(BATCH_SIZE_MAX) {
         OutputStatement::encode(loop_id, random.i64(1..1 << 30), period, None, &setpoints, &mut statements);
     }
     let statement_size = statements.len() / BATCH_SIZE_MAX;

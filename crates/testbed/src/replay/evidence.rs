@@ -181,7 +181,8 @@ impl<'a> Evidence<'a> {
     fn note_decision(&mut self, node: NodeId, clock: Clock, time: Time, decision: &Decision) {
         let Decision { milestones, position, setpoints, state_hash, .. } = *decision;
         let frames = decision.frames.iter().enumerate();
-        let frames = frames.filter(|&(source, &digest)| source < self.subject.shard.sources.len() || digest != 0);
+        let frames =
+            frames.filter(|&(source, &digest)| source < self.subject.shard.devices[0].sources.len() || digest != 0);
         let frames: Vec<_> = frames.map(|(source, &digest)| self.format_frame(source, digest)).collect();
         let ballot = if milestones.needed_recovery { ", after a recovery ballot" } else { "" };
         let stages = [

@@ -148,7 +148,7 @@ impl<'a> Replayer<'a> {
         if let Entry::Block { node, bytes, .. } = entry {
             let block = Block::parse(bytes)?;
             let time = get_true_time(&self.subject.setup.manifest, block.clock);
-            if node == self.subject.shard.actuator {
+            if node == self.subject.shard.get_device(self.subject.loop_id).actuator {
                 self.note_shift(&block, time);
             }
             for record in block {

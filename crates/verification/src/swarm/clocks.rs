@@ -37,7 +37,7 @@ pub struct Clocks<'a> {
 }
 
 fn create_follower(schedule: &Schedule, node: usize) -> TimelineFollower {
-    let kind = if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica };
+    let kind = if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica(1) };
     TimelineFollower::new(schedule.settings.timing, kind)
 }
 
@@ -53,8 +53,8 @@ impl<'a> Clocks<'a> {
         let mut owner = TimelineOwner::new(&schedule.settings, actuator_clock);
         let start_follower = |node| {
             let (mut follower, clock) = (create_follower(schedule, node), read_true_clock(schedule, node, now));
-            let request = follower.take_request(clock, || 0).expect("a new follower has a request");
-            follower.store_message(&ClockMessage { time: actuator_clock.now, ..request }, clock);
+            let (_, request) = follower.take_request(clock, || 0).expect("a new follower has a request");
+            follower.store_message(0, &ClockMessage { time: actuator_clock.now, ..request }, clock);
             if node != SENSOR {
                 owner.store_report(node, &request, actuator_clock);
             }
@@ -126,7 +126,7 @@ impl<'a> Clocks<'a> {
         let clock = self.read_clock(recipient, now);
         let may_be_shifted = self.guards[sender].as_ref().is_some_and(FenceGuard::may_be_shifted);
         if is_byzantine || (self.followers[sender].get_shift() == 0 && !may_be_shifted) {
-            self.guards[recipient].iter_mut().for_each(|guard| guard.note_unshifted_peer(sender, sent_at, clock));
+            self.guards[recipient].iter_mut().for_each(|guard| guard.note_peer(sender, true, sent_at, clock));
         }
     }
 
@@ -168,7 +168,7 @@ impl<'a> Clocks<'a> {
             }
             let is_byzantine = self.schedule.find_byzantine_replica() == Some(node);
             let follower = Some(&mut self.followers[node]).filter(|_| is_running || is_byzantine);
-            if let Some(request) = follower.and_then(|follower| follower.take_request(clock, || log_period)) {
+            if let Some((_, request)) = follower.and_then(|follower| follower.take_request(clock, || log_period)) {
                 let request = if is_byzantine { self.falsify_request(request) } else { request };
                 self.send_message(now, (node, ACTUATOR), request);
             }
@@ -185,7 +185,7 @@ impl<'a> Clocks<'a> {
     fn deliver_message(&mut self, now: Time, (sender, recipient): Route, message: ClockMessage) {
         let wall = self.read_wall_clock(recipient, now);
         if recipient != ACTUATOR {
-            return self.followers[recipient].store_message(&message, wall);
+            return self.followers[recipient].store_message(0, &message, wall);
         }
         if sender != SENSOR {
             self.owner.store_report(sender, &message, wall);

@@ -2,7 +2,7 @@
 
 use super::ReplicaShard;
 use crate::lane::{Lane, Link};
-use crate::link::{Datagram, Inbox};
+use crate::link::{Datagram, Inbox, select_links};
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
@@ -82,8 +82,7 @@ impl ReplicaShard {
     ) {
         self.store_device_datagrams(lane, inbox, clock, effects, host);
         self.store_peer_datagrams(lane, inbox, clock, effects, host);
-        // One link with more to read may be a flood. Two, or the sensor's, mean that this node has fallen behind.
-        let is_behind = inbox.unfinished_links.count_ones() >= 2 || inbox.unfinished_links & 1 == 1;
+        let is_behind = inbox.has_backlog(lane);
         self.deferral_count = if is_behind { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
     }
 
@@ -97,14 +96,13 @@ impl ReplicaShard {
     ) {
         let mut frames = ArrayVec::<_, FRAME_GROUP_SIZE>::new();
         let first_period = self.timing.get_period(clock.now) + 1 - FRAME_PERIODS;
-        for (link_index, link) in
-            lane.links.iter().enumerate().filter(|(_, link)| !matches!(link.role, Role::Replica(_)))
-        {
+        let links = select_links(lane, inbox.shifted_links | inbox.unshifted_links);
+        for (link_index, link) in links.filter(|(_, link)| !matches!(link.role, Role::Replica(_))) {
             let is_shifted = inbox.shifted_links >> link_index & 1 == 1;
             for datagram in get_unsigned_datagrams(inbox, link_index) {
                 let frame_count = read_payload(lane, link, datagram.payload, |reader| {
                     let mut frame = Sample::decode(reader)?;
-                    if datagram.kind != Kind::Frames || lane.shard.sources.get(frame.source) != Some(&link.peer) {
+                    if datagram.kind != Kind::Frames || !link.may_send_frame(&lane.shard, &frame) {
                         return Err(DropReason::Malformed);
                     }
                     let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };

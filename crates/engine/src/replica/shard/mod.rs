@@ -107,7 +107,7 @@ impl ReplicaShard {
             replica_index: index,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
-            timeline: TimelineFollower::new(settings.timing, FollowerKind::Replica),
+            timeline: TimelineFollower::new(settings.timing, FollowerKind::Replica(shard.devices.len())),
             clock_offset: clock.get_offset(),
             fence_guard: FenceGuard::new(settings, clock),
             pending: Pending::default(),

@@ -43,8 +43,13 @@ impl ReplicaShard {
     #[cold]
     fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
         for (index, link) in lane.links.iter().enumerate() {
-            if let (Role::Replica(peer), 1) = (link.role, inbox.unshifted_links >> index & 1) {
-                self.fence_guard.note_unshifted_peer(peer, inbox.caused_at[index], clock);
+            if let Role::Replica(peer) = link.role {
+                self.fence_guard.note_peer(
+                    peer,
+                    inbox.unshifted_links >> index & 1 == 1,
+                    inbox.caused_at[index],
+                    clock,
+                );
             }
         }
         if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replicas) {
@@ -57,7 +62,7 @@ impl ReplicaShard {
     }
 
     #[inline]
-    pub fn take_clock_request(&mut self, clock: Clock) -> Option<ClockMessage> {
+    pub fn take_clock_request(&mut self, clock: Clock) -> Option<(u32, ClockMessage)> {
         self.timeline.take_request(clock, || self.replicas.iter().map(Replica::get_log_period).max().unwrap_or(0))
     }
 

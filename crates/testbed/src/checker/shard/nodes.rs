@@ -226,8 +226,8 @@ impl ShardChecker {
                     state.has_false_times[peer] = true
                 }
                 (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
-                    state.has_false_times[SENSOR_ROLE] |= link.senders.contains(&shard.sources[0])
-                        && link.senders.iter().all(|sender| shard.sources.contains(sender))
+                    state.has_false_times[SENSOR_ROLE] |= link.senders.contains(&shard.devices[0].sources[0])
+                        && link.senders.iter().all(|sender| shard.devices[0].sources.contains(sender))
                 }
                 _ => {}
             }

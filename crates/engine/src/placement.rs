@@ -1,0 +1,182 @@
+//! Which nodes hold which loops.
+
+use crate::LinkSet;
+use arrayvec::ArrayVec;
+use quorumloop_wire::{BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, LoopId, NodeId, REPLICA_COUNT, ShardId};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// At 512 loops a shard's system calls cost a replica less than its loops do, so larger shards would gain little.
+pub const SHARD_SIZE_MAX: usize = BUILDER_BATCH_COUNT * BATCH_SIZE_MAX;
+/// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
+pub const DEFAULT_SHARD_SIZE: usize = 64;
+/// Per shard. A replica serves them one by one, with two system calls for each. Placement and ports follow from it.
+pub const DEVICE_COUNT_MAX: usize = 32;
+/// The sensor and actuator nodes of one shard. A replica has a link to each, and to its peers.
+pub const DEVICE_NODE_COUNT_MAX: usize = LinkSet::BITS as usize - (REPLICA_COUNT - 1);
+
+/// Consecutive loops that have the same sensor and actuator nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Device {
+    pub loops: Range<LoopId>,
+    /// The sensor node of each source.
+    pub sources: Vec<NodeId>,
+    pub actuator: NodeId,
+}
+
+/// Consecutive loops on the same replicas. They share a clock, datagrams, signatures and, within a node, a lock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub id: ShardId,
+    pub loops: Range<LoopId>,
+    /// By replica index. The unreplicated baseline has only one.
+    pub replicas: Vec<NodeId>,
+    /// In loop order. No node belongs to two of them.
+    pub devices: Vec<Device>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// With its replica index.
+    Replica(usize),
+    Sensor,
+    Actuator,
+}
+
+impl Device {
+    /// Each sensor node once.
+    pub fn get_sensors(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let sources = self.sources.iter().enumerate();
+        sources.filter(|(index, node_id)| !self.sources[..*index].contains(node_id)).map(|(_, &node_id)| node_id)
+    }
+
+    /// The sensor nodes, then the actuator node.
+    pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.get_sensors().chain([self.actuator])
+    }
+}
+
+impl Shard {
+    /// Returns the index of the device that the sensor or actuator node `node_id` belongs to.
+    pub fn find_device_index(&self, node_id: NodeId) -> Option<usize> {
+        self.devices.iter().position(|device| device.actuator == node_id || device.sources.contains(&node_id))
+    }
+
+    /// `loop_id` must be in the shard.
+    #[inline]
+    pub fn get_device_index(&self, loop_id: LoopId) -> usize {
+        self.devices.partition_point(|device| device.loops.end <= loop_id)
+    }
+
+    /// `loop_id` must be in the shard.
+    pub fn get_device(&self, loop_id: LoopId) -> &Device {
+        &self.devices[self.get_device_index(loop_id)]
+    }
+
+    /// Returns the shard as the nodes of `device` see it: with only that device and its loops.
+    pub fn select_device(&self, device: &Device) -> Self {
+        Self {
+            id: self.id,
+            loops: device.loops.clone(),
+            replicas: self.replicas.clone(),
+            devices: vec![device.clone()],
+        }
+    }
+
+    pub fn find_role(&self, node_id: NodeId) -> Option<Role> {
+        self.replicas.iter().position(|&id| id == node_id).map(Role::Replica).or_else(|| {
+            let device = &self.devices[self.find_device_index(node_id)?];
+            Some(if device.actuator == node_id { Role::Actuator } else { Role::Sensor })
+        })
+    }
+
+    /// The replicas, then the nodes of each device.
+    pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.replicas.iter().copied().chain(self.devices.iter().flat_map(Device::get_nodes))
+    }
+
+    /// The nodes with which `node_id` exchanges this shard's datagrams. The order defines the link indexes.
+    pub fn get_peers(&self, node_id: NodeId) -> ArrayVec<NodeId, { LinkSet::BITS as usize }> {
+        let devices = self.find_device_index(node_id).map_or(&self.devices[..], |index| &self.devices[index..=index]);
+        let sensors = devices.iter().filter(|device| !device.sources.contains(&node_id)).flat_map(Device::get_sensors);
+        let peers = sensors.chain(self.replicas.iter().copied()).chain(devices.iter().map(|device| device.actuator));
+        peers.filter(|&peer| peer != node_id).collect()
+    }
+
+    /// The signed batches that one statement per loop fills. Budgets of signatures are multiples of it.
+    pub fn get_batch_count(&self) -> usize {
+        self.loops.len().div_ceil(BATCH_SIZE_MAX)
+    }
+
+    /// The index of `loop_id` within the shard.
+    #[inline]
+    pub fn find_loop_index(&self, loop_id: LoopId) -> Option<usize> {
+        self.loops.contains(&loop_id).then(|| (loop_id - self.loops.start) as usize)
+    }
+
+    /// True if the shard is within all limits, its devices hold its loops in order, and no node has two roles in it.
+    pub(crate) fn is_valid(&self, node_count: usize) -> bool {
+        let nodes: Vec<_> = self.get_nodes().collect();
+        let append_loops =
+            |start, Device { loops, .. }: &Device| (loops.start == start && !loops.is_empty()).then_some(loops.end);
+        (1..=SHARD_SIZE_MAX).contains(&self.loops.len())
+            && self.devices.len() <= DEVICE_COUNT_MAX
+            && nodes.len() - self.replicas.len() <= DEVICE_NODE_COUNT_MAX
+            && self.devices.iter().try_fold(self.loops.start, append_loops) == Some(self.loops.end)
+            && nodes.iter().enumerate().all(|(index, id)| usize::from(*id) < node_count && !nodes[..index].contains(id))
+    }
+}
+
+/// Splits `0..count` into `part_count` ranges whose lengths differ by at most 1.
+pub fn split_evenly(count: usize, part_count: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..part_count).map(move |index| index * count / part_count..(index + 1) * count / part_count)
+}
+
+/// Splits the loops of `devices` evenly into at least `shard_count_min` shards of at most `shard_size` loops, and spreads
+/// those evenly over `replica_nodes`. A shard has either whole devices or a part of one. The result depends only on the
+/// arguments, so each node can compute it.
+pub fn place_devices(
+    devices: &[Device],
+    shard_size: usize,
+    shard_count_min: usize,
+    replica_nodes: &[NodeId],
+) -> Vec<Shard> {
+    let device_size = devices.iter().map(|device| device.loops.len()).max().unwrap_or(1);
+    let required_count = match (shard_size / device_size).min(DEVICE_COUNT_MAX) {
+        0 => devices.len() * device_size.div_ceil(shard_size),
+        device_count_max => devices.len().div_ceil(device_count_max),
+    };
+    let shard_count = required_count.next_multiple_of(shard_count_min);
+    let parts = Vec::from_iter(devices.iter().flat_map(|device| {
+        let (start, loop_count) = (device.loops.start, device.loops.len());
+        let ranges = split_evenly(loop_count, shard_count.div_ceil(devices.len()).min(loop_count));
+        ranges.map(move |part| Device {
+            loops: start + part.start as LoopId..start + part.end as LoopId,
+            ..device.clone()
+        })
+    }));
+    let replica_count = replica_nodes.len().min(REPLICA_COUNT);
+    let create_shard = |(index, range): (usize, Range<usize>)| Shard {
+        id: index as ShardId,
+        loops: parts[range.start].loops.start..parts[range.end - 1].loops.end,
+        replicas: (0..replica_count)
+            .map(|i| replica_nodes[(index * replica_count + i) % replica_nodes.len()])
+            .collect(),
+        devices: parts[range].to_vec(),
+    };
+    let shard_count = if shard_count < devices.len() { shard_count } else { parts.len() };
+    split_evenly(parts.len(), shard_count).enumerate().map(create_shard).collect()
+}
+
+/// As [`place_devices`], for one device with the loops `0..loop_count`.
+pub fn place_loops(
+    loop_count: usize,
+    shard_size: usize,
+    shard_count_min: usize,
+    replica_nodes: &[NodeId],
+    sources: &[NodeId],
+    actuator: NodeId,
+) -> Vec<Shard> {
+    let device = Device { loops: 0..loop_count as LoopId, sources: sources.to_vec(), actuator };
+    place_devices(&[device], shard_size, shard_count_min, replica_nodes)
+}
