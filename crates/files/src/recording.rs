@@ -1,5 +1,6 @@
-//! The recording file: a header, then checksummed chunks of encoded entries. `docs/recordings.md` has the layout.
+//! The recording file: a header, then checksummed chunks of compressed entries. `docs/recordings.md` has the layout.
 
+use crate::compression::{CHUNK_SIZE_MAX, Compressor, Decompressor};
 use crate::entry::{Entry, ProcessChange, Usage};
 use anyhow::{Context, Result, ensure};
 use quorumloop_wire::{DecodeError, Reader};
@@ -10,13 +11,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE_NAME: &str = "recording.bin";
 const MAGIC: &[u8; 8] = b"QLRECORD";
-/// Version 2 only adds types of records, so version 1 is read in the same way.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// Earlier versions have the encoded entries as they are. Version 2 only adds types of records to version 1.
+const FIRST_COMPRESSED_VERSION: u32 = 3;
+/// The stream of [`RecordingWriter::push_entry`].
+pub const MAIN_STREAM: u16 = 0;
 const FILE_HEADER_SIZE: usize = MAGIC.len() + size_of::<u32>();
 const CHUNK_HEADER_SIZE: usize = size_of::<u32>() + size_of::<u64>();
-/// A chunk is written once it has this size.
+/// A chunk is written once its entries have this size.
 pub const CHUNK_SIZE: usize = 256 << 10;
-const CHUNK_SIZE_MAX: usize = 64 << 20;
 
 const PROCESS_CHANGES: [ProcessChange; 5] = [
     ProcessChange::Created,
@@ -81,7 +84,7 @@ pub fn decode_entries<'a>(bytes: &'a [u8], mut visit: impl FnMut(Entry<'a>) -> R
 pub struct RecordingWriter {
     path: PathBuf,
     file: File,
-    chunk: Vec<u8>,
+    compressor: Compressor,
     chunk_index: u64,
     /// `None` once a chunk did not fit.
     remaining_size: Option<u64>,
@@ -94,7 +97,8 @@ impl RecordingWriter {
         let file = File::create(&path).and_then(|mut file| file.write_all(&header).map(|()| file));
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
         let remaining_size = (budget_mib << 20).saturating_sub((FILE_HEADER_SIZE + CHUNK_HEADER_SIZE) as u64);
-        Ok(Self { path, file, chunk: Vec::new(), chunk_index: 0, remaining_size: Some(remaining_size) })
+        let compressor = Compressor::new(MAIN_STREAM);
+        Ok(Self { path, file, compressor, chunk_index: 0, remaining_size: Some(remaining_size) })
     }
 
     pub fn is_over_budget(&self) -> bool {
@@ -103,26 +107,23 @@ impl RecordingWriter {
 
     pub fn push_entry(&mut self, entry: &Entry) -> Result<()> {
         if !self.is_over_budget() {
-            encode_entry(entry, &mut self.chunk);
+            self.compressor.push_entry(entry);
         }
-        if self.chunk.len() >= CHUNK_SIZE { self.flush_chunk() } else { Ok(()) }
+        if self.compressor.get_pending_size() >= CHUNK_SIZE { self.flush_chunk() } else { Ok(()) }
     }
 
     /// Writes the buffered entries.
     pub fn flush_chunk(&mut self) -> Result<()> {
-        let chunk = std::mem::take(&mut self.chunk);
-        let result = self.write_chunk(&chunk);
-        self.chunk = chunk;
-        self.chunk.clear();
-        result
+        let chunk = self.compressor.finish_chunk();
+        self.write_chunk(&chunk)
     }
 
-    /// Writes `entries`, a sequence of [`encode_entry`] outputs of at most 64 MiB, ahead of any buffered ones. If they
-    /// exceed the budget, it writes the empty chunk that marks the cut.
-    pub fn write_chunk(&mut self, entries: &[u8]) -> Result<()> {
-        let Some(remaining_size) = self.remaining_size.filter(|_| !entries.is_empty()) else { return Ok(()) };
-        self.remaining_size = remaining_size.checked_sub((CHUNK_HEADER_SIZE + entries.len()) as u64);
-        let chunk = if self.is_over_budget() { &[] } else { entries };
+    /// Writes a result of [`Compressor::finish_chunk`] ahead of any buffered entries. If it exceeds the budget, it writes the
+    /// empty chunk that marks the cut.
+    pub fn write_chunk(&mut self, chunk: &[u8]) -> Result<()> {
+        let Some(remaining_size) = self.remaining_size.filter(|_| !chunk.is_empty()) else { return Ok(()) };
+        self.remaining_size = remaining_size.checked_sub((CHUNK_HEADER_SIZE + chunk.len()) as u64);
+        let chunk = if self.is_over_budget() { &[] } else { chunk };
         let checksum = xxh3_64_with_seed(chunk, self.chunk_index);
         let header = [&(chunk.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes()].concat();
         let result = self.file.write_all(&header).and_then(|()| self.file.write_all(chunk));
@@ -136,6 +137,8 @@ pub struct RecordingReader {
     file: File,
     buffer: Vec<u8>,
     chunk_index: u64,
+    /// `None` if the file's version has no compression.
+    decompressor: Option<Decompressor>,
     /// The writer stopped here because of its budget.
     pub is_over_budget: bool,
 }
@@ -144,7 +147,8 @@ impl RecordingReader {
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join(FILE_NAME);
         let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut reader = Self { path, file, buffer: Vec::new(), chunk_index: 0, is_over_budget: false };
+        let mut reader =
+            Self { path, file, buffer: Vec::new(), chunk_index: 0, decompressor: None, is_over_budget: false };
         let has_magic = reader.fill_buffer(FILE_HEADER_SIZE)? && reader.buffer.starts_with(MAGIC);
         ensure!(has_magic, "{} is not a recording: it does not start with the header", reader.path.display());
         let version = Reader::new(&reader.buffer[MAGIC.len()..]).read_u32()?;
@@ -153,6 +157,7 @@ impl RecordingReader {
             "{}: version is {version}, expected 1 to {VERSION}",
             reader.path.display()
         );
+        reader.decompressor = (version >= FIRST_COMPRESSED_VERSION).then(Decompressor::default);
         Ok(reader)
     }
 
@@ -180,7 +185,13 @@ impl RecordingReader {
         ensure!(is_intact, "{location} is corrupt: its checksum does not match");
         self.chunk_index += 1;
         self.is_over_budget = size == 0;
-        decode_entries(&self.buffer, visit).context(location)?;
+        let entries = match self.decompressor.as_mut().filter(|_| size > 0) {
+            Some(decompressor) => {
+                decompressor.decompress_chunk(&self.buffer).with_context(|| format!("{location} is corrupt"))?
+            }
+            None => &self.buffer,
+        };
+        decode_entries(entries, visit).context(location)?;
         Ok(!self.is_over_budget)
     }
 }

@@ -29,11 +29,16 @@ pub struct RecordRings {
 
 impl RecordRings {
     pub fn create(cluster: &Cluster, node_id: NodeId) -> io::Result<Self> {
+        Self::create_for_variants(cluster, node_id, 1)
+    }
+
+    /// `variant_count` is how many frames a sensor node records for each source and period.
+    pub fn create_for_variants(cluster: &Cluster, node_id: NodeId, variant_count: usize) -> io::Result<Self> {
         let shards = cluster.get_shards_of(node_id);
         let settings = &cluster.settings;
         let get_period_size = |shard: &quorumloop_engine::Shard| {
             let loop_size = match shard.find_role(node_id) {
-                Some(Role::Sensor) => 64 + settings.frame_layout.get_total_size(),
+                Some(Role::Sensor) => variant_count * (64 + settings.frame_layout.get_total_size()),
                 Some(Role::Actuator) => 128 + 16 * settings.setpoint_count,
                 _ => 96 + 4 * settings.setpoint_count,
             };
@@ -100,14 +105,14 @@ impl RecordRings {
             return false;
         }
         let size = data[position as usize % data.len()].load(Relaxed) as usize;
+        let segments = get_segments(data, position + 1, size.div_ceil(8));
         block.resize(size.next_multiple_of(8), 0);
-        let words = get_segments(data, position + 1, size.div_ceil(8)).into_iter().flatten();
-        block
-            .as_chunks_mut()
-            .0
-            .iter_mut()
-            .zip(words)
-            .for_each(|(chunk, word)| *chunk = word.load(Relaxed).to_le_bytes());
+        let (first, second) = block.as_chunks_mut().0.split_at_mut(segments[0].len());
+        for (words, chunks) in segments.into_iter().zip([first, second]) {
+            // Reading one word of each cache line first overlaps the misses.
+            words.iter().step_by(8).for_each(|word| _ = std::hint::black_box(word.load(Relaxed)));
+            words.iter().zip(chunks).for_each(|(word, chunk)| *chunk = word.load(Relaxed).to_le_bytes());
+        }
         block.truncate(size);
         header[READ].store(position + 1 + size.div_ceil(8) as u64, Release);
         true

@@ -11,15 +11,23 @@ use crate::report::{self, Report};
 use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
 use quorumloop_engine::Shard;
+use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::Entry;
-use quorumloop_files::recording::{RecordingReader, RecordingWriter, decode_entries, encode_entry};
+use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::count_cores;
+use quorumloop_wire::Time;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 /// Pushed entries are checked once a shard has this many bytes of them.
 const BATCH_SIZE: usize = 512 << 10;
+/// Pulled entries end a chunk at this size, so that its columns stay in the cache.
+const PULLED_CHUNK_SIZE: usize = 1 << 20;
+/// Above this many loop periods per second, CPU time is scarcer than disk space; see `journal/compression.md`.
+const DIGEST_PREDICTION_RATE_MAX_HZ: f64 = 250_000.0;
 
 /// Counts so far. Periods without an actuator record, and violations of deadlines, are counted only later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,13 +39,15 @@ pub struct Progress {
 
 /// Yields the `Block` and `Lost` entries of one shard.
 pub(crate) trait ShardSource: Send {
-    fn drain_entries(&mut self, sink: impl FnMut(Entry) -> Result<()>) -> Result<()>;
+    /// Yields the entries up to the monotonic time `cutoff`.
+    fn drain_entries(&mut self, cutoff: Time, sink: impl FnMut(Entry) -> Result<()>) -> Result<()>;
 }
 
 struct ShardMonitor {
     checker: Checker,
     /// Of the entries from a [`ShardSource`].
     coverage: Coverage,
+    compressor: Compressor,
     /// Encoded entries. Empty between batches, except for those that were pushed and are not checked yet.
     batch: Vec<u8>,
 }
@@ -45,7 +55,10 @@ struct ShardMonitor {
 impl ShardMonitor {
     fn new(setup: &Setup, shard: &Shard, has_time_series: bool) -> Result<Self> {
         let checker = Checker::new(setup, shard, has_time_series.then(|| TimeSeries::new(setup)))?;
-        Ok(Self { checker, coverage: Coverage::new(setup)?, batch: Vec::new() })
+        let mut compressor = Compressor::new(MAIN_STREAM + 1 + shard.id);
+        let step_rate_hz = setup.scenario.loop_count as f64 * 1e9 / setup.scenario.timing.period_ns as f64;
+        compressor.set_digest_prediction(step_rate_hz <= DIGEST_PREDICTION_RATE_MAX_HZ);
+        Ok(Self { checker, coverage: Coverage::new(setup)?, compressor, batch: Vec::new() })
     }
 
     fn check_batch(&mut self) -> Result<()> {
@@ -54,20 +67,40 @@ impl ShardMonitor {
         Ok(())
     }
 
-    fn pull_entries(&mut self, source: &mut impl ShardSource, recorder: Option<&Recorder>) -> Result<()> {
+    /// Returns the compressed chunks of the entries, or none unless `is_recording`. Checking and compressing are separate
+    /// passes, so that their states do not compete for the cache, and an idle thread can take one of them.
+    fn pull_entries(
+        &mut self,
+        source: &mut impl ShardSource,
+        cutoff: Time,
+        is_recording: bool,
+    ) -> Result<Vec<Vec<u8>>> {
         self.check_batch()?;
-        source.drain_entries(|entry| {
-            self.coverage.note_entry(&entry)?;
-            if recorder.is_some() {
-                encode_entry(&entry, &mut self.batch);
+        let Self { checker, coverage, compressor, batch } = self;
+        source.drain_entries(cutoff, |entry| {
+            coverage.note_entry(&entry)?;
+            if !is_recording {
+                return checker.check_entry(entry);
             }
-            self.checker.check_entry(entry)
+            encode_entry(&entry, batch);
+            Ok(())
         })?;
-        if let Some(recorder) = recorder {
-            self.batch = recorder.send_entries(std::mem::take(&mut self.batch));
-        }
-        Ok(())
+        let check = || decode_entries(batch, |entry| checker.check_entry(entry));
+        let (result, chunks) = rayon::join(check, || compress_entries(compressor, batch));
+        batch.clear();
+        result.and(chunks)
     }
+}
+
+fn compress_entries(compressor: &mut Compressor, entries: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let mut chunks = Vec::new();
+    decode_entries(entries, |entry| {
+        compressor.push_entry(&entry);
+        chunks.extend((compressor.get_pending_size() >= PULLED_CHUNK_SIZE).then(|| compressor.finish_chunk()));
+        Ok(())
+    })?;
+    chunks.push(compressor.finish_chunk());
+    Ok(chunks)
 }
 
 /// The report depends only on the entries, not on the thread count.
@@ -92,7 +125,7 @@ impl Monitor {
         let shards =
             setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, output_directory.is_some()));
         let shards: Vec<_> = shards.collect::<Result<_>>()?;
-        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(shards.len()));
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(2 * shards.len()));
         let pool = (thread_count > 0).then(|| builder.thread_name(|_| "checker".into()).build());
         let pool = pool.transpose().context("cannot start the checker threads")?;
         let output = output_directory.map(|directory| create_output(setup, directory)).transpose()?;
@@ -122,14 +155,34 @@ impl Monitor {
         pool.install(|| shards.map(ShardMonitor::check_batch).collect::<Vec<_>>()).into_iter().collect()
     }
 
-    /// Records and checks what `sources`, one per shard, yield now. Each is drained by the thread that checks it, so no
-    /// entry passes through a queue.
-    pub(crate) fn pull_entries(&mut self, sources: &mut [impl ShardSource]) -> Result<()> {
+    /// Records and checks what `sources`, one per shard, yield up to each of `cutoffs`.
+    /// A free thread takes the shard that has waited longest, and may
+    /// start its next batch before the other shards finish theirs. The file gets the batches in order.
+    pub(crate) fn pull_entries(&mut self, sources: &mut [impl ShardSource], cutoffs: &[Time]) -> Result<()> {
         let pool = self.pool.as_ref().context("thread_count is 0, expected at least 1 to pull entries")?;
         self.output.as_mut().map(|output| output.recorder.flush_entries()).transpose()?;
         let recorder = self.output.as_ref().map(|output| &output.recorder).filter(|recorder| !recorder.is_stopped());
-        let shards = self.shards.par_iter_mut().zip(sources).with_max_len(1);
-        pool.install(|| shards.try_for_each(|(shard, source)| shard.pull_entries(source, recorder)))
+        let queue =
+            Mutex::new(self.shards.iter_mut().zip(sources).map(|task| (task, cutoffs)).collect::<VecDeque<_>>());
+        let lock_queue = || queue.lock().expect("no holder panics");
+        let take_task = || lock_queue().pop_front();
+        let pull_batches = |_| {
+            let mut batches = Vec::new();
+            while let Some(((shard, source), cutoffs)) = take_task() {
+                let Some((&cutoff, later_cutoffs)) = cutoffs.split_first() else { continue };
+                batches.push((cutoff, shard.pull_entries(source, cutoff, recorder.is_some())?));
+                lock_queue().push_back(((shard, source), later_cutoffs));
+            }
+            Ok(batches)
+        };
+        let threads = (0..pool.current_num_threads()).into_par_iter().with_max_len(1);
+        let mut batches: Vec<_> =
+            pool.install(|| threads.map(pull_batches).collect::<Result<Vec<_>>>())?.into_iter().flatten().collect();
+        batches.sort_by_key(|&(cutoff, _)| cutoff);
+        if let Some(recorder) = recorder {
+            batches.into_iter().flat_map(|(_, chunks)| chunks).for_each(|chunk| recorder.send_chunk(chunk));
+        }
+        Ok(())
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -1,16 +1,15 @@
-//! Writes the recording on a thread of its own. 2,000 loops record 760 MB/s, and a write that waits for the disk or for
-//! free pages must not delay the checker, or the nodes would lose records.
+//! Writes the recording on a thread of its own. A write that waits for the disk or for free pages must not delay the
+//! checker, or the nodes would lose records.
 
 use anyhow::{Context, Result, anyhow};
+use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::Entry;
-use quorumloop_files::recording::{CHUNK_SIZE, RecordingWriter, encode_entry};
+use quorumloop_files::recording::{CHUNK_SIZE, MAIN_STREAM, RecordingWriter};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 const QUEUE_SIZE_MAX: usize = 256 << 20;
-/// Further buffers are freed, so that memory returns to its usual size after a backlog.
-const SPARE_BUFFER_COUNT_MAX: usize = 32;
 
 /// Why a recording lacks the last entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +22,6 @@ pub enum StopReason {
 struct QueueState {
     /// The bytes that are sent and not written.
     size: usize,
-    spare_buffers: Vec<Vec<u8>>,
     stop_reason: Option<StopReason>,
     has_failed: bool,
 }
@@ -41,8 +39,8 @@ impl Queue {
 }
 
 pub struct Recorder {
-    /// Pushed entries that are not sent yet.
-    chunk: Vec<u8>,
+    /// Holds the pushed entries that are not sent yet.
+    compressor: Compressor,
     sender: Sender<Vec<u8>>,
     queue: Arc<Queue>,
     thread: Option<JoinHandle<Result<()>>>,
@@ -58,7 +56,12 @@ impl Recorder {
                 shared_queue.has_space.notify_one();
             })
         });
-        Ok(Self { chunk: Vec::new(), sender, queue, thread: Some(thread.context("cannot start the recorder thread")?) })
+        Ok(Self {
+            compressor: Compressor::new(MAIN_STREAM),
+            sender,
+            queue,
+            thread: Some(thread.context("cannot start the recorder thread")?),
+        })
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -67,8 +70,8 @@ impl Recorder {
 
     /// Blocks while the queue is full.
     pub fn push_entry(&mut self, entry: &Entry) -> Result<()> {
-        encode_entry(entry, &mut self.chunk);
-        if self.chunk.len() < CHUNK_SIZE {
+        self.compressor.push_entry(entry);
+        if self.compressor.get_pending_size() < CHUNK_SIZE {
             return Ok(());
         }
         self.wait_for_space();
@@ -83,29 +86,26 @@ impl Recorder {
 
     /// Sends the pushed entries. Fails if an earlier write has failed.
     pub fn flush_entries(&mut self) -> Result<()> {
-        let chunk = std::mem::take(&mut self.chunk);
-        self.chunk = self.send_entries(chunk);
+        let chunk = self.compressor.finish_chunk();
+        self.send_chunk(chunk);
         let has_failed = self.queue.lock_state().has_failed;
         if has_failed { join_thread(self.thread.take()) } else { Ok(()) }
     }
 
-    /// Queues encoded entries without blocking, and returns an empty buffer. A full queue ends the recording.
-    pub fn send_entries(&self, mut entries: Vec<u8>) -> Vec<u8> {
-        if entries.is_empty() {
-            return entries;
+    /// Queues a compressed chunk without blocking. A full queue ends the recording.
+    pub fn send_chunk(&self, chunk: Vec<u8>) {
+        if chunk.is_empty() {
+            return;
         }
         let mut state = self.queue.lock_state();
         if state.size >= QUEUE_SIZE_MAX {
             state.stop_reason.get_or_insert(StopReason::Backlog);
         }
-        if state.stop_reason.is_some() {
-            entries.clear();
-            return entries;
+        if state.stop_reason.is_none() {
+            state.size += chunk.len();
+            // Sending fails only if the thread has stopped with an error, which joining returns.
+            _ = self.sender.send(chunk);
         }
-        state.size += entries.len();
-        // Sending fails only if the thread has stopped with an error, which joining returns.
-        _ = self.sender.send(entries);
-        state.spare_buffers.pop().unwrap_or_default()
     }
 
     /// Waits until all entries are written.
@@ -124,16 +124,12 @@ fn join_thread(thread: Option<JoinHandle<Result<()>>>) -> Result<()> {
 }
 
 fn write_chunks(mut writer: RecordingWriter, receiver: Receiver<Vec<u8>>, queue: &Queue) -> Result<()> {
-    for mut entries in receiver {
-        writer.write_chunk(&entries)?;
+    for chunk in receiver {
+        writer.write_chunk(&chunk)?;
         let mut state = queue.lock_state();
-        state.size -= entries.len();
+        state.size -= chunk.len();
         if writer.is_over_budget() {
             state.stop_reason = Some(StopReason::OverBudget);
-        }
-        if state.spare_buffers.len() < SPARE_BUFFER_COUNT_MAX {
-            entries.clear();
-            state.spare_buffers.push(entries);
         }
         queue.has_space.notify_one();
     }
@@ -148,9 +144,10 @@ mod tests {
     fn a_full_queue_ends_the_recording_without_blocking() {
         // No thread reads the queue, as if a write never returned.
         let (sender, receiver) = channel();
-        let recorder = Recorder { chunk: Vec::new(), sender, queue: Arc::default(), thread: None };
+        let recorder =
+            Recorder { compressor: Compressor::new(MAIN_STREAM), sender, queue: Arc::default(), thread: None };
         for _ in 0..10 {
-            assert!(recorder.send_entries(vec![0; QUEUE_SIZE_MAX / 4]).is_empty());
+            recorder.send_chunk(vec![0; QUEUE_SIZE_MAX / 4]);
         }
         assert_eq!(receiver.try_iter().count(), 4);
         assert_eq!(recorder.queue.lock_state().stop_reason, Some(StopReason::Backlog));

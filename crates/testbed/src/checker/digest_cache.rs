@@ -2,11 +2,12 @@
 //!
 //! The actuator has a similar cache. This one shares no code with it, because the checker must catch its errors.
 
-use quorumloop_wire::{Digest, MerkleTree, Root, SignedBatch};
+use quorumloop_engine::SHARD_SIZE_MAX;
+use quorumloop_wire::{BATCH_SIZE_MAX, Digest, MerkleTree, Root, SignedBatch};
 use std::collections::VecDeque;
 
-/// More than the datagrams of one full batch.
-const CAPACITY: usize = 12;
+/// More than the datagrams of one replica for a full shard.
+const CAPACITY: usize = 12 * SHARD_SIZE_MAX.div_ceil(BATCH_SIZE_MAX);
 
 #[derive(Default)]
 pub struct DigestCache {

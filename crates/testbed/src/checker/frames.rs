@@ -1,7 +1,7 @@
 //! The frames that one loop's sensors sent, in every variant, until their periods are decided.
 
 use quorumloop_engine::truncate_digest;
-use quorumloop_wire::{Digest, Period, Reader, Sample};
+use quorumloop_wire::{Digest, Period, Sample};
 use std::collections::VecDeque;
 
 /// Periods for which frames outlast their slot, so that re-execution can resume from a slightly older checkpoint.
@@ -11,7 +11,7 @@ const DISCARD_INTERVAL_PERIODS: Period = 16;
 
 struct PeriodFrames {
     period: Period,
-    /// For each frame: its source, its size, its truncated digest and its readings.
+    /// For each frame: its readings, its source and its size.
     bytes: Vec<u8>,
     is_released: bool,
 }
@@ -45,18 +45,16 @@ impl FrameStore {
         super::epoch_log::search_sequence(&self.periods, period, |frames| frames.period)
     }
 
-    /// `digest` is that of `sample`.
     #[inline]
-    pub fn store_frame(&mut self, sample: &Sample, digest: &Digest) {
+    pub fn store_frame(&mut self, sample: &Sample) {
         let index = self.search_period(sample.period).unwrap_or_else(|index| {
             let bytes = std::mem::take(&mut self.spare_buffer);
             self.periods.insert(index, PeriodFrames { period: sample.period, bytes, is_released: false });
             index
         });
         let bytes = &mut self.periods[index].bytes;
-        bytes.extend([sample.source as u8, sample.values.len() as u8]);
-        bytes.extend(truncate_digest(digest).to_le_bytes());
         bytes.extend_from_slice(sample.values);
+        bytes.extend_from_slice(&[sample.source as u8, sample.values.len() as u8]);
         if self.periods.len() > self.capacity {
             // After a long outage, the open slot gets a period from its start or from its end.
             let evicted = self.periods.remove(self.capacity / 4).expect("the store is full");
@@ -72,15 +70,18 @@ impl FrameStore {
         }
     }
 
-    /// `digest` is from [`truncate_digest`].
+    /// `digest` is from [`truncate_digest`]. Frames are hashed only here, so most variants of a divergent sensor never are.
+    /// The newest comes first, because a variant overrides the frame before it.
     #[inline]
     pub fn find_readings(&self, period: Period, source: usize, digest: u64) -> Option<&[u8]> {
-        let reader = &mut Reader::new(&self.periods[self.search_period(period).ok()?].bytes);
+        let mut bytes = &self.periods[self.search_period(period).ok()?].bytes[..];
         loop {
-            let [frame_source, size] = reader.read_array().ok()?.map(usize::from);
-            let (frame_digest, readings) =
-                (u64::from_le_bytes(reader.read_array().ok()?), reader.read_bytes(size).ok()?);
-            if (frame_source, frame_digest) == (source, digest) {
+            let (remainder, &[frame_source, size]) = bytes.split_last_chunk()?;
+            let readings;
+            (bytes, readings) = remainder.split_at(remainder.len() - usize::from(size));
+            if usize::from(frame_source) == source
+                && truncate_digest(&Digest::compute_for_frame(period, source, readings)) == digest
+            {
                 return Some(readings);
             }
         }

@@ -17,6 +17,8 @@ use std::time::Duration;
 const BATCH_PERIODS: Period = 20;
 /// Shards are this far apart in the recording, which must be less than the margin of a truncated one.
 const BATCH_DURATION_MAX: Time = 40_000_000;
+/// Batches of a backlog that the threads divide at once. With several, few shards keep all threads busy.
+const ROUND_BATCH_COUNT_MAX: Time = 4;
 
 /// One node's ring for one shard, with its next block.
 struct Cursor {
@@ -41,23 +43,21 @@ struct ShardRings<'a> {
     /// By node id.
     rings: &'a [RecordRings],
     cursors: Vec<Cursor>,
-    /// The monotonic time up to which blocks are emitted.
-    cutoff: Time,
     start_detector: StartDetector,
 }
 
 impl<'a> ShardRings<'a> {
     fn new(shard: &Shard, rings: &'a [RecordRings]) -> Self {
         let start_detector = StartDetector::new(std::slice::from_ref(shard));
-        Self { shard: shard.id, rings, cursors: Vec::new(), cutoff: 0, start_detector }
+        Self { shard: shard.id, rings, cursors: Vec::new(), start_detector }
     }
 }
 
 impl ShardSource for ShardRings<'_> {
     /// Emits the blocks in order of time. That order is causal if `cutoff` has passed, because a node writes a block
     /// before any datagram shows its effect.
-    fn drain_entries(&mut self, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-        let Self { shard, rings, cutoff, .. } = *self;
+    fn drain_entries(&mut self, cutoff: Time, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+        let Self { shard, rings, .. } = *self;
         for cursor in &self.cursors {
             let block_count = rings[usize::from(cursor.node)].take_lost_count(cursor.lane_index);
             if block_count > 0 {
@@ -113,8 +113,11 @@ impl<'a> Collector<'a> {
     /// that every ring regains space at the same rate.
     pub fn drain_rings(&mut self, now: Time, monitor: &mut Monitor) -> Result<()> {
         while self.drained_until + self.batch_duration <= now {
-            self.drained_until += self.batch_duration;
-            self.drain_batch(self.drained_until, monitor)?;
+            let batch_count = ((now - self.drained_until) / self.batch_duration).min(ROUND_BATCH_COUNT_MAX);
+            let cutoffs: Vec<_> =
+                (1..=batch_count).map(|count| self.drained_until + count * self.batch_duration).collect();
+            self.drained_until += batch_count * self.batch_duration;
+            self.drain_batches(&cutoffs, monitor)?;
         }
         Ok(())
     }
@@ -122,12 +125,11 @@ impl<'a> Collector<'a> {
     /// Passes all remaining blocks to `monitor`. The nodes must have stopped.
     pub fn finish(mut self, monitor: &mut Monitor) -> Result<()> {
         self.drain_rings(read_system_clock().monotonic, monitor)?;
-        self.drain_batch(Time::MAX, monitor)
+        self.drain_batches(&[Time::MAX], monitor)
     }
 
-    fn drain_batch(&mut self, cutoff: Time, monitor: &mut Monitor) -> Result<()> {
-        self.shards.iter_mut().for_each(|shard| shard.cutoff = cutoff);
-        monitor.pull_entries(&mut self.shards)?;
+    fn drain_batches(&mut self, cutoffs: &[Time], monitor: &mut Monitor) -> Result<()> {
+        monitor.pull_entries(&mut self.shards, cutoffs)?;
         for (node, rings) in (0..).zip(self.rings) {
             let alarm_count = &rings.get_mailbox()[DISK_ALARM_WORD];
             if alarm_count.load(Relaxed) > 0 && alarm_count.swap(0, Relaxed) > 0 {
@@ -163,12 +165,14 @@ mod tests {
                 let time = Block::parse(bytes)?.clock.monotonic;
                 if time - drained_at >= drain_interval {
                     drained_at = time;
-                    collector.drain_batch(time, &mut monitor)?;
+                    collector.drain_batches(&[2, 1, 0].map(|count| time - count * drain_interval / 3), &mut monitor)?;
                 }
                 rings[usize::from(node)].write_block(shard.into(), bytes);
                 Ok(())
             }
-            Entry::End(_) => collector.drain_batch(Time::MAX, &mut monitor).and_then(|()| monitor.push_entry(entry)),
+            Entry::End(_) => {
+                collector.drain_batches(&[Time::MAX], &mut monitor).and_then(|()| monitor.push_entry(entry))
+            }
             _ => monitor.push_entry(entry),
         });
         let report = result.and_then(|()| monitor.finish()).unwrap();

@@ -16,7 +16,7 @@ use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
 use crate::orchestration::{self, ProcessAction};
 use crate::report::Report;
-use crate::scenario::{Disk, Scenario};
+use crate::scenario::{Disk, FaultKind, Scenario};
 use anyhow::{Context, Result};
 use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
@@ -24,7 +24,7 @@ use process::NodeProcess;
 use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
 use quorumloop_node::{RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, read_system_clock};
-use quorumloop_wire::{NodeId, SecretKey, Time};
+use quorumloop_wire::{NodeId, REPLICA_COUNT, SecretKey, Time};
 use resources::MachineTime;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -68,10 +68,14 @@ pub fn run_scenario(
     let manifest =
         Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
     let setup = Setup::new_trusted(manifest, registry)?;
+    let variant_count = count_frame_variants(scenario);
+    // Compression counts as much as checking, and so do the variants of frames. An idle thread sleeps.
+    let weighted_loop_count = (2 + usize::from(variant_count > 1)) * scenario.loop_count;
     // After the reservation, only the cores without a worker are counted.
-    let checker_thread_count = scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD).min(count_cores());
+    let checker_thread_count = weighted_loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD).min(count_cores());
     let monitor = Monitor::new(&setup, Some(output_directory), checker_thread_count)?;
-    let rings = (0..secret_keys.len() as NodeId).map(|node| RecordRings::create(&setup.cluster, node));
+    let rings = (0..secret_keys.len() as NodeId)
+        .map(|node| RecordRings::create_for_variants(&setup.cluster, node, variant_count));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
 
     let addresses = choose_addresses(secret_keys.len())?;
@@ -108,6 +112,12 @@ pub fn run_scenario(
         resources.memory.write_to(output_directory)?;
         Ok(RunResult { report, resources })
     })
+}
+
+/// A divergent sensor records each frame as sampled, and again for each replica.
+fn count_frame_variants(scenario: &Scenario) -> usize {
+    let is_divergent = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DivergentSensor));
+    if is_divergent { 1 + REPLICA_COUNT } else { 1 }
 }
 
 /// Gives each node a random loopback address of its own, so that runs on one machine never compete for ports.
@@ -188,8 +198,7 @@ impl Supervisor<'_> {
             && self.wait_until(read_monotonic_time() + 2_000_000)?
         {}
         // An `old` disk must hold a checkpoint, and the first is written within this time.
-        let has_old_disk =
-            self.scenario.faults.iter().any(|fault| fault.kind == crate::scenario::FaultKind::Restart(Disk::Old));
+        let has_old_disk = self.scenario.faults.iter().any(|fault| fault.kind == FaultKind::Restart(Disk::Old));
         if has_old_disk {
             self.wait_until(read_monotonic_time() + 2 * SAVE_INTERVAL.as_nanos() as Time)?;
             // A busy disk can block a read for long, so this precedes the choice of time 0.

@@ -2,12 +2,13 @@
 
 use crate::fixture::{Trace, create_registry, format_scenario};
 use quorumloop_files::entry::Entry;
-use quorumloop_files::recording;
+use quorumloop_files::recording::{self, RecordingReader, encode_entry};
 use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::monitor::check_directory;
 use quorumloop_testbed::report;
 use quorumloop_testbed::report::Report;
 use std::fs;
+use std::path::Path;
 use std::sync::LazyLock;
 use tempfile::TempDir;
 
@@ -18,6 +19,22 @@ static TRACE: LazyLock<Trace> = LazyLock::new(|| {
     ];
     Trace::simulate_text(&(format_scenario(300, 16, &faults) + "shard_count = 3\n"))
 });
+
+/// One shard of the built-in scenario, while its replica lies.
+static LONG_TRACE: LazyLock<Trace> = LazyLock::new(|| {
+    let faults = ["kind = 'equivocate', node = 'replica3'", "kind = 'false_output', node = 'replica3'"];
+    Trace::simulate_text(&(format_scenario(700, 50, &faults).replace("droop", "inverter") + "shard_count = 1\n"))
+});
+
+fn read_entries(directory: &Path) -> Vec<u8> {
+    let (mut reader, mut bytes) = (RecordingReader::open(directory).unwrap(), Vec::new());
+    let mut append_entry = |entry: Entry| {
+        encode_entry(&entry, &mut bytes);
+        Ok(())
+    };
+    while reader.read_chunk(&mut append_entry).unwrap() {}
+    bytes
+}
 
 fn record_trace(trace: &Trace) -> (TempDir, Report) {
     let directory = TempDir::new().unwrap();
@@ -45,6 +62,25 @@ fn the_report_is_the_same_inline_on_threads_and_from_the_directory() {
 }
 
 #[test]
+fn a_loop_period_takes_under_100_bytes_and_every_entry_is_restored() {
+    let (directory, report) = record_trace(&LONG_TRACE);
+    let size = fs::metadata(directory.path().join(recording::FILE_NAME)).unwrap().len();
+    assert!(size < 100 * report.loop_period_count, "{size} bytes for {} loop periods", report.loop_period_count);
+    let mut expected = Vec::new();
+    LONG_TRACE.get_entries().iter().for_each(|entry| encode_entry(entry, &mut expected));
+    assert!(read_entries(directory.path()) == expected);
+}
+
+#[test]
+fn stored_recordings_of_versions_2_and_3_have_the_same_entries() {
+    let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/data");
+    let report = check_directory(&data.join("version-2/simulation"), &create_registry()).unwrap();
+    assert!(report.is_complete && report.violation_count == 0 && report.missed_count > 0, "{report}");
+    assert_eq!(report.applied_count + report.missed_count, 60);
+    assert!(read_entries(&data.join("version-3")) == read_entries(&data.join("version-2/simulation")));
+}
+
+#[test]
 fn a_manifest_without_shard_size_has_shards_of_up_to_64_loops() {
     let trace = Trace::simulate_text(&(format_scenario(2, 512, &[]) + "shard_count = 1"));
     assert_eq!(trace.setup.cluster.shards.len(), 6);
@@ -58,10 +94,10 @@ fn a_manifest_without_shard_size_has_shards_of_up_to_64_loops() {
 
 #[test]
 fn checking_goes_on_past_the_budget() {
-    let trace = TRACE.edit_manifest(|manifest| manifest.scenario += "recording_budget_mib = 1");
+    let trace = LONG_TRACE.edit_manifest(|manifest| manifest.scenario += "recording_budget_mib = 1");
     let (directory, live) = record_trace(&trace);
     assert!(fs::metadata(directory.path().join(recording::FILE_NAME)).unwrap().len() <= 1 << 20);
-    assert_eq!(live, Report { is_recording_over_budget: true, ..TRACE.create_report() });
+    assert_eq!(live, Report { is_recording_over_budget: true, ..LONG_TRACE.create_report() });
 
     let report = check_directory(directory.path(), &create_registry()).unwrap();
     assert!(report.is_recording_over_budget && !report.is_complete && report.violation_count == 0, "{report}");
@@ -80,7 +116,7 @@ fn a_truncated_recording_is_incomplete() {
 
 #[test]
 fn a_corrupt_recording_is_an_error_that_names_the_file() {
-    for (index, expected) in [(0, "not a recording"), (8, "version is"), (15, "its size"), (500_000, "checksum")] {
+    for (index, expected) in [(0, "not a recording"), (8, "version is"), (15, "its size"), (100_000, "checksum")] {
         let error = format!("{:#}", check_edited_file(|bytes| bytes[index] ^= 0x80).unwrap_err());
         assert!(error.contains(recording::FILE_NAME) && error.contains(expected), "{error}");
     }

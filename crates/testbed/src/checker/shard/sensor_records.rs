@@ -3,7 +3,7 @@
 use super::ShardChecker;
 use crate::checker::Statistics;
 use anyhow::Result;
-use quorumloop_wire::{Digest, Sample};
+use quorumloop_wire::Sample;
 
 impl ShardChecker {
     #[inline]
@@ -25,8 +25,7 @@ impl ShardChecker {
     #[inline]
     pub(super) fn store_frame(&mut self, sample: &Sample) -> Result<()> {
         let index = self.get_loop_index(sample.loop_id)?;
-        let digest = Digest::compute_for_frame(sample.period, sample.source, sample.values);
-        self.loops[index].history.frames.store_frame(sample, &digest);
+        self.loops[index].history.frames.store_frame(sample);
         Ok(())
     }
 }
