@@ -1,7 +1,7 @@
 //! Live progress of `run`, on standard error.
 
 use quorumloop_testbed::launcher::Status;
-use quorumloop_testbed::scenario::{Scenario, get_node_name};
+use quorumloop_testbed::scenario::Scenario;
 use quorumloop_wire::Time;
 use std::io::IsTerminal;
 
@@ -28,7 +28,7 @@ impl<'a> ProgressDisplay<'a> {
             .iter()
             .take_while(|fault| fault.interval.start <= elapsed)
         {
-            let target = fault.node.map_or("network".into(), get_node_name);
+            let target = fault.node.map_or("network".into(), |node| self.scenario.get_node_name(node));
             eprintln!(
                 "{erase}{:6.1} s  fault: {} on {target}",
                 fault.interval.start as f64 / 1e9,

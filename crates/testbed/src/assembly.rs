@@ -4,11 +4,11 @@ use crate::faults::Injector;
 use crate::manifest::Setup;
 use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::orchestration::Origin;
-use crate::scenario::{ACTUATOR_NODE, SENSOR_NODE, Scenario};
+use crate::scenario::Scenario;
 use crate::unreplicated::create_unreplicated_workers;
 use quorumloop_controller::{PlantSettings, Trace};
 use quorumloop_engine::{
-    ActuatorDevice, Host, Node, PublishedTimeline, SensorDevice, Worker, create_actuator_workers,
+    ActuatorDevice, Host, Node, PublishedTimeline, Role, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{CheckpointFile, SimulatedSensors};
@@ -119,14 +119,15 @@ pub fn assemble_workers(
             clock_offset,
         })
     };
-    let mut workers = injector.wrap_workers(injector.with_faulty_host(host, |host| match node.get_id() {
-        SENSOR_NODE => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
-        ACTUATOR_NODE => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
-        _ if scenario.is_unreplicated() => {
-            create_unreplicated_workers(node.clone(), host.read_clock(), !scenario.commands.is_empty())
-        }
-        _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
-    }));
+    let mut workers =
+        injector.wrap_workers(injector.with_faulty_host(host, |host| match scenario.find_device(node.get_id()) {
+            Some((Role::Sensor, _)) => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
+            Some(_) => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
+            _ if scenario.is_unreplicated() => {
+                create_unreplicated_workers(node.clone(), host.read_clock(), !scenario.commands.is_empty())
+            }
+            _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
+        }));
     if !scenario.commands.is_empty() {
         let operator = OperatorWorker::new(workers.remove(0), node, scenario, first_period, clock_offset, host);
         workers.insert(0, Box::new(operator));

@@ -1,10 +1,10 @@
 //! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
 
 use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
-use crate::scenario::{ACTUATOR_NODE, DEFAULT_CONTROLLER, SENSOR_NODE, Scenario, get_node_name, get_replica_node};
+use crate::scenario::{DEFAULT_CONTROLLER, Scenario, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, Registration, Registry};
-use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_loops};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_devices};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::path::{Path, PathBuf};
@@ -231,7 +231,7 @@ impl Setup {
     pub fn get_node_name(&self, node: NodeId) -> String {
         let name =
             self.manifest.deployment.as_ref().and_then(|deployment| deployment.node_names.get(usize::from(node)));
-        name.cloned().unwrap_or_else(|| get_node_name(node))
+        name.cloned().unwrap_or_else(|| self.scenario.get_node_name(node))
     }
 
     /// The keys that `node` had besides the one in the cluster.
@@ -246,17 +246,11 @@ impl Setup {
         ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
         ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");
         let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
-        let sources = vec![SENSOR_NODE; registration.program.get_description().sources.len()];
         let shards = match &manifest.deployment {
             Some(deployment) => deployment.shards.clone(),
-            None => place_loops(
-                scenario.loop_count,
-                manifest.shard_size,
-                manifest.shard_count_min,
-                &replica_nodes,
-                &sources,
-                ACTUATOR_NODE,
-            ),
+            None => {
+                place_devices(&scenario.list_devices(), manifest.shard_size, manifest.shard_count_min, &replica_nodes)
+            }
         };
         let loop_count =
             shards.iter().try_fold(0, |start, shard| (shard.loops.start == start).then_some(shard.loops.end));

@@ -1,6 +1,5 @@
 //! Where the time of a period went: the latency of each stage, and the stage and node to which a miss is due.
 
-use super::ACTUATOR_ROLE;
 use super::faults::Condition;
 use super::timeline::{PeriodFacts, select_loop};
 use crate::report::Stage;
@@ -46,6 +45,7 @@ impl Attributor {
         *self = Self { previous: None, working_replicas: outputs };
     }
 
+    /// `shard` must have only the loop's device, and `loop_index` is the loop's index in `facts`.
     pub fn attribute_miss(
         &mut self,
         shard: &Shard,
@@ -53,13 +53,14 @@ impl Attributor {
         facts: &PeriodFacts,
         condition: Condition,
         quorum: usize,
+        is_actuator_down: bool,
     ) -> (Stage, NodeId) {
         let (outputs, votes) = (select_loop(&facts.outputs, loop_index), select_loop(&facts.votes, loop_index));
         let is_available =
             |replica: &usize| !condition.faulty.contains(*replica) && !condition.absent.contains(*replica);
         let replicas = 0..shard.replicas.len();
         let mut signers = replicas.clone().filter(is_available).filter(|&replica| outputs.contains(replica));
-        let result = if facts.is_down[ACTUATOR_ROLE] {
+        let result = if is_actuator_down {
             (Stage::Application, shard.devices[0].actuator)
         } else if condition.suspects.is_empty() {
             // The replica that failed last is the one that stopped the loop.

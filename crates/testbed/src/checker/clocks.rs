@@ -27,7 +27,7 @@ impl ClockAgreement {
         self.is_deviating[role]
     }
 
-    /// `faults` must have been advanced to `period`, which is in times from time 0.
+    /// `faults` must have been advanced to `period`, which is in times from time 0. `shard` must have one device.
     pub fn update(&mut self, scenario: &Scenario, shard: &Shard, faults: &FaultCursor, period: Range<Time>) {
         let steps = faults.get_indexes().iter().map(|&index| &scenario.faults[index]).filter_map(|fault| {
             if let FaultKind::ClockOffset(offset) = fault.kind { Some((fault, offset)) } else { None }

@@ -1,7 +1,7 @@
 //! Validates the ids and times of entries, and tracks what concerns the whole run.
 
 use crate::manifest::{Driver, Manifest, Setup};
-use crate::scenario::{FaultKind, get_node_name};
+use crate::scenario::FaultKind;
 use anyhow::{Context, Result, ensure};
 use quorumloop_engine::{Block, Clock};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
@@ -97,7 +97,7 @@ impl Coverage {
 
     fn check_role(&self, node: NodeId, shard_id: ShardId) -> Result<()> {
         let role = self.setup.cluster.shards.get(usize::from(shard_id)).and_then(|shard| shard.find_role(node));
-        role.map(drop).with_context(|| format!("{} has no role in shard {shard_id}", get_node_name(node)))
+        role.map(drop).with_context(|| format!("{} has no role in shard {shard_id}", self.setup.get_node_name(node)))
     }
 
     fn note_time(&mut self, time: Time) -> Result<()> {

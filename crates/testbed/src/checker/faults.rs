@@ -1,17 +1,17 @@
 //! What the scenario's faults mean for one shard and one loop.
 
 use super::clocks::ClockAgreement;
-use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, SENSOR_ROLE};
-use crate::scenario::{Fault, FaultKind, Link, SENSOR_NODE, Scenario};
+use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, SENSOR_ROLE, get_device_role};
+use crate::scenario::{Fault, FaultKind, Link, Scenario};
 use quorumloop_engine::{LoopSet, Role, Shard};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 
 pub fn find_role(shard: &Shard, node: NodeId) -> Option<RoleIndex> {
-    shard.find_role(node).map(|role| match role {
+    Some(match shard.find_role(node)? {
         Role::Replica(index) => index,
-        Role::Sensor => SENSOR_ROLE,
-        Role::Actuator => ACTUATOR_ROLE,
+        Role::Sensor => get_device_role(SENSOR_ROLE, shard.find_device_index(node)?),
+        Role::Actuator => get_device_role(ACTUATOR_ROLE, shard.find_device_index(node)?),
     })
 }
 
@@ -52,11 +52,12 @@ pub fn is_corruption(kind: &FaultKind) -> bool {
 }
 
 /// True if the fault can keep a frame of the loop from a replica or change it.
-pub fn affects_sensors(fault: &Fault, loop_id: LoopId) -> bool {
+pub fn affects_sensors(scenario: &Scenario, fault: &Fault, loop_id: LoopId) -> bool {
+    let [sensor, _] = scenario.get_loop_nodes(loop_id);
     fault.loops.contains(loop_id)
         && match &fault.kind {
-            FaultKind::Link(link) => link.senders.contains(&SENSOR_NODE),
-            _ => fault.node == Some(SENSOR_NODE),
+            FaultKind::Link(link) => link.senders.contains(&sensor),
+            _ => fault.node == Some(sensor),
         }
 }
 
@@ -88,9 +89,11 @@ impl FaultCursor {
 
     /// True if the replicas of the loop may receive different frames in time.
     pub fn has_inconsistent_sources(&self, scenario: &Scenario, loop_id: LoopId) -> bool {
-        self.get_faults(scenario).filter(|fault| affects_sensors(fault, loop_id)).any(|fault| match &fault.kind {
-            FaultKind::Link(link) => link.loss > 0.0 || link.delay + link.jitter > scenario.timing.delay_bound_ns,
-            _ => true,
+        self.get_faults(scenario).filter(|fault| affects_sensors(scenario, fault, loop_id)).any(|fault| {
+            match &fault.kind {
+                FaultKind::Link(link) => link.loss > 0.0 || link.delay + link.jitter > scenario.timing.delay_bound_ns,
+                _ => true,
+            }
         })
     }
 
@@ -130,6 +133,7 @@ impl Condition {
         absent: ReplicaSet::EMPTY,
     };
 
+    /// `shard` must have only the loop's device.
     pub fn new(
         scenario: &Scenario,
         shard: &Shard,

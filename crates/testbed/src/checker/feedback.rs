@@ -2,7 +2,7 @@
 
 use super::findings::Context;
 use crate::report::Check;
-use crate::scenario::{ACTUATOR_NODE, Fault, FaultKind, SENSOR_NODE, Scenario};
+use crate::scenario::{Fault, FaultKind, Scenario};
 use quorumloop_controller::Description;
 use quorumloop_protocol::FRAME_PERIODS;
 use quorumloop_wire::{LoopId, Period, Sample};
@@ -66,7 +66,7 @@ impl FeedbackCheck {
     pub fn for_loop(scenario: &Scenario, loop_id: LoopId) -> Option<Self> {
         let prevents_check = |fault: &Fault| match fault.kind {
             FaultKind::DivergentSensor => fault.loops.contains(loop_id),
-            FaultKind::ClockOffset(_) => matches!(fault.node, Some(SENSOR_NODE | ACTUATOR_NODE)),
+            FaultKind::ClockOffset(_) => scenario.get_loop_nodes(loop_id).map(Some).contains(&fault.node),
             _ => false,
         };
         (!scenario.faults.iter().any(prevents_check)).then(Self::default)

@@ -1,4 +1,4 @@
-//! Checks one shard's periods in order: counts each miss under its cause, and reports those that have none.
+//! Checks one device's periods in order: counts each miss under its cause, and reports those that have none.
 
 use super::attribution::Attributor;
 use super::clocks::ClockAgreement;
@@ -29,7 +29,11 @@ struct LoopState {
     attributor: Attributor,
 }
 
+/// The methods take the shard from [`Shard::select_device`], and the facts of the whole shard.
 pub struct Liveness {
+    device_index: usize,
+    /// The index of the device's first loop in the whole shard.
+    first_index: usize,
     first_period: Period,
     loops: Vec<LoopState>,
     faults: FaultCursor,
@@ -53,8 +57,10 @@ fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
 }
 
 impl Liveness {
-    pub fn new(shard: &Shard, first_period: Period) -> Self {
-        let loops = shard.loops.clone().map(|_| LoopState {
+    pub fn new(whole_shard: &Shard, device_index: usize, first_period: Period) -> Self {
+        let loops = &whole_shard.devices[device_index].loops;
+        let first_index = (loops.start - whole_shard.loops.start) as usize;
+        let loops = loops.clone().map(|_| LoopState {
             condition: Condition::HEALTHY,
             has_inconsistent_sources: false,
             recovery: Recovery::new(),
@@ -64,6 +70,8 @@ impl Liveness {
             attributor: Attributor::default(),
         });
         Self {
+            device_index,
+            first_index,
             first_period,
             loops: loops.collect(),
             faults: FaultCursor::default(),
@@ -83,7 +91,10 @@ impl Liveness {
         }
     }
 
-    fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, is_down: [bool; ROLE_COUNT]) {
+    fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, facts: &PeriodFacts) {
+        let (is_down, is_unsynchronized) =
+            (facts.get_stops(self.device_index), facts.unsynchronized_devices >> self.device_index & 1 == 1);
+        self.clocks.may_be_shifted |= is_unsynchronized;
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
@@ -103,7 +114,7 @@ impl Liveness {
         if self.clocks.has_common_step {
             self.clock_step_until = period + RECOVERY_PERIODS_MAX;
         }
-        if self.clocks.is_deviating(ACTUATOR_ROLE) {
+        if self.clocks.is_deviating(ACTUATOR_ROLE) || is_unsynchronized {
             self.actuator_clock_until = period + RECOVERY_PERIODS_MAX;
         }
         if is_down[SENSOR_ROLE] {
@@ -117,17 +128,19 @@ impl Liveness {
         setup: &Setup,
         shard: &Shard,
         period: Period,
-        mut facts: PeriodFacts,
+        facts: &PeriodFacts,
         context: &mut Context,
     ) {
-        self.update_conditions(setup, shard, period, facts.is_down);
+        self.update_conditions(setup, shard, period, facts);
+        let mut evidence = facts.timing_evidence.unite_evidence(facts.device_evidence[self.device_index]);
         if has_overlong_step(&setup.scenario, period - self.first_period) {
-            facts.timing_evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
+            evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
-        let has_delay = facts.timing_evidence != TimingEvidence::default();
-        let late_hops = Some(facts.timing_evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
+        let has_delay = evidence != TimingEvidence::default();
+        let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
-            let select = |sets| select_loop(sets, index);
+            let shard_index = self.first_index + index;
+            let select = |sets| select_loop(sets, shard_index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
             let loop_period = LoopPeriod {
@@ -135,18 +148,18 @@ impl Liveness {
                 condition,
                 outputs: select(&facts.outputs),
                 restarts: select(&facts.restarts),
-                has_stall_alarm: facts.stall_alarms.contains(index),
-                is_missed: !facts.applied.contains(index),
+                has_stall_alarm: facts.stall_alarms.contains(shard_index),
+                is_missed: !facts.applied.contains(shard_index),
                 is_disturbed: self.loops[index].has_inconsistent_sources
-                    || facts.is_down[SENSOR_ROLE]
-                    || (has_delay && facts.timing_evidence.find_cause(condition.suspects).is_some()),
-                timing_evidence: self.loops[index].evidence.unite_evidence(period, facts.timing_evidence),
+                    || self.is_down[SENSOR_ROLE]
+                    || (has_delay && evidence.find_cause(condition.suspects).is_some()),
+                timing_evidence: self.loops[index].evidence.unite_evidence(period, evidence),
             };
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
             state.recovery.advance(shard, &loop_period, context);
             let suspects = state.recovery.get_suspects(condition);
-            state.evidence.push_period(period, facts.timing_evidence, suspects);
+            state.evidence.push_period(period, evidence, suspects);
             let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
             context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
@@ -156,13 +169,8 @@ impl Liveness {
                 (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
                 state.attributor.note_application(loop_period.outputs);
             }
-            let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, &facts, &loop_period, context));
+            let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
             context.statistics.probe.note_verdict(loop_id, period, miss);
-        }
-        let applied_count = u64::from(facts.applied.get_member_count());
-        context.statistics.applied_count += applied_count;
-        if let missed_count @ 1.. = shard.loops.len() as u64 - applied_count {
-            context.statistics.count_missed_period(period - self.first_period, &setup.scenario, missed_count);
         }
     }
 
@@ -175,19 +183,21 @@ impl Liveness {
         context: &mut Context,
     ) -> Miss {
         let LoopPeriod { period, condition, .. } = *loop_period;
-        let failed_replicas = select_loop(&facts.failed_steps, index);
+        let shard_index = self.first_index + index;
+        let failed_replicas = select_loop(&facts.failed_steps, shard_index);
         let unavailable_count = failed_replicas.iter().fold(condition.faulty, ReplicaSet::add_replica).len();
         let step_failure_until = &mut self.loops[index].step_failure_until;
         if !failed_replicas.is_empty() && unavailable_count > usize::from(shard.replicas.len() == REPLICA_COUNT) {
-            *step_failure_until = period + if facts.aborted_steps.contains(index) { RECOVERY_PERIODS_MAX } else { 0 };
+            *step_failure_until =
+                period + if facts.aborted_steps.contains(shard_index) { RECOVERY_PERIODS_MAX } else { 0 };
         }
         let step_failure =
             (period <= *step_failure_until && !self.is_down[ACTUATOR_ROLE]).then_some(MissCause::StepFailed);
-        let latch = facts.latched.contains(index).then_some(MissCause::Latched);
+        let latch = facts.latched.contains(shard_index).then_some(MissCause::Latched);
         let cause = latch.or(step_failure).or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
         let state = &mut self.loops[index];
         state.consecutive_miss_count += 1;
-        if !facts.signalled.contains(index) && cause != Some(MissCause::ActuatorDown) {
+        if !facts.signalled.contains(shard_index) && cause != Some(MissCause::ActuatorDown) {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
@@ -209,7 +219,8 @@ impl Liveness {
             }
         }
         let quorum = context.cluster.settings.get_vote_quorum();
-        let attribution = state.attributor.attribute_miss(shard, index, facts, condition, quorum);
+        let attribution =
+            state.attributor.attribute_miss(shard, shard_index, facts, condition, quorum, self.is_down[ACTUATOR_ROLE]);
 
         let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
         let statistics = &mut *context.statistics;

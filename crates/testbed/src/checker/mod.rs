@@ -37,18 +37,30 @@ pub(crate) use votes::{Vote, VoteStore, hash_output};
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::monitor::Progress;
-use crate::scenario::get_node_name;
 use anyhow::{Context, Result};
 use quorumloop_engine::Shard;
 use quorumloop_files::entry::Entry;
 use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
 
-/// Indexes a shard's nodes: the replicas by replica index, then these two.
+/// Indexes a shard's nodes: the replicas by replica index, then two for each device. These are those of the first.
 type RoleIndex = usize;
 const SENSOR_ROLE: RoleIndex = REPLICA_COUNT;
 const ACTUATOR_ROLE: RoleIndex = REPLICA_COUNT + 1;
+/// Of a shard with one device.
 const ROLE_COUNT: usize = REPLICA_COUNT + 2;
+
+/// Returns `role` as it is for the device `device_index` in place of the first.
+#[inline]
+fn get_device_role(role: RoleIndex, device_index: usize) -> RoleIndex {
+    if role < REPLICA_COUNT { role } else { role + 2 * device_index }
+}
+
+/// The inverse of [`get_device_role`]. A replica has no device index.
+#[inline]
+fn split_role(role: RoleIndex) -> (RoleIndex, Option<usize>) {
+    role.checked_sub(REPLICA_COUNT).map_or((role, None), |index| (SENSOR_ROLE + index % 2, Some(index / 2)))
+}
 
 /// Checks one shard.
 pub(crate) struct Checker {
@@ -67,7 +79,7 @@ impl Checker {
         let statistics = &mut self.statistics;
         match entry {
             Entry::Block { node, shard, bytes } => (self.shard.check_block(node, bytes, statistics))
-                .with_context(|| format!("malformed block of {} for shard {shard}", get_node_name(node)))?,
+                .with_context(|| format!("malformed block of {} for shard {shard}", self.shard.get_node_name(node)))?,
             Entry::Start { first_period } => {
                 self.shard.start_periods(first_period);
                 statistics.time_series.iter_mut().for_each(|time_series| time_series.start_periods(first_period));

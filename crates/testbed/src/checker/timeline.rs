@@ -1,9 +1,9 @@
 //! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
 
-use super::ROLE_COUNT;
 use super::timing_evidence::TimingEvidence;
+use super::{ROLE_COUNT, RoleIndex, get_device_role};
 use crate::report::Stage;
-use quorumloop_engine::{LoopSet, SHARD_SIZE_MAX};
+use quorumloop_engine::{DEVICE_COUNT_MAX, LoopSet, SHARD_SIZE_MAX};
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
@@ -28,9 +28,13 @@ pub struct PeriodFacts {
     /// One of the failures is a crash or a timeout, after which the replica restarts the loop.
     pub aborted_steps: LoopSet,
     pub corruptions: [LoopSet; REPLICA_COUNT],
-    /// By role: the node was stopped during some of the period.
-    pub is_down: [bool; ROLE_COUNT],
+    /// Bit `i`: the node of role `i` was stopped during some of the period.
+    down_roles: u128,
+    /// Bit `i`: a wrong clock of one of several actuator nodes kept that of device `i` off the replicas' timeline.
+    pub unsynchronized_devices: u32,
+    /// The delays that concern all loops, and by device those that concern only its loops.
     pub timing_evidence: TimingEvidence,
+    pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
     /// By replica: the delays in which it was involved. A stalled replica is involved in all that its stall causes.
     pub delay_counts: [u8; REPLICA_COUNT],
     /// By loop: the earliest stage in which a replica that finished late spent the most time, and that replica.
@@ -50,11 +54,25 @@ impl Default for PeriodFacts {
             failed_steps: [LoopSet::EMPTY; _],
             aborted_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
-            is_down: [false; _],
+            down_roles: 0,
+            unsynchronized_devices: 0,
+            device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
             delay_counts: [0; _],
             late_stages: [None; _],
         }
+    }
+}
+
+impl PeriodFacts {
+    pub fn mark_stop(&mut self, role: RoleIndex, is_down: bool) {
+        self.down_roles |= u128::from(is_down) << role;
+    }
+
+    /// Returns which of the replicas and of one device's nodes were stopped, by their roles in a shard with only that device.
+    #[inline]
+    pub fn get_stops(&self, device_index: usize) -> [bool; ROLE_COUNT] {
+        std::array::from_fn(|role| self.down_roles >> get_device_role(role, device_index) & 1 == 1)
     }
 }
 

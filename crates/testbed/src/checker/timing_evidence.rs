@@ -28,6 +28,10 @@ impl TimingEvidence {
         self.0[delay as usize] |= ReplicaSet::ALL.to_bits() & !involved.to_bits() | 1 << NO_FAULTY_REPLICA;
     }
 
+    pub fn unite_evidence(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+    }
+
     /// Keeps the evidence that a hop exceeded the delay bound.
     pub fn remove_slow_steps(mut self) -> Self {
         self.0[Delay::SlowStep as usize] = 0;

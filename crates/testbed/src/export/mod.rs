@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
 use line::{Floats, Hex, Line, SignedVote};
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
-use quorumloop_engine::{Block, Decision, Record, Shard, truncate_digest};
+use quorumloop_engine::{Block, Decision, Device, Record, Shard, truncate_digest};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{
@@ -38,7 +38,7 @@ pub fn export_directory(
     }
     let printer =
         Printer { setup: &setup, periods: 0..0, period_shift: 0, output: BufWriter::with_capacity(1 << 16, output) };
-    let (step_meter, period_shifts) = (StepMeter::new(&setup), vec![0; setup.cluster.shards.len()]);
+    let (step_meter, period_shifts) = (StepMeter::new(&setup), vec![0; setup.scenario.loop_count]);
     match (Exporter { printer, loops: states, step_meter, period_shifts }).export_entries(directory) {
         Err(error)
             if error.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe) =>
@@ -72,7 +72,7 @@ fn get_replica_number(node: NodeId) -> usize {
 struct Printer<'a, W: Write> {
     setup: &'a Setup,
     periods: Range<Period>,
-    /// How far the timeline of the current block's shard is ahead of true time.
+    /// How far the timeline of the current loop's actuator node is ahead of true time.
     period_shift: Period,
     output: BufWriter<W>,
 }
@@ -169,7 +169,7 @@ struct Exporter<'a, W: Write> {
     /// `None` for a loop that is not selected.
     loops: Vec<Option<LoopState>>,
     step_meter: StepMeter,
-    /// By shard id, for [`Printer::period_shift`].
+    /// By loop, for [`Printer::period_shift`].
     period_shifts: Vec<Period>,
 }
 
@@ -192,6 +192,7 @@ impl<W: Write> Exporter<'_, W> {
         })? {}
         for (shard, loop_id) in shards.iter().flat_map(|shard| shard.loops.clone().map(move |id| (shard, id))) {
             if let Some(state) = &mut self.loops[loop_id as usize] {
+                self.printer.period_shift = self.period_shifts[loop_id as usize];
                 self.printer.flush_frames(shard, loop_id, state)?;
             }
         }
@@ -201,11 +202,11 @@ impl<W: Write> Exporter<'_, W> {
     fn export_block(&mut self, shard: &Shard, node: NodeId, bytes: &[u8]) -> Result<()> {
         let block = Block::parse(bytes)?;
         let clock_offset = self.step_meter.measure_offset(block.clock);
-        let (time, period_shift) = (block.clock.now - clock_offset, &mut self.period_shifts[usize::from(shard.id)]);
-        if node == shard.devices[0].actuator {
-            *period_shift = self.printer.setup.scenario.timing.round_to_periods(clock_offset);
+        let time = block.clock.now - clock_offset;
+        if let Some(Device { loops, .. }) = shard.devices.iter().find(|device| device.actuator == node) {
+            let period_shift = self.printer.setup.scenario.timing.round_to_periods(clock_offset);
+            self.period_shifts[loops.start as usize..loops.end as usize].fill(period_shift);
         }
-        self.printer.period_shift = *period_shift;
         for record in block {
             match record.context("malformed record")? {
                 Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,
@@ -219,6 +220,7 @@ impl<W: Write> Exporter<'_, W> {
     fn store_frame(&mut self, shard: &Shard, sample: Sample, recipients: ReplicaSet) -> io::Result<()> {
         let Some(Some(state)) = self.loops.get_mut(sample.loop_id as usize) else { return Ok(()) };
         if sample.period != state.frame_period {
+            self.printer.period_shift = self.period_shifts[sample.loop_id as usize];
             self.printer.flush_frames(shard, sample.loop_id, state)?;
             state.frame_period = sample.period;
         }
@@ -251,6 +253,7 @@ impl<W: Write> Exporter<'_, W> {
         };
         let Some(Some(state)) = self.loops.get_mut(loop_id as usize) else { return Ok(()) };
         let (printer, r#loop) = (&mut self.printer, loop_id);
+        printer.period_shift = self.period_shifts[loop_id as usize];
         let (setup, periods, time_us) = (printer.setup, printer.get_periods(), printer.convert_time(time));
         match record {
             Record::Decision(decision) => {

@@ -1,11 +1,12 @@
-//! Floods peers with garbage, truncated, badly signed and far-future messages, and with checkpoint requests.
+//! Floods peers with garbage, truncated, badly signed and far-future messages, and with checkpoint requests. A
+//! device node also sends input that would change the loops of other devices.
 
 use super::transport::Outgoing;
 use fastrand::Rng;
 use quorumloop_engine::Role;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet, ShortValue,
-    Time, Value,
+    Body, Checkpoint, CheckpointId, ClockMessage, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet,
+    Sample, ShortValue, Time, Value,
 };
 
 /// Datagrams are sent in bursts of this many, and a worker that has fallen behind does not make up for it.
@@ -35,7 +36,9 @@ impl Flooder {
     /// Adds one datagram that will pass the MAC check.
     pub fn push_datagram(&mut self, outgoing: &mut Outgoing) {
         let is_for_actuator = outgoing.shard.find_role(outgoing.peer) == Some(Role::Actuator);
+        let own_device = outgoing.shard.find_device_index(outgoing.node.get_id());
         match outgoing.random.u8(..4) {
+            2 | 3 if outgoing.shard.devices.len() > 1 && own_device.is_some() => push_foreign_input(outgoing),
             0 => {
                 let mut garbage = vec![0; outgoing.random.usize(..=PAYLOAD_SIZE_MAX)];
                 outgoing.random.fill(&mut garbage);
@@ -63,6 +66,21 @@ impl Flooder {
             1 => random.fill(datagram),
             _ => {}
         }
+    }
+}
+
+/// From an actuator node, a time that is up to an hour ahead. From a sensor node, frames for another device's loops.
+fn push_foreign_input(outgoing: &mut Outgoing) {
+    let (cluster, node_id) = (&outgoing.node.cluster, outgoing.node.get_id());
+    if outgoing.shard.find_role(node_id) == Some(Role::Actuator) {
+        let time = cluster.settings.timing.get_tick(outgoing.period + 3) + outgoing.random.i64(0..3_600_000_000_000);
+        return ClockMessage { time, ..ClockMessage::default() }.encode_in_buffer(outgoing.buffer);
+    }
+    let devices = outgoing.shard.devices.iter().filter(|device| !device.sources.contains(&node_id));
+    let loop_id = outgoing.random.choice(Vec::from_iter(devices)).expect("the shard has another device").loops.start;
+    for (source, declared) in cluster.program.get_description().sources.iter().enumerate() {
+        let (key, value_count) = ((loop_id, outgoing.period + 1, source), declared.channel_indexes.len());
+        Sample::encode_in_buffer(outgoing.buffer, Kind::Frames, key, value_count, |values| values.fill([0; _]));
     }
 }
 

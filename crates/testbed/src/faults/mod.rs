@@ -17,7 +17,7 @@ mod vote_flood;
 pub use links::{DelayQueue, Delayed};
 
 use crate::orchestration::{Origin, get_scenario_time};
-use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
 use collusion::Colluder;
 use corruption::Corrupter;
 use extra_traffic::ExtraTraffic;
@@ -51,15 +51,14 @@ pub struct Injector {
 
 impl Injector {
     pub fn new(node: &Node, scenario: &Arc<Scenario>, origin: Origin, is_simulated: bool) -> Arc<Self> {
+        let is_replica = scenario.find_device(node.get_id()).is_none();
         let is_injected = |fault: &&Fault| match &fault.kind {
             FaultKind::Link(link) => link.senders.contains(&node.get_id()),
             FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
             FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
             // An equivocating replica knows what the sources told its peers.
-            FaultKind::DivergentSensor => true,
-            FaultKind::FailStep(_) if fault.node.is_none() => {
-                crate::scenario::find_replica_number(node.get_id()).is_some()
-            }
+            FaultKind::DivergentSensor if is_replica => fault.node == Some(SENSOR_NODE),
+            FaultKind::FailStep(_) if fault.node.is_none() => is_replica,
             _ => fault.node == Some(node.get_id()),
         };
         let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();

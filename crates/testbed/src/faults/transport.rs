@@ -206,7 +206,7 @@ impl Transport {
             };
             let peers =
                 shard.get_peers(node.get_id()).into_iter().filter(|&id| shard.find_role(id) != Some(Role::Sensor));
-            let peer = self.random.choice(peers.collect::<Vec<_>>()).expect("a replica has an actuator");
+            let peer = self.random.choice(peers.collect::<Vec<_>>()).expect("a node has a peer that is no sensor node");
             let route = Route::new(injector, active, shard.id, peer, clock.now);
             let (mut outgoing, parts) = self.start_buffer(route, host);
             parts.flooder.push_datagram(&mut outgoing);

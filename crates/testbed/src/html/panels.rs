@@ -6,7 +6,7 @@ use super::chart::{
 use super::time_series::{Bucket, Envelope, TimeSeries};
 use crate::manifest::Setup;
 use crate::report::Report;
-use crate::scenario::{Fault, FaultKind, get_node_name};
+use crate::scenario::{Fault, FaultKind};
 use maud::{Markup, html};
 use quorumloop_wire::{NodeId, Period, Time};
 use std::collections::BTreeSet;
@@ -104,7 +104,7 @@ impl Panels<'_> {
         let rejoins =
             self.buckets.iter().filter_map(|(periods, bucket)| Some((periods, *bucket.rejoin_counts.get(&lane?)?)));
         html! {
-            (draw_lane_frame(&lane.map_or("network".into(), get_node_name), top))
+            (draw_lane_frame(&lane.map_or("network".into(), |node| self.setup.get_node_name(node)), top))
             @for (index, group) in groups.iter().enumerate() {
                 @let next_start = groups.get(index + 1).map_or(self.end_time, |next| next[0].interval.start);
                 (self.draw_faults(group, self.map_time(next_start), top))

@@ -20,7 +20,7 @@ use csv_file::CsvFile;
 use evidence::Evidence;
 use explanation::Explanation;
 use quorumloop_controller::Registry;
-use quorumloop_engine::{Block, Shard};
+use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet, Time};
@@ -56,6 +56,7 @@ pub fn replay_directory(directory: &Path, registry: &Registry, request: Request)
 #[derive(Clone, Copy)]
 struct Subject<'a> {
     setup: &'a Setup,
+    /// With only the loop's device.
     shard: &'a Shard,
     loop_id: LoopId,
 }
@@ -115,7 +116,9 @@ impl Results<'_> {
 impl<'a> Replayer<'a> {
     fn new(setup: &'a Setup, Request { loop_id, period, csv_path }: Request<'a>) -> Result<Self> {
         let shard = setup.get_shard(loop_id)?;
-        let subject = Subject { setup, shard, loop_id };
+        let mut device_shards = setup.cluster.get_shards_of(shard.get_device(loop_id).actuator);
+        let device_shard = device_shards.find(|part| part.id == shard.id).expect("the actuator node is in the shard");
+        let subject = Subject { setup, shard: device_shard, loop_id };
         let mut checker = Checker::new(setup, shard, None)?;
         checker.get_probe().loop_id = Some(loop_id);
         let results = Results {
@@ -148,13 +151,17 @@ impl<'a> Replayer<'a> {
         if let Entry::Block { node, bytes, .. } = entry {
             let block = Block::parse(bytes)?;
             let time = get_true_time(&self.subject.setup.manifest, block.clock);
-            if node == self.subject.shard.get_device(self.subject.loop_id).actuator {
+            if node == self.subject.shard.devices[0].actuator {
                 self.note_shift(&block, time);
             }
             for record in block {
                 let record = record?;
                 self.results.rows.note_record(node, block.clock.now, record);
-                if let Some(evidence) = &mut self.evidence {
+                let peer =
+                    if let Record::LateHop { peer, .. } | Record::Dropped { peer, .. } = record { peer } else { node };
+                if let Some(evidence) = &mut self.evidence
+                    && [node, peer].iter().all(|&node| self.subject.shard.find_role(node).is_some())
+                {
                     evidence.note_record(node, block.clock, time, record);
                 }
             }

@@ -1,7 +1,7 @@
 //! Validates what the operator does in a scenario: the `[[command]]` tables and the resets of the ride-through latch.
 
 use super::file::{Checked, convert_time};
-use super::{Loops, Scenario, find_replica_number, get_node_name};
+use super::{Loops, Scenario};
 use quorumloop_controller::{Command, CommandValues};
 use quorumloop_wire::{LoopId, NodeId, Period};
 use serde::Deserialize;
@@ -77,8 +77,8 @@ impl Scenario {
         }
         let is_listed = table.to.is_some();
         let recipients = self.convert_nodes("to", table.to)?;
-        if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && find_replica_number(id).is_none()) {
-            return Err(format!("to lists {:?}, which is not a replica", get_node_name(node_id)));
+        if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && self.find_device(id).is_some()) {
+            return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
         }
         let has_default_sequence = table.sequence.is_none();
         Ok(ScheduledCommand { command, has_default_sequence, loops: self.convert_loops(table.loops)?, recipients })

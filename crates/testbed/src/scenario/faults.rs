@@ -79,30 +79,34 @@ impl Scenario {
         0..self.get_node_count() as NodeId
     }
 
-    fn convert_node(&self, key: &str, name: &str) -> Checked<NodeId> {
-        self.get_node_ids().find(|&id| get_node_name(id).eq_ignore_ascii_case(name)).ok_or_else(|| {
-            let last = self.replica_node_count - 1;
-            format!("{key} = {name:?} is not a node: expected replica0 to replica{last}, sensors or actuators")
+    fn convert_node(&self, key: &str, name: &str) -> Checked<Vec<NodeId>> {
+        Some(self.select_nodes(name)).filter(|nodes| !nodes.is_empty()).ok_or_else(|| {
+            let (last, mut devices) = (self.replica_node_count - 1, String::new());
+            if let last @ 1.. = self.device_count - 1 {
+                devices = format!("sensor0 to sensor{last}, actuator0 to actuator{last}, ");
+            }
+            format!("{key} = {name:?} is not a node: expected replica0 to replica{last}, {devices}sensors or actuators")
         })
     }
 
     pub(super) fn convert_nodes(&self, key: &str, names: Option<Vec<String>>) -> Checked<Vec<NodeId>> {
         names.map_or(Ok(self.get_node_ids().collect()), |names| {
-            names.iter().map(|name| self.convert_node(key, name)).collect()
+            Ok(names.iter().map(|name| self.convert_node(key, name)).collect::<Checked<Vec<_>>>()?.concat())
         })
     }
 
-    /// Returns one fault per repetition and, for a partition, per side.
+    /// Returns one fault per repetition and node and, for a partition, per side.
     pub(super) fn convert_fault(&self, mut table: FaultTable) -> Checked<Vec<Fault>> {
         use KindName::*;
         let kinds = self.take_kinds(&mut table)?;
-        let node = match table.kind {
+        let nodes = match table.kind {
             Link | Partition => None,
             FailStep if table.node.is_none() => None,
-            DivergentSensor => Some(SENSOR_NODE),
-            Crash | Restart | Pause | ClockOffset => Some(self.take_node(&mut table, false)?),
+            DivergentSensor => Some(self.select_nodes("sensors")),
+            Crash | Restart | Pause | ClockOffset | Flood => Some(self.take_node(&mut table, false)?),
             _ => Some(self.take_node(&mut table, true)?),
         };
+        let nodes = nodes.map_or(vec![None], |nodes| nodes.into_iter().map(Some).collect());
         let has_loops = matches!(
             table.kind,
             Link | CorruptState
@@ -121,14 +125,14 @@ impl Scenario {
         let duration = if matches!(table.kind, Restart) { 0 } else { convert_duration(table.duration_ms.take())? };
         table.check_keys_taken()?;
 
-        let shortest_repeat_ms = self.duration as f64 / 1e6 / FAULT_COUNT_MAX as f64;
+        let shortest_repeat_ms = self.duration as f64 / 1e6 / (FAULT_COUNT_MAX / nodes.len()) as f64;
         let repeat =
             table.repeat_ms.map(|value| convert_time("repeat_ms", value, shortest_repeat_ms..=DURATION_MS_MAX));
         let first_start = self.convert_start(table.at_ms)?;
         let mut faults = Vec::new();
-        for start in
-            (first_start..self.duration.max(first_start + 1)).step_by(repeat.unwrap_or(Ok(Time::MAX))? as usize)
-        {
+        let starts =
+            (first_start..self.duration.max(first_start + 1)).step_by(repeat.unwrap_or(Ok(Time::MAX))? as usize);
+        for (start, &node) in starts.flat_map(|start| nodes.iter().map(move |node| (start, node))) {
             let end = start.saturating_add(duration);
             let create_fault = |interval, kind| Fault { interval, node, loops: loops.clone(), kind };
             faults.extend(kinds.iter().map(|kind| create_fault(start..end, kind.clone())));
@@ -139,13 +143,13 @@ impl Scenario {
         Ok(faults)
     }
 
-    fn take_node(&self, table: &mut FaultTable, must_be_replica: bool) -> Checked<NodeId> {
+    fn take_node(&self, table: &mut FaultTable, must_be_replica: bool) -> Checked<Vec<NodeId>> {
         let name = table.node.take().ok_or("the key node is missing")?;
-        let node_id = self.convert_node("node", &name)?;
-        if must_be_replica && find_replica_number(node_id).is_none() {
+        let nodes = self.convert_node("node", &name)?;
+        if must_be_replica && self.find_device(nodes[0]).is_some() {
             return Err(format!("node = {name:?} is not a replica, which kind = {} requires", table.kind));
         }
-        Ok(node_id)
+        Ok(nodes)
     }
 
     fn take_kinds(&self, table: &mut FaultTable) -> Checked<Vec<FaultKind>> {
@@ -213,7 +217,7 @@ impl Scenario {
             names.into_iter().map(|side| self.convert_nodes("sides", Some(side))).collect::<Checked<Vec<_>>>()?;
         let listed = sides.concat();
         if let Some((_, &node_id)) = listed.iter().enumerate().find(|(index, id)| listed[..*index].contains(id)) {
-            return Err(format!("sides lists {:?} twice", get_node_name(node_id)));
+            return Err(format!("sides lists {:?} twice", self.get_node_name(node_id)));
         }
         let isolate_side = |senders: Vec<NodeId>| {
             let recipients = listed.iter().copied().filter(|id| !senders.contains(id)).collect();

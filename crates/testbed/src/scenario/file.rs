@@ -14,6 +14,10 @@ use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
+/// Each takes about 5 MiB and 30 file descriptors.
+const DEVICE_COUNT_MAX: usize = 1000;
+/// For the default sensor delay, a further device counts as this many loops, because of its system calls.
+const DEVICE_WEIGHT: usize = 4;
 /// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.
 const SATURATING_LOOP_COUNT: usize = 1000;
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
@@ -45,6 +49,7 @@ struct ScenarioTable {
     short_votes: bool,
     step_timeout_us: Option<i64>,
     replica_node_count: usize,
+    device_count: usize,
     worker_count: Option<usize>,
     sensor_worker_count: Option<usize>,
     actuator_worker_count: Option<usize>,
@@ -78,6 +83,7 @@ impl Default for ScenarioTable {
             short_votes: true,
             step_timeout_us: None,
             replica_node_count: 4,
+            device_count: 1,
             worker_count: None,
             sensor_worker_count: None,
             actuator_worker_count: None,
@@ -216,6 +222,7 @@ impl Scenario {
             step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
                 .map(|value| value * 1000),
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
+            device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,
             worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
             sensor_worker_count: check_optional("sensor_worker_count", table.sensor_worker_count, 1..=64)?,
             actuator_worker_count: check_optional("actuator_worker_count", table.actuator_worker_count, 1..=64)?,
@@ -300,7 +307,10 @@ impl ScenarioTable {
             None if self.loop_count >= SATURATING_LOOP_COUNT => {
                 timing.limit_default_sensor_delay(timing.get_sensor_delay_max())
             }
-            None => timing.compute_default_sensor_delay(self.loop_count),
+            None => {
+                let further_count = self.device_count.clamp(1, DEVICE_COUNT_MAX) - 1;
+                timing.compute_default_sensor_delay(self.loop_count + DEVICE_WEIGHT * further_count)
+            }
             Some(delay_us) => {
                 convert_time("sensor_delay_us", delay_us, 0.0..=timing.get_sensor_delay_max() as f64 / 1e3).map_err(
                     |reason| format!("{reason}, because period_us = {} must also hold 8 delay bounds", self.period_us),

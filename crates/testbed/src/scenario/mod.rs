@@ -40,6 +40,8 @@ pub struct Scenario {
     pub short_votes: bool,
     pub step_timeout: Option<Time>,
     pub replica_node_count: usize,
+    /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
+    pub device_count: usize,
     /// Per replica node.
     pub worker_count: Option<usize>,
     pub sensor_worker_count: Option<usize>,
@@ -229,10 +231,6 @@ impl Scenario {
 
     pub fn get_period_count(&self) -> i64 {
         self.duration / self.timing.period_ns
-    }
-
-    pub fn get_node_count(&self) -> usize {
-        usize::from(get_replica_node(self.replica_node_count))
     }
 
     /// Of the loads that cover the loop at `time`, the last applies.

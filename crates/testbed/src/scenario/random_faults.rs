@@ -112,7 +112,8 @@ impl Scenario {
             Choice::Partition => {
                 // The sensor links stay healthy, so that the report counts every stale input.
                 let replicas = (0..replica_count).map(get_replica_node);
-                let others: Vec<_> = replicas.filter(|&other| other != node).chain([ACTUATOR_NODE]).collect();
+                let others: Vec<_> =
+                    replicas.filter(|&other| other != node).chain(self.select_nodes("actuators")).collect();
                 let cut_links = |(senders, recipients)| Fault {
                     node: None,
                     ..fault(FaultKind::Link(Link { senders, recipients, loss: 1.0, ..Link::default() }))

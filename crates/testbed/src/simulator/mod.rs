@@ -246,7 +246,9 @@ impl Simulator {
         if machine.created_at != Some(created_at) || machine.process.is_some() {
             return Ok(());
         }
-        let worker_count = setup.scenario.worker_count.unwrap_or(DEFAULT_WORKER_COUNT);
+        // Each of several devices is a machine with one core.
+        let is_small = setup.scenario.device_count > 1 && setup.scenario.find_device(node_id).is_some();
+        let worker_count = if is_small { 1 } else { setup.scenario.worker_count.unwrap_or(DEFAULT_WORKER_COUNT) };
         let secret_key = &self.secret_keys[usize::from(node_id)];
         let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
         let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;

@@ -17,6 +17,7 @@ mod random_faults;
 mod rejoin;
 mod retransmission;
 mod scenario_file;
+mod several_devices;
 mod short_votes;
 mod storage;
 mod threads;

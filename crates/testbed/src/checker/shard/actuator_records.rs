@@ -4,7 +4,7 @@ use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::timing_evidence::Delay;
 use crate::checker::votes::Support;
-use crate::checker::{ACTUATOR_ROLE, Statistics, Vote};
+use crate::checker::{Statistics, Vote};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::Record;
@@ -46,6 +46,9 @@ impl ShardChecker {
         for statement in batch.get_votes() {
             let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
             let state = &mut self.loops[index];
+            if state.actuator_role != visit.role {
+                continue;
+            }
             let vote = state.actuation.votes.store_vote(replica, &statement, (), current_period);
             if statement.early_slot.is_some() {
                 // A correct replica can vote early for a value that is never decided.
@@ -84,7 +87,8 @@ impl ShardChecker {
         delay: Time,
         statistics: &mut Statistics,
     ) -> Result<()> {
-        let (index, period, vote) = (self.get_loop_index(statement.loop_id)?, statement.period, Vote::new(statement));
+        let (index, period, vote) =
+            (self.get_own_loop_index(visit, statement.loop_id)?, statement.period, Vote::new(statement));
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
         let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
         let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
@@ -115,7 +119,7 @@ impl ShardChecker {
         setpoints: &[u8],
         statistics: &mut Statistics,
     ) -> Result<()> {
-        let (index, Range { start, end }) = (self.get_loop_index(loop_id)?, periods);
+        let (index, Range { start, end }) = (self.get_own_loop_index(visit, loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
         let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, context);
@@ -135,7 +139,7 @@ impl ShardChecker {
         // actuator signals the miss as soon as it refuses the setpoints.
         let is_stalled = end - start > 1 || (!is_latched && visit.clock.now < self.timing.get_hop_time(end, -1));
         if is_stalled {
-            self.mark_delay(Delay::NodeStall, [ACTUATOR_ROLE; 2], true_start..=true_end);
+            self.mark_delay(Delay::NodeStall, [visit.role; 2], true_start..=true_end);
         }
         Ok(())
     }

@@ -16,10 +16,12 @@ use super::replica::ReplicaState;
 use super::signatures::SignatureVerifier;
 use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
-use super::{ACTUATOR_ROLE, Coverage, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics, StepMeter, get_true_time};
+use super::{
+    ACTUATOR_ROLE, Coverage, RoleIndex, SENSOR_ROLE, Statistics, StepMeter, get_device_role, get_true_time, split_role,
+};
 use crate::manifest::Setup;
 use crate::scenario::{Fault, FaultKind};
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use nodes::NodeState;
 use quorumloop_engine::{Block, Clock, LoopSet, Record, Shard, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
@@ -30,6 +32,7 @@ use std::ops::Range;
 const LAG_PERIODS: Period = 4096;
 
 struct LoopState {
+    actuator_role: RoleIndex,
     history: History,
     replicas: [ReplicaState; REPLICA_COUNT],
     actuation: Actuation,
@@ -56,8 +59,9 @@ struct Reporter {
     setup: Setup,
     /// Empty until the start.
     periods: Range<Period>,
-    /// Of the actuator's last block.
-    period_shift: Period,
+    first_loop_id: LoopId,
+    /// By loop index: that of its actuator's last block.
+    period_shifts: Vec<Period>,
     first_periods: Vec<Period>,
     findings: Findings,
 }
@@ -66,7 +70,8 @@ impl Reporter {
     #[inline]
     fn open_context<'a>(&'a mut self, loop_id: LoopId, statistics: &'a mut Statistics) -> Context<'a> {
         let cluster = &*self.setup.cluster;
-        let periods = self.periods.start + self.period_shift..self.periods.end + self.period_shift;
+        let period_shift = self.period_shifts[(loop_id - self.first_loop_id) as usize];
+        let periods = self.periods.start + period_shift..self.periods.end + period_shift;
         Context {
             cluster,
             scenario: &self.setup.scenario,
@@ -86,14 +91,17 @@ pub struct ShardChecker {
     step_meter: StepMeter,
     /// The actuator's blocks have the times on which it acted.
     knows_deadlines: bool,
+    /// The shard has several actuator nodes, and the scenario steps the clock of one.
+    has_wrong_actuator_clock: bool,
     reporter: Reporter,
     verifier: SignatureVerifier,
     feedback_layout: FeedbackLayout,
     loops: Vec<LoopState>,
-    nodes: [NodeState; ROLE_COUNT],
+    /// By role.
+    nodes: Vec<NodeState>,
     timeline: Timeline,
-    /// `None` until the start.
-    liveness: Option<Liveness>,
+    /// For each device, with [`Shard::select_device`]; empty until the start.
+    liveness: Vec<(Shard, Liveness)>,
     generation_started_at: Period,
     /// The last periods without any entry, if they were many: the whole machine was suspended.
     suspended_periods: Range<Period>,
@@ -107,8 +115,9 @@ impl ShardChecker {
     pub fn new(setup: &Setup, shard: &Shard) -> Result<Self> {
         let (cluster, scenario) = (&setup.cluster, &setup.scenario);
         let loops = shard.loops.clone().map(|loop_id| {
-            let has_healthy_sensors = !scenario.faults.iter().any(|fault| affects_sensors(fault, loop_id));
+            let has_healthy_sensors = !scenario.faults.iter().any(|fault| affects_sensors(scenario, fault, loop_id));
             LoopState {
+                actuator_role: get_device_role(ACTUATOR_ROLE, shard.get_device_index(loop_id)),
                 history: History::new(cluster, loop_id, scenario.loop_count, has_healthy_sensors),
                 replicas: Default::default(),
                 commands: CommandDurability::default(),
@@ -116,27 +125,33 @@ impl ShardChecker {
                 feedback: FeedbackCheck::for_loop(scenario, loop_id),
             }
         });
+        let role_count = get_device_role(SENSOR_ROLE, shard.devices.len());
         let is_step = |fault: &Fault| matches!(fault.kind, FaultKind::ClockOffset(_));
         let knows_deadlines = setup.manifest.has_timeline || !scenario.faults.iter().any(is_step);
+        let mut steps = scenario.faults.iter().filter(|fault| is_step(fault) && shard.devices.len() > 1);
+        let has_wrong_actuator_clock =
+            steps.any(|fault| shard.devices.iter().any(|device| fault.node == Some(device.actuator)));
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none() || !knows_deadlines);
         Ok(Self {
             shard: shard.clone(),
             timing: scenario.timing,
             knows_deadlines,
+            has_wrong_actuator_clock,
             step_meter: StepMeter::new(setup),
             reporter: Reporter {
                 setup: setup.clone(),
                 periods: 0..0,
-                period_shift: 0,
+                first_loop_id: shard.loops.start,
+                period_shifts: vec![0; shard.loops.len()],
                 first_periods: Vec::new(),
                 findings,
             },
             verifier: SignatureVerifier::new(setup, shard)?,
             feedback_layout: FeedbackLayout::new(cluster.program.get_description()),
             loops: loops.collect(),
-            nodes: std::array::from_fn(|role| NodeState::new(scenario, shard, role)),
+            nodes: (0..role_count).map(|role| NodeState::new(scenario, shard, role, role_count)).collect(),
             timeline: Timeline::default(),
-            liveness: None,
+            liveness: Vec::new(),
             generation_started_at: 0,
             suspended_periods: 0..0,
             earlier_evidence: BTreeMap::new(),
@@ -146,7 +161,9 @@ impl ShardChecker {
 
     pub fn start_periods(&mut self, first_period: Period) {
         let setup = &self.reporter.setup;
-        self.liveness = Some(Liveness::new(&self.shard, first_period));
+        for (index, device) in self.shard.devices.iter().enumerate() {
+            self.liveness.push((self.shard.select_device(device), Liveness::new(&self.shard, index, first_period)));
+        }
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
         self.reporter.first_periods.push(first_period);
         self.timeline.open_periods = self.reporter.periods.clone();
@@ -174,6 +191,25 @@ impl ShardChecker {
         self.shard.find_loop_index(loop_id).with_context(|| format!("loop {loop_id} is not in the shard"))
     }
 
+    /// As [`Self::get_loop_index`], but a sensor or actuator node may name only the loops of its device.
+    #[inline]
+    fn get_own_loop_index(&self, visit: &Visit, loop_id: LoopId) -> Result<usize> {
+        let index = self.get_loop_index(loop_id)?;
+        ensure!(self.get_loop_indexes(visit.role).contains(&index), "loop {loop_id} belongs to another device");
+        Ok(index)
+    }
+
+    /// The loops in which the node of `role` takes part.
+    #[inline]
+    fn get_loop_indexes(&self, role: RoleIndex) -> Range<usize> {
+        let loops = split_role(role).1.map_or(&self.shard.loops, |index| &self.shard.devices[index].loops);
+        (loops.start - self.shard.loops.start) as usize..(loops.end - self.shard.loops.start) as usize
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        self.reporter.setup.get_node_name(node)
+    }
+
     pub fn check_block(&mut self, node: NodeId, bytes: &[u8], statistics: &mut Statistics) -> Result<()> {
         let block = Block::parse(bytes)?;
         let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
@@ -187,7 +223,10 @@ impl ShardChecker {
                 time_series.note_record(node, block.clock.now, visit.period_shift, record);
             }
             match record {
-                Record::Frame { sample, .. } if role == SENSOR_ROLE => self.check_sensor_frame(sample, statistics)?,
+                Record::Frame { sample, .. } if split_role(role).0 == SENSOR_ROLE => {
+                    self.get_own_loop_index(&visit, sample.loop_id)?;
+                    self.check_sensor_frame(sample, statistics)?
+                }
                 _ => self.check_record(&visit, record, statistics)?,
             }
         }
@@ -199,7 +238,7 @@ impl ShardChecker {
 
     #[inline]
     fn check_record(&mut self, visit: &Visit, record: &Record, statistics: &mut Statistics) -> Result<()> {
-        match (record, visit.role) {
+        match (record, split_role(visit.role).0) {
             (&Record::LateHop { peer, caused_at }, _) => self.note_late_hop(visit, peer, caused_at),
             (&Record::Dropped { peer, reason, count }, _) => {
                 if self.reporter.periods.contains(&visit.period) {
@@ -239,9 +278,9 @@ impl ShardChecker {
     fn check_periods(&mut self, end_period: Period, statistics: &mut Statistics) {
         while let Some((period, mut facts)) = self.timeline.take_period(end_period) {
             self.add_open_stops(period, &mut facts);
-            let liveness = self.liveness.as_mut().expect("the timeline has periods only after the start");
             if period == self.reporter.periods.start {
-                liveness.note_earlier_evidence(std::mem::take(&mut self.earlier_evidence));
+                let evidence = std::mem::take(&mut self.earlier_evidence);
+                self.liveness.iter_mut().for_each(|(_, liveness)| liveness.note_earlier_evidence(evidence.clone()));
             }
             let Reporter { setup, periods, findings, .. } = &mut self.reporter;
             let (cluster, periods) = (&*setup.cluster, periods.clone());
@@ -255,7 +294,14 @@ impl ShardChecker {
                 findings,
                 statistics,
             };
-            liveness.check_period(setup, &self.shard, period, facts, context);
+            for (shard, liveness) in &mut self.liveness {
+                liveness.check_period(setup, shard, period, &facts, context);
+            }
+            let applied_count = u64::from(facts.applied.get_member_count());
+            context.statistics.applied_count += applied_count;
+            if let missed_count @ 1.. = self.shard.loops.len() as u64 - applied_count {
+                context.statistics.count_missed_period(period - context.periods.start, &setup.scenario, missed_count);
+            }
         }
     }
 

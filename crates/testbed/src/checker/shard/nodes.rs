@@ -4,14 +4,14 @@ use super::{ShardChecker, Visit};
 use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, is_lie, select_replicas};
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
-use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, ROLE_COUNT, RoleIndex, SENSOR_ROLE, Statistics};
+use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_device_role, split_role};
 use crate::manifest::Driver;
 use crate::report::Check;
 use crate::scenario::{Fault, FaultKind, Scenario};
-use quorumloop_engine::{Clock, DropReason, LoopSet, Shard};
+use quorumloop_engine::{Clock, DropReason, LoopSet, Role, Shard};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::get_lag_tolerance;
-use quorumloop_wire::{NodeId, Period, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::ops::RangeInclusive;
 
 /// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
@@ -37,19 +37,25 @@ pub struct NodeState {
     pub corrupted_loops: LoopSet,
     pub flipped_loops: LoopSet,
     /// By peer: the times of that peer's datagrams say nothing about this node.
-    has_false_times: [bool; ROLE_COUNT],
+    has_false_times: Vec<bool>,
     /// By peer: the periods that its last late hop covers.
-    late_periods: [Option<RangeInclusive<Period>>; ROLE_COUNT],
+    late_periods: Vec<Option<RangeInclusive<Period>>>,
 }
 
 impl NodeState {
-    pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex) -> Self {
+    pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
         let faults =
             scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
         let is_wrong = |fault: &Fault| is_lie(&fault.kind) || is_corruption(&fault.kind);
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
-        Self { has_true_clock: !has_clock_fault, is_always_correct, ..Self::default() }
+        Self {
+            has_true_clock: !has_clock_fault,
+            is_always_correct,
+            has_false_times: vec![false; role_count],
+            late_periods: vec![None; role_count],
+            ..Self::default()
+        }
     }
 }
 
@@ -61,13 +67,13 @@ impl ShardChecker {
     pub fn note_process_change(&mut self, node: NodeId, change: ProcessChange, at: Time, statistics: &mut Statistics) {
         let Some(role) = find_role(&self.shard, node) else { return };
         self.advance_time(at, statistics);
-        let is_simulated = self.is_simulated();
+        let (is_simulated, is_actuator) = (self.is_simulated(), split_role(role).0 == ACTUATOR_ROLE);
         let state = &mut self.nodes[role];
         match change {
             ProcessChange::Killed | ProcessChange::Paused => {
                 // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
                 let at = at.min(state.created_at.unwrap_or(if is_simulated { at } else { state.last_block_at }));
-                state.down_since.get_or_insert(if role == ACTUATOR_ROLE { at - self.timing.period_ns } else { at });
+                state.down_since.get_or_insert(if is_actuator { at - self.timing.period_ns } else { at });
             }
             ProcessChange::Created | ProcessChange::Resumed => {
                 if change == ProcessChange::Created {
@@ -82,19 +88,21 @@ impl ShardChecker {
     }
 
     pub(super) fn mark_stop(&mut self, role: RoleIndex, periods: RangeInclusive<Period>) {
-        self.timeline.update_periods(periods, |facts| facts.is_down[role] = true);
+        self.timeline.update_periods(periods, |facts| facts.mark_stop(role, true));
     }
 
     pub(super) fn mark_delay(&mut self, delay: Delay, roles: [RoleIndex; 2], periods: RangeInclusive<Period>) {
         let (involved, last_period) = (select_replicas(roles), *periods.end());
-        if !self.is_simulated() && (self.liveness.is_none() || last_period < self.reporter.periods.start) {
+        if !self.is_simulated() && (self.liveness.is_empty() || last_period < self.reporter.periods.start) {
             self.earlier_evidence.entry(last_period).or_default().add_delay(delay, involved);
             if self.earlier_evidence.len() > ASYNCHRONY_PERIODS as usize {
                 self.earlier_evidence.pop_first();
             }
         }
+        let device_index = roles.into_iter().find_map(|role| split_role(role).1);
         self.timeline.update_periods(periods, |facts| {
-            facts.timing_evidence.add_delay(delay, involved);
+            let evidence = device_index.map_or(&mut facts.timing_evidence, |index| &mut facts.device_evidence[index]);
+            evidence.add_delay(delay, involved);
             involved
                 .iter()
                 .for_each(|replica| facts.delay_counts[replica] = facts.delay_counts[replica].saturating_add(1));
@@ -104,15 +112,17 @@ impl ShardChecker {
     /// Adds the stops and stalls that cover `period` and have not ended.
     pub(super) fn add_open_stops(&self, period: Period, facts: &mut PeriodFacts) {
         let (deadline, now) = (self.timing.get_tick(period + 1), self.timing.get_tick(self.timeline.current_period));
-        let roles = (0..self.shard.replicas.len()).chain([SENSOR_ROLE, ACTUATOR_ROLE]);
+        let roles = (0..self.shard.replicas.len()).chain(SENSOR_ROLE..self.nodes.len());
         for (role, state) in roles.map(|role| (role, &self.nodes[role])) {
-            facts.is_down[role] |= state.down_since.is_some_and(|down_since| down_since < deadline)
-                || role == ACTUATOR_ROLE && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
+            let is_down = state.down_since.is_some_and(|down_since| down_since < deadline)
+                || split_role(role).0 == ACTUATOR_ROLE
+                    && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
                 || self.suspended_periods.contains(&period);
+            facts.mark_stop(role, is_down);
             if !self.is_simulated() && state.last_block_at < deadline {
                 let has_hung = now - state.last_block_at.max(state.created_at.unwrap_or(0)) > HANG_TIME;
-                if role == ACTUATOR_ROLE || role == SENSOR_ROLE {
-                    facts.is_down[role] |= !has_hung;
+                if role >= REPLICA_COUNT {
+                    facts.mark_stop(role, !has_hung);
                 } else if state.down_since.is_none() && !(has_hung && state.created_at.is_some()) {
                     facts.timing_evidence.add_delay(Delay::NodeStall, select_replicas([role]));
                 }
@@ -143,6 +153,11 @@ impl ShardChecker {
         if clock_offset != state.clock_offset {
             self.note_timeline_move(&visit, created_at.is_some(), statistics);
         }
+        if let (ACTUATOR_ROLE, Some(device_index)) = split_role(role)
+            && self.has_wrong_actuator_clock
+        {
+            self.compare_timelines(&visit, device_index);
+        }
         if let Some(created_at) = created_at {
             self.start_process(&visit, self.timing.get_period(created_at));
         }
@@ -158,34 +173,52 @@ impl ShardChecker {
         visit
     }
 
+    /// An actuator node that is ahead alone stays there, and several together move the replicas before the others.
+    #[cold]
+    fn compare_timelines(&mut self, visit: &Visit, device_index: usize) {
+        let (node, replicas) = (&self.nodes[visit.role], &self.nodes[..self.shard.replicas.len()]);
+        let is_apart = |replica: &&NodeState| match visit.clock_offset - replica.clock_offset {
+            lead if lead > 0 => !node.has_true_clock && lead > get_lag_tolerance(self.timing),
+            lead => -lead >= self.timing.period_ns / 2,
+        };
+        if node.stepped_period == visit.period || 2 * replicas.iter().filter(is_apart).count() >= replicas.len() {
+            let periods = visit.period - 1..=visit.period;
+            self.timeline.update_periods(periods, |facts| facts.unsynchronized_devices |= 1 << device_index);
+        }
+    }
+
     #[cold]
     fn note_timeline_move(&mut self, visit: &Visit, is_new_process: bool, statistics: &mut Statistics) {
         let state = &mut self.nodes[visit.role];
         let regression = std::mem::replace(&mut state.clock_offset, visit.clock_offset) - visit.clock_offset;
         state.stepped_period = visit.period;
-        if visit.role != ACTUATOR_ROLE {
+        if split_role(visit.role).0 != ACTUATOR_ROLE {
             let first_period = self.reporter.periods.start + visit.period_shift;
             if !self.reporter.first_periods.contains(&first_period) {
                 self.reporter.first_periods.push(first_period);
             }
             return;
         }
-        let previous_shift = std::mem::replace(&mut self.reporter.period_shift, visit.period_shift);
+        let indexes = self.get_loop_indexes(visit.role);
+        let previous_shift = self.reporter.period_shifts[indexes.start];
+        self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
         if regression > get_lag_tolerance(self.timing) && !is_new_process && self.knows_deadlines {
             let detail = format_args!("the actuator extended its deadlines by {} us", regression / 1000);
-            let context = &mut self.reporter.open_context(self.shard.loops.start, statistics);
+            let context = &mut self.reporter.open_context(self.shard.loops.start + indexes.start as LoopId, statistics);
             context.report_violation(Check::Deadline, visit.period, detail);
         } else if visit.period_shift < previous_shift {
             // Rounding assigns the actuator's periods to later true ones from now on, and none to one of these.
-            self.timeline.update_periods(visit.period - 1..=visit.period + 1, |facts| facts.signalled = LoopSet::ALL);
+            self.timeline.update_periods(visit.period - 1..=visit.period + 1, |facts| {
+                indexes.clone().for_each(|index| facts.signalled.add_member(index))
+            });
         }
     }
 
     #[cold]
     fn start_process(&mut self, visit: &Visit, created_period: Period) {
-        let cluster = &self.reporter.setup.cluster;
-        for state in &mut self.loops {
-            match visit.role {
+        let (cluster, indexes) = (&self.reporter.setup.cluster, self.get_loop_indexes(visit.role));
+        for state in &mut self.loops[indexes] {
+            match split_role(visit.role).0 {
                 SENSOR_ROLE => {}
                 ACTUATOR_ROLE => state.actuation.note_new_process(cluster),
                 replica => {
@@ -210,7 +243,8 @@ impl ShardChecker {
     #[cold]
     fn update_faults(&mut self, role: RoleIndex, first_new_index: usize) {
         let (scenario, shard, state) = (&*self.reporter.setup.scenario, &self.shard, &mut self.nodes[role]);
-        (state.lying_loops, state.corrupted_loops, state.flipped_loops, state.has_false_times) = Default::default();
+        (state.lying_loops, state.corrupted_loops, state.flipped_loops) = Default::default();
+        state.has_false_times.fill(false);
         let mut new_flips = LoopSet::EMPTY;
         for (index, fault) in state.faults.get_indexes().iter().map(|&index| (index, &scenario.faults[index])) {
             let fault_role = fault.node.and_then(|node| find_role(shard, node));
@@ -226,8 +260,11 @@ impl ShardChecker {
                     state.has_false_times[peer] = true
                 }
                 (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
-                    state.has_false_times[SENSOR_ROLE] |= link.senders.contains(&shard.devices[0].sources[0])
-                        && link.senders.iter().all(|sender| shard.devices[0].sources.contains(sender))
+                    let is_sensor = |&node: &NodeId| matches!(scenario.find_device(node), Some((Role::Sensor, _)));
+                    let devices = link.senders.iter().filter_map(|&sender| shard.find_device_index(sender));
+                    for device_index in devices.filter(|_| link.senders.iter().all(is_sensor)) {
+                        state.has_false_times[get_device_role(SENSOR_ROLE, device_index)] = true;
+                    }
                 }
                 _ => {}
             }

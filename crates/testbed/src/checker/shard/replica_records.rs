@@ -1,11 +1,11 @@
 //! The records of a replica node.
 
 use super::{LoopState, ShardChecker, Visit};
+use crate::checker::Statistics;
 use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
 use crate::checker::commands::is_shifted_command;
 use crate::checker::epoch_log::Outcome;
 use crate::checker::timing_evidence::Delay;
-use crate::checker::{ACTUATOR_ROLE, Statistics};
 use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
@@ -84,7 +84,7 @@ impl ShardChecker {
             }
         }
         state.history.match_application(decision.position, decision.period, context);
-        let actuator_offset = self.nodes[ACTUATOR_ROLE].clock_offset;
+        let actuator_offset = self.nodes[state.actuator_role].clock_offset;
         if is_counted && (visit.clock_offset - actuator_offset).abs() < self.timing.delay_bound_ns {
             self.measure_decision(visit, index, decision, statistics);
         }

@@ -1,0 +1,220 @@
+//! Shards with several devices, each with its own keys, links and clocks.
+
+use crate::fixture::*;
+use quorumloop_engine::{Block, Record};
+use quorumloop_testbed::report::MissCause;
+use quorumloop_testbed::scenario::{Scenario, get_replica_node};
+use quorumloop_wire::{Kind, LoopId, NodeId, Period, SignedBatch};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Loop `i` is that of device `i`.
+const KEYS: &str = "loop_count = 5; device_count = 5; shard_count = 1";
+const ALL_NODES: [&str; 6] = ["sensors", "actuators", "replica0", "replica1", "replica2", "replica3"];
+/// A fault without a duration would end at its node's restart.
+const PERSISTENT: &str = "at_ms = 10, duration_ms = 1e6";
+
+fn format_step(node: &str, offset_us: i64, times: &str) -> String {
+    format!("kind = 'clock_offset', node = '{node}', offset_us = {offset_us}, {times}")
+}
+
+fn format_fault(kind: &str, node: &str, times: &str) -> String {
+    format!("kind = '{kind}', node = '{node}', {times}")
+}
+
+fn get_actuator(device_index: usize) -> NodeId {
+    if device_index == 0 { 1 } else { 5 + 2 * device_index as NodeId }
+}
+
+/// Returns the true periods of the run in which the loop of `device_index` got no setpoints.
+fn list_misses(run: &Run, device_index: usize) -> Vec<Period> {
+    let applications =
+        run.get_records(get_actuator(device_index)).filter(|(_, record)| matches!(record, Record::Applied { .. }));
+    let applied: BTreeSet<_> = applications.map(|(period, _)| period).collect();
+    (0..run.report.period_count).filter(|period| !applied.contains(period)).collect()
+}
+
+/// Requires that every loop but `faulty_loops` was applied in every period, with every frame, on an unmoved timeline.
+#[track_caller]
+fn expect_isolation(run: &Run, faulty_loops: &[LoopId]) {
+    for loop_id in (0..run.report.loop_count as LoopId).filter(|loop_id| !faulty_loops.contains(loop_id)) {
+        assert_eq!(list_misses(run, loop_id as usize), [0; 0], "loop {loop_id}\n{run}");
+    }
+    for (period, decision) in run.get_decisions(0).filter(|(_, decision)| !faulty_loops.contains(&decision.loop_id)) {
+        assert!(decision.frames[0] != 0 && decision.period <= run.first_period + period, "{decision:?}\n{run}");
+    }
+}
+
+#[test]
+fn the_loops_are_divided_among_the_devices_and_those_among_the_shards() {
+    let registry = create_registry();
+    let list_shards = |keys: &str| {
+        let scenario = Scenario::parse(&format_scenario(keys, NO_FAULT), "test", &registry).unwrap();
+        let (devices, count_min) = (scenario.list_devices(), scenario.get_shard_count_min(2));
+        for (index, device) in devices.iter().enumerate() {
+            assert!(device.loops.clone().all(|id| scenario.get_loop_nodes(id) == [device.sources[0], device.actuator]));
+            assert_eq!(device.actuator, get_actuator(index));
+        }
+        let shards = quorumloop_engine::place_devices(&devices, scenario.shard_size, count_min, &[2, 3, 4, 5]);
+        Vec::from_iter(shards.iter().map(|shard| (shard.loops.len(), shard.devices.len())))
+    };
+    assert_eq!(list_shards("loop_count = 64; device_count = 64"), [(32, 32); 2]);
+    assert_eq!(list_shards("loop_count = 65; device_count = 65; shard_count = 1"), [(21, 21), (22, 22), (22, 22)]);
+    assert_eq!(list_shards("loop_count = 10; device_count = 3"), [(3, 1), (7, 2)]);
+    assert_eq!(list_shards("loop_count = 200; device_count = 2"), [(50, 1); 4]);
+    assert_eq!(list_shards("loop_count = 200; device_count = 5; shard_count = 1"), [(40, 1); 5]);
+    for (keys, expected) in [
+        ("device_count = 2", "device_count = 2 is out of range: expected 1 to 1"),
+        ("device_count = 0", "device_count = 0 is out of range"),
+        (KEYS, "expected replica0 to replica3, sensor0 to sensor4, actuator0 to actuator4, sensors or actuators"),
+    ] {
+        let text = format_scenario(keys, &["kind = 'crash', node = 'sensor5'"]);
+        let error = Scenario::parse(&text, "test", &registry).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn one_signature_covers_many_devices_and_each_gets_only_its_own_votes() {
+    // The 200 statements fill two batches, and no device must be in both.
+    let keys = "loop_count = 200; device_count = 7; shard_count = 1; shard_size = 512; duration_ms = 20";
+    let run = Run::simulate_with_probe(keys, NO_FAULT).expect_no_miss();
+    let (mut recipients, mut batch_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for (delivery, header, _, payload) in
+        run.get_datagrams(get_replica_node(0)).filter(|datagram| datagram.2 == Kind::Outputs)
+    {
+        let batch = SignedBatch::parse(payload).unwrap();
+        let device_index = (0..7).find(|&index| get_actuator(index) == delivery.recipient).unwrap() as LoopId;
+        assert!(
+            batch
+                .get_votes()
+                .all(|vote| (device_index * 200 / 7..(device_index + 1) * 200 / 7).contains(&vote.loop_id))
+        );
+        recipients.entry(batch.proof.signature).or_default().insert(device_index);
+        batch_counts.entry((header.caused_at, device_index)).or_default().insert(batch.proof.signature);
+    }
+    assert!(recipients.values().any(|devices| devices.len() >= 4));
+    assert!(batch_counts.values().all(|signatures| signatures.len() == 1));
+}
+
+#[test]
+fn sixty_four_devices_miss_nothing_beside_a_quiet_liar() {
+    let liar = format_fault("equivocate", "replica1", "withholds_commits = true");
+    let run = Run::simulate("loop_count = 64; device_count = 64; worker_count = 4; duration_ms = 40", &[liar]);
+    assert_eq!(run.expect_no_miss().report.stale_input_count, 0);
+}
+
+#[test]
+fn a_dead_or_flooding_device_costs_the_others_nothing_beside_a_liar() {
+    let liar = format_fault("equivocate", "replica1", "withholds_commits = true");
+    let stop = "at_ms = 10, duration_ms = 40";
+    for (kind, keys) in
+        [("crash", stop), ("pause", stop), ("flood", "at_ms = 10, duration_ms = 40, rate_per_s = 200000")]
+    {
+        // The first link of a replica is that to the sensor node of device 0.
+        for device_index in [0, 3] {
+            let [sensor, actuator] =
+                ["sensor", "actuator"].map(|role| format_fault(kind, &format!("{role}{device_index}"), keys));
+            let run = Run::simulate(&format!("{KEYS}; duration_ms = 120"), &[&liar, &sensor, &actuator]);
+            expect_isolation(&run, &[device_index]);
+            assert!(list_misses(&run, device_index as usize).iter().all(|&period| period < 45), "{run}");
+            assert_eq!(run.count_drops("malformed") > 0, kind == "flood", "{run}");
+        }
+    }
+}
+
+#[test]
+fn a_wrong_clock_of_one_device_costs_the_others_nothing() {
+    for offset_us in [3_600_000_000, 41_300, 1200, -1200, -3_600_000_000] {
+        for keys in [KEYS, "loop_count = 2; device_count = 2; shard_count = 1"] {
+            let faults = ["sensor1", "actuator1"].map(|node| {
+                let restarts = ["at_ms = 40", "at_ms = 160"].map(|time| format_fault("restart", node, time));
+                [&restarts[..], &[format_step(node, offset_us, "at_ms = 10, duration_ms = 130")]].concat()
+            });
+            let run = Run::simulate(&format!("{keys}; duration_ms = 240"), &faults.concat());
+            expect_isolation(&run, &[1]);
+            assert!(list_misses(&run, 1).iter().all(|period| (20..100).contains(period)), "{run}");
+        }
+    }
+}
+
+#[test]
+fn an_actuator_that_starts_ahead_alone_holds_the_safe_setpoints() {
+    let faults = [
+        format_step("actuator1", 5_000_000, "at_ms = 10, duration_ms = 50"),
+        format_fault("restart", "actuator1", "at_ms = 20"),
+    ];
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 700"), &faults);
+    expect_isolation(&run, &[1]);
+    assert!(list_misses(&run, 1).into_iter().eq(10..350), "{run}");
+    assert!(run.report.miss_causes[&MissCause::ActuatorClock] > 300, "{run}");
+}
+
+#[test]
+fn the_other_devices_follow_most_actuators() {
+    let faults = (0..3).map(|index| format!("actuator{index}"));
+    let faults = faults
+        .flat_map(|node| [format_step(&node, 5_000_000, PERSISTENT), format_fault("restart", &node, "at_ms = 20")]);
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 120"), &Vec::from_iter(faults));
+    assert!(
+        list_misses(&run, 3).len() <= 2 && run.report.missed_periods.iter().all(|missed| missed.period < 25),
+        "{run}"
+    );
+    let (_, last_block) = run.blocks.iter().rfind(|(node, _)| *node == get_actuator(4)).unwrap();
+    assert_eq!(Block::parse(last_block).unwrap().shift, 5_000_000_000);
+}
+
+#[test]
+fn an_actuator_that_takes_the_next_tick_of_its_clock_is_followed() {
+    // Each outage costs 16 misses, after which the actuator aligns its ticks: first to the wrong clock, then to the right.
+    let cut = "kind = 'link', to = ['actuator1'], loss = 1, at_ms = 20, duration_ms = 40, repeat_ms = 100";
+    let faults = [format_step("actuator1", 900, "at_ms = 10, duration_ms = 100"), cut.into()];
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 210"), &faults);
+    let (_, last_block) = run.blocks.iter().rfind(|(node, _)| *node == get_actuator(1)).unwrap();
+    assert_eq!(Block::parse(last_block).unwrap().shift, PERIOD_NS);
+    assert!(list_misses(&run, 1).iter().all(|&period| period < 90) && list_misses(&run, 0).len() <= 2, "{run}");
+}
+
+#[test]
+fn a_leap_second_and_restarts_cost_nothing_while_most_devices_are_down() {
+    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, -1_000_000, "at_ms = 20, duration_ms = 1e6")));
+    faults
+        .extend((1..5).map(|index| format_fault("crash", &format!("actuator{index}"), "at_ms = 2, duration_ms = 400")));
+    faults.extend(
+        [("replica0", 200), ("replica1", 300)]
+            .map(|(node, at_ms)| format_fault("restart", node, &format!("at_ms = {at_ms}"))),
+    );
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 460"), &faults);
+    expect_isolation(&run, &[1, 2, 3, 4]);
+    run.expect_rejoin(0, 100..100);
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 215), "{run}");
+}
+
+#[test]
+fn a_restarted_replica_does_not_take_the_word_of_an_actuator_that_missed_a_jump() {
+    // Actuator 0 is cut off before the timeline jumps by 2 periods. The restarted replica then hears no other.
+    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 4000, "at_ms = 20, duration_ms = 20")));
+    faults.extend([
+        "kind = 'link', to = ['actuator0'], from = ['replica1', 'replica2', 'replica3'], loss = 1, at_ms = 10, duration_ms = 290".into(),
+        "kind = 'link', from = ['actuator1', 'actuator2', 'actuator3', 'actuator4'], to = ['replica0'], loss = 1, at_ms = 90, duration_ms = 210".into(),
+        format_fault("restart", "replica0", "at_ms = 100"),
+    ]);
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 420"), &faults);
+    let rejoin = run.get_records(get_replica_node(0)).find(|(_, record)| matches!(record, Record::Rejoined { .. }));
+    assert!(rejoin.is_some_and(|(period, _)| (150..200).contains(&period)), "{rejoin:?}\n{run}");
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 190), "{run}");
+}
+
+#[test]
+fn all_nodes_restart_on_a_shifted_timeline_and_every_device_resumes() {
+    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 3_600_000_000, "at_ms = 10, duration_ms = 100")));
+    // The first actuator node to return chooses a timeline that is ahead of what later ones would choose.
+    let nodes = ["sensors", "replica0", "replica1", "replica2", "replica3", "actuator2"].map(|node| (node, 20));
+    let nodes = nodes.into_iter().chain(["actuator0", "actuator1", "actuator3", "actuator4"].map(|node| (node, 40)));
+    faults.extend(
+        nodes.map(|(node, downtime_ms)| {
+            format_fault("crash", node, &format!("at_ms = 800, duration_ms = {downtime_ms}"))
+        }),
+    );
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 1400"), &faults);
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 420 + RECOVERY_PERIODS_MAX), "{run}");
+}
