@@ -8,6 +8,7 @@ mod clock;
 mod codec;
 mod datagram;
 mod digest;
+mod group;
 mod keys;
 mod merkle;
 mod message;
@@ -30,14 +31,15 @@ pub use datagram::{
     parse_datagram,
 };
 pub use digest::Digest;
+pub use group::{GROUP_HEADER_SIZE, GroupHeader, GroupWriter, MessageGroup};
 pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey};
 pub use merkle::MerkleTree;
-pub use message::{Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message};
+pub use message::{Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, get_relayed_origins};
 pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, Report};
 pub use sample::Sample;
 pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
-pub use value::{Frames, Input, ShortValue, Value};
+pub use value::{Frames, Input, Value};
 pub use verifying_key::VerifyingKey;
 
 /// Nanoseconds on the shared clock or on the monotonic clock.

@@ -1,189 +1,202 @@
-//! Messages between the replicas of a loop.
+//! Messages between the replicas of a loop. They travel in [groups](crate::MessageGroup).
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    Ballot, CheckpointId, DecodeError, Digest, Epoch, Input, LoopId, REPLICA_COUNT, Reader, ReplicaSet, Report,
-    ShortValue, SlotIndex, Status, Value,
+    Ballot, CheckpointId, DecodeError, Epoch, Input, LoopId, Period, REPLICA_COUNT, Reader, Report, Status, Value,
 };
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
-pub const CHECKPOINT_PART_SIZE: usize = 1344;
-const HEADER_SIZE: usize = 22;
+pub const CHECKPOINT_PART_SIZE: usize = 1328;
+
+/// Names a slot by the period that the slot before it decided. Loops that have skipped different periods so share the
+/// name again once they decide the same period. Later slots compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SlotId {
+    pub epoch: Epoch,
+    pub previous_period: Period,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Message<'a> {
     pub loop_id: LoopId,
-    /// The sender's voters, which include the sender if it is voting.
-    pub voters: ReplicaSet,
-    pub epoch: Epoch,
-    pub slot: SlotIndex,
+    pub slot: SlotId,
     pub body: Body<'a>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Body<'a> {
-    /// `PREPARE` of ballot 0. With the readings, for a peer that may lack them.
-    Observation(Input<'a>),
-    /// `PREPARE` of any ballot, with the frames named by digest.
+    /// In ballot 0, this is the sender's observation.
     Prepare(Ballot, Value),
     Commit(Ballot, Value),
-    /// `PREPARE` of ballot 0, for peers that are expected to hold the same frames.
-    ShortObservation(ShortValue),
     /// `COMMIT` of ballot 0 for the sender's observation.
-    ShortCommit,
+    CommitObserved,
     Decided(Value),
+    /// `DECIDED` for the sender's observation.
+    DecidedObserved,
     /// `DECIDED` with the readings, in reply to a `FETCH`.
     Logged(Input<'a>),
     Contested,
     Status(Ballot, Status<'a>),
-    /// What the sender received from `origin`. A `RELAY` is the two of these about neither sender nor recipient.
-    Relay {
-        ballot: Ballot,
-        origin: usize,
-        status: Option<Status<'a>>,
-    },
-    /// Asks for everything from the message's slot on, and for a checkpoint newer than this one.
-    Fetch(CheckpointId),
-    /// Readings of a value that the sender prepared in a recovery ballot, in reply to a `FETCH`. Not a vote.
+    /// What the sender received from the two replicas that [`get_relayed_origins`] returns.
+    Relay(Ballot, [Option<Status<'a>>; 2]),
+    /// Readings that the recipient may lack. This is no vote.
     Readings(Input<'a>),
-    /// A part of the certified checkpoint that the message's epoch and slot identify.
+    /// Asks for everything from the message's slot on.
+    Fetch(Request),
     Checkpoint(CheckpointPart<'a>),
     /// The sender has stalled in the message's slot.
     Report(Report<'a>),
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Request {
+    /// The sender's newest certified checkpoint.
+    pub certified: CheckpointId,
+    /// A value whose readings the sender needs.
+    pub missing_value: Option<Value>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CheckpointPart<'a> {
+    pub id: CheckpointId,
     pub index: u8,
     /// Size of the whole encoded certificate.
     pub total_size: u16,
     pub bytes: &'a [u8],
 }
 
-impl<'a> Message<'a> {
-    #[inline]
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        let mut header = [0; HEADER_SIZE];
-        header[..2].copy_from_slice(&[self.body.get_type(), self.voters.to_bits()]);
-        header[2..6].copy_from_slice(&self.loop_id.to_le_bytes());
-        header[6..14].copy_from_slice(&self.epoch.to_le_bytes());
-        header[14..].copy_from_slice(&self.slot.to_le_bytes());
-        output.extend_from_slice(&header);
-        self.body.encode(output);
-    }
+/// The variants of [`Body`], with their numbers in the encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageType {
+    Prepare = 16,
+    Commit,
+    CommitObserved,
+    Decided,
+    DecidedObserved,
+    Logged,
+    Contested,
+    Status,
+    Relay,
+    Readings,
+    Fetch,
+    Checkpoint,
+    Report,
+}
 
-    #[inline]
-    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        Self::decode_with(reader, |message| *message)
-    }
+impl MessageType {
+    pub const ALL: [Self; 13] = [
+        Self::Prepare,
+        Self::Commit,
+        Self::CommitObserved,
+        Self::Decided,
+        Self::DecidedObserved,
+        Self::Logged,
+        Self::Contested,
+        Self::Status,
+        Self::Relay,
+        Self::Readings,
+        Self::Fetch,
+        Self::Checkpoint,
+        Self::Report,
+    ];
 
-    /// Passes the next message to `consume`. Inlined, that is specialized for short votes, which then are never copied.
-    #[inline(always)]
-    pub fn decode_with<T>(reader: &mut Reader<'a>, consume: impl FnOnce(&Self) -> T) -> Result<T, DecodeError> {
-        let header = &mut Reader::new(reader.read_bytes(HEADER_SIZE)?);
-        let (body_type, voters, loop_id) = (header.read_u8()?, ReplicaSet::decode(header)?, header.read_u32()?);
-        let (epoch, slot) = (header.read_number("epoch")?, header.read_number("slot")?);
-        let create_message = |body| Self { loop_id, voters, epoch, slot, body };
-        Ok(match body_type {
-            12 => {
-                let value = ShortValue { period: reader.read_number("period")?, digest: Digest(reader.read_array()?) };
-                consume(&create_message(Body::ShortObservation(value)))
-            }
-            13 => consume(&create_message(Body::ShortCommit)),
-            _ => consume(&create_message(Body::decode(body_type, reader)?)),
-        })
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let value = reader.read_u8()?;
+        let message_type = Self::ALL.get(usize::from(value.wrapping_sub(Self::Prepare as u8)));
+        message_type.copied().ok_or(DecodeError::InvalidField { name: "message_type", value: value.into() })
     }
 }
 
+/// Returns the two replicas other than `sender` and `recipient`, which must differ, in increasing order.
+#[inline]
+pub fn get_relayed_origins(sender: usize, recipient: usize) -> [usize; 2] {
+    let others = !(1_u32 << sender | 1 << recipient) & ((1 << REPLICA_COUNT) - 1);
+    [others.trailing_zeros() as usize, others.ilog2() as usize]
+}
+
 impl<'a> Body<'a> {
-    pub fn get_type(&self) -> u8 {
+    #[inline(always)]
+    pub fn get_type(&self) -> MessageType {
         match self {
-            Self::Observation(_) => 1,
-            Self::Prepare(..) => 2,
-            Self::Commit(..) => 3,
-            Self::Decided(_) => 4,
-            Self::Logged(_) => 5,
-            Self::Contested => 6,
-            Self::Status(..) => 7,
-            Self::Relay { .. } => 8,
-            Self::Fetch(_) => 9,
-            Self::Readings(_) => 10,
-            Self::Checkpoint(_) => 11,
-            Self::ShortObservation(_) => 12,
-            Self::ShortCommit => 13,
-            Self::Report(_) => 14,
+            Self::Prepare(..) => MessageType::Prepare,
+            Self::Commit(..) => MessageType::Commit,
+            Self::CommitObserved => MessageType::CommitObserved,
+            Self::Decided(_) => MessageType::Decided,
+            Self::DecidedObserved => MessageType::DecidedObserved,
+            Self::Logged(_) => MessageType::Logged,
+            Self::Contested => MessageType::Contested,
+            Self::Status(..) => MessageType::Status,
+            Self::Relay(..) => MessageType::Relay,
+            Self::Readings(_) => MessageType::Readings,
+            Self::Fetch(_) => MessageType::Fetch,
+            Self::Checkpoint(_) => MessageType::Checkpoint,
+            Self::Report(_) => MessageType::Report,
         }
     }
 
+    /// Returns `None` for a message that belongs to no ballot.
+    #[inline(always)]
     pub fn get_ballot(&self) -> Option<Ballot> {
         match *self {
             Self::Prepare(ballot, _) | Self::Commit(ballot, _) => Some(ballot),
-            Self::Status(ballot, _) | Self::Relay { ballot, .. } => Some(ballot),
+            Self::Status(ballot, _) | Self::Relay(ballot, _) => Some(ballot),
+            Self::CommitObserved => Some(0),
             _ => None,
         }
     }
 
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        if let Some(ballot) = self.get_ballot() {
-            output.extend(ballot.to_le_bytes());
-        }
+    /// Appends everything but the type and the ballot, which are in the group's header.
+    #[inline(always)]
+    pub(crate) fn encode_row(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Observation(input) | Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Prepare(_, value) | Self::Commit(_, value) | Self::Decided(value) => value.encode(output),
-            Self::ShortObservation(value) => {
-                output.extend_from_slice(&value.period.to_le_bytes());
-                output.extend_from_slice(&value.digest.0);
+            Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
+            Self::Logged(input) | Self::Readings(input) => input.encode(output),
+            Self::Status(_, status) => Status::encode(Some(*status), output),
+            Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
+            Self::Fetch(Request { certified, missing_value }) => {
+                certified.encode(output);
+                output.push(missing_value.is_some().into());
+                missing_value.inspect(|value| value.encode(output));
             }
-            Self::Contested | Self::ShortCommit => {}
-            Self::Status(_, status) => write_sized_bytes(status.as_bytes(), output),
-            Self::Relay { origin, status, .. } => {
-                output.push(*origin as u8);
-                write_sized_bytes(status.map_or(&[], Status::as_bytes), output);
-            }
-            Self::Fetch(id) => id.encode(output),
-            Self::Report(report) => report.encode(output),
             Self::Checkpoint(part) => {
+                part.id.encode(output);
                 output.push(part.index);
                 output.extend(part.total_size.to_le_bytes());
                 write_sized_bytes(part.bytes, output);
             }
+            Self::Report(report) => report.encode(output),
         }
     }
 
-    /// Decodes the types other than short votes.
-    #[inline]
-    fn decode(body_type: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        Ok(match body_type {
-            1 => Self::Observation(Input::decode(reader)?),
-            2 => Self::Prepare(reader.read_number("ballot")?, Value::decode(reader)?),
-            3 => Self::Commit(reader.read_number("ballot")?, Value::decode(reader)?),
-            4 => Self::Decided(Value::decode(reader)?),
-            5 => Self::Logged(Input::decode(reader)?),
-            6 => Self::Contested,
-            7 => Self::Status(read_recovery_ballot(reader)?, Status::parse(reader.read_sized_bytes()?)?),
-            8 => Self::Relay {
-                ballot: read_recovery_ballot(reader)?,
-                origin: reader.read_index("origin", REPLICA_COUNT)?,
-                status: Some(reader.read_sized_bytes()?)
-                    .filter(|bytes| !bytes.is_empty())
-                    .map(Status::parse)
-                    .transpose()?,
-            },
-            9 => Self::Fetch(CheckpointId::decode(reader)?),
-            10 => Self::Readings(Input::decode(reader)?),
-            11 => Self::Checkpoint(CheckpointPart {
+    #[inline(always)]
+    pub(crate) fn decode_row(
+        message_type: MessageType,
+        ballot: Ballot,
+        reader: &mut Reader<'a>,
+    ) -> Result<Self, DecodeError> {
+        Ok(match message_type {
+            MessageType::Prepare => Self::Prepare(ballot, Value::decode(reader)?),
+            MessageType::Commit => Self::Commit(ballot, Value::decode(reader)?),
+            MessageType::CommitObserved => Self::CommitObserved,
+            MessageType::Decided => Self::Decided(Value::decode(reader)?),
+            MessageType::DecidedObserved => Self::DecidedObserved,
+            MessageType::Logged => Self::Logged(Input::decode(reader)?),
+            MessageType::Contested => Self::Contested,
+            MessageType::Status => Self::Status(ballot, Status::decode(reader)?.unwrap_or(Status::UNKNOWN)),
+            MessageType::Relay => Self::Relay(ballot, [Status::decode(reader)?, Status::decode(reader)?]),
+            MessageType::Readings => Self::Readings(Input::decode(reader)?),
+            MessageType::Fetch => Self::Fetch(Request {
+                certified: CheckpointId::decode(reader)?,
+                missing_value: (reader.read_index("value_count", 2)? == 1).then(|| Value::decode(reader)).transpose()?,
+            }),
+            MessageType::Checkpoint => Self::Checkpoint(CheckpointPart {
+                id: CheckpointId::decode(reader)?,
                 index: reader.read_u8()?,
                 total_size: reader.read_u16()?,
                 bytes: reader.read_sized_bytes()?,
             }),
-            14 => Self::Report(Report::decode(reader)?),
-            _ => return Err(DecodeError::InvalidField { name: "message_type", value: body_type.into() }),
+            MessageType::Report => Self::Report(Report::decode(reader)?),
         })
     }
-}
-
-fn read_recovery_ballot(reader: &mut Reader) -> Result<Ballot, DecodeError> {
-    let ballot = reader.read_number("ballot")?;
-    DecodeError::check_field(ballot > 0, "ballot", ballot).map(|()| ballot)
 }

@@ -18,6 +18,7 @@ pub struct EpochProposal {
 pub struct Report<'a> {
     /// The sender's votes in its open slot; unknown if it may have forgotten some in a restart.
     pub status: Status<'a>,
+    pub is_voting: bool,
     /// The sender's newest certified checkpoint.
     pub certified: CheckpointId,
     pub proposal: Option<EpochProposal>,
@@ -34,7 +35,8 @@ impl<'a> Report<'a> {
     }
 
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        write_sized_bytes(self.status.as_bytes(), output);
+        Status::encode(Some(self.status), output);
+        output.push(self.is_voting.into());
         self.certified.encode(output);
         output.push(self.proposal.is_some().into());
         if let Some(EpochProposal { base, state_digest }) = self.proposal {
@@ -46,7 +48,8 @@ impl<'a> Report<'a> {
     }
 
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (status, certified) = (Status::parse(reader.read_sized_bytes()?)?, CheckpointId::decode(reader)?);
+        let status = Status::decode(reader)?.unwrap_or(Status::UNKNOWN);
+        let (is_voting, certified) = (reader.read_index("is_voting", 2)? == 1, CheckpointId::decode(reader)?);
         let proposal = match reader.read_index("proposal_count", 2)? {
             0 => None,
             _ => {
@@ -54,6 +57,6 @@ impl<'a> Report<'a> {
             }
         };
         let (checkpoints, period) = (reader.read_sized_bytes()?, reader.read_number("period")?);
-        Ok(Self { status, certified, proposal, checkpoints, period })
+        Ok(Self { status, is_voting, certified, proposal, checkpoints, period })
     }
 }

@@ -1,13 +1,20 @@
 //! What a replica reports about a slot at the start of a recovery ballot.
 
-use crate::{Ballot, DecodeError, Digest, Reader, SOURCE_COUNT_MAX, Value};
+use crate::codec::write_sized_bytes;
+use crate::{Ballot, DecodeError, Digest, Period, Reader, SOURCE_COUNT_MAX, Value};
 use arrayvec::ArrayVec;
 
 const FIELD_COUNT: usize = 1 + SOURCE_COUNT_MAX;
 /// A correct replica prepares only what one of 3 correct replicas observed, or the fallback.
 const CONTENT_COUNT_MAX: usize = 4;
 const ENTRY_COUNT_MAX: usize = FIELD_COUNT * CONTENT_COUNT_MAX;
-pub const STATUS_SIZE_MAX: usize = 2 + 8 + 2 * Value::ENCODED_SIZE_MAX + ENTRY_COUNT_MAX * (1 + Digest::SIZE + 8);
+/// Enough for [`CONTENT_COUNT_MAX`] contents of each field, of which one is observed and one of each frame is absent.
+/// Two statuses fit in one `RELAY`.
+pub const STATUS_SIZE_MAX: usize = 676;
+/// An entry's first byte is its field plus one of these. Only an explicit content follows the ballot.
+const EXPLICIT_FORM: u8 = 0;
+const OBSERVED_FORM: u8 = 8;
+const ABSENT_FORM: u8 = 16;
 
 type Commit = (Ballot, Value);
 
@@ -21,6 +28,10 @@ pub struct Field {
 }
 
 impl Field {
+    fn get_content_size(index: u8) -> usize {
+        if index == 0 { size_of::<Period>() } else { Digest::SIZE }
+    }
+
     fn split_value(value: &Value) -> [Self; FIELD_COUNT] {
         let mut period = Digest::ABSENT;
         period.0[..8].copy_from_slice(&value.period.to_le_bytes());
@@ -38,33 +49,18 @@ impl Field {
 pub struct PreparedTable(ArrayVec<(Field, Ballot), ENTRY_COUNT_MAX>);
 
 impl PreparedTable {
-    /// Returns false, and changes nothing, if the table would overflow.
-    #[must_use]
-    pub fn record_prepare(&mut self, ballot: Ballot, value: &Value) -> bool {
-        let fields = Field::split_value(value);
-        if self.0.is_empty() {
-            self.0.extend(fields.map(|field| (field, ballot)));
-            return true;
-        }
-        let new_count = fields.iter().filter(|field| self.find_ballot(field).is_none()).count();
-        if new_count > self.0.remaining_capacity() {
-            return false;
-        }
-        for field in fields {
+    /// Omits contents for which there is no room. A status then supports fewer commits, which is safe.
+    pub fn record_prepare(&mut self, ballot: Ballot, value: &Value) {
+        for field in Field::split_value(value) {
             match self.0.iter_mut().find(|(stored, _)| *stored == field) {
                 Some((_, highest)) => *highest = ballot.max(*highest),
-                None => self.0.push((field, ballot)),
+                None => _ = self.0.try_push((field, ballot)),
             }
         }
-        true
     }
 
     pub fn find_ballot(&self, field: &Field) -> Option<Ballot> {
         self.0.iter().find(|(stored, _)| stored == field).map(|&(_, ballot)| ballot)
-    }
-
-    pub fn clear(&mut self) {
-        self.0.clear();
     }
 }
 
@@ -85,69 +81,89 @@ impl History {
         })
     }
 
-    /// Appends the encoding that [`Status::parse`] accepts.
+    /// Appends the bytes of a [`Status`]. Entries of `prepared` that exceed [`STATUS_SIZE_MAX`] are omitted.
+    #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
+        let end_max = output.len() + STATUS_SIZE_MAX;
         output.push(1 + u8::from(self.commit.is_some()));
         self.observation.encode(output);
         if let Some((ballot, value)) = &self.commit {
             output.extend(ballot.to_le_bytes());
             value.encode(output);
         }
-        output.push(self.prepared.0.len() as u8);
         for (field, ballot) in &self.prepared.0 {
-            output.push(field.index);
-            output.extend_from_slice(&field.content.0);
-            output.extend(ballot.to_le_bytes());
+            let (form, content) = match field.content {
+                Digest::ABSENT => (ABSENT_FORM, &[][..]),
+                _ if Field::split_value(&self.observation).contains(field) => (OBSERVED_FORM, &[][..]),
+                _ => (EXPLICIT_FORM, &field.content.0[..Field::get_content_size(field.index)]),
+            };
+            if output.len() + 1 + size_of::<Ballot>() + content.len() <= end_max {
+                output.push(field.index + form);
+                output.extend(ballot.to_le_bytes());
+                output.extend_from_slice(content);
+            }
         }
     }
+
+    /// Overwrites `self`, which is too large to return cheaply.
+    #[inline]
+    fn decode_in_place(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        let form = reader.read_u8()?;
+        DecodeError::check_field(matches!(form, 1 | 2), "status_form", form)?;
+        self.observation = Value::decode(reader)?;
+        self.commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
+        self.prepared.0.clear();
+        while !reader.is_empty() {
+            let (tag, ballot) = (reader.read_u8()?, reader.read_number("ballot")?);
+            let index = tag % OBSERVED_FORM;
+            DecodeError::check_field(usize::from(index) < FIELD_COUNT && !self.prepared.0.is_full(), "field", tag)?;
+            let (mut content, size) = (Digest::ABSENT, Field::get_content_size(index));
+            match tag - index {
+                EXPLICIT_FORM => content.0[..size].copy_from_slice(reader.read_bytes(size)?),
+                OBSERVED_FORM => content = Field::split_value(&self.observation)[usize::from(index)].content,
+                _ => {}
+            }
+            self.prepared.0.push((Field { index, content }, ballot));
+        }
+        Ok(())
+    }
 }
 
-/// Decodes a status, and passes each entry of its [`PreparedTable`] to `consume_entry`. Returns the observation and the
-/// commit, or `None` for an unknown status. Inlined into a caller that only validates, it copies nothing.
-#[inline(always)]
-fn decode_status(
-    bytes: &[u8],
-    mut consume_entry: impl FnMut(Field, Ballot),
-) -> Result<Option<(Value, Option<Commit>)>, DecodeError> {
-    let reader = &mut Reader::new(bytes);
-    let form = reader.read_index("status_form", 3)?;
-    if form == 0 {
-        return reader.check_end().map(|()| None);
-    }
-    let observation = Value::decode(reader)?;
-    let commit = if form == 2 { Some((reader.read_number("ballot")?, Value::decode(reader)?)) } else { None };
-    for _ in 0..reader.read_index("prepared_count", ENTRY_COUNT_MAX + 1)? {
-        let index = reader.read_index("field", FIELD_COUNT)? as u8;
-        consume_entry(Field { index, content: Digest(reader.read_array()?) }, reader.read_number("ballot")?);
-    }
-    reader.check_end().map(|()| Some((observation, commit)))
-}
-
-/// An encoded [`History`], or "unknown" after a restart. Replicas store, relay and compare it as bytes.
+/// An encoded [`History`]. Replicas store, relay and compare it as bytes. If they are no valid encoding, the status is
+/// *unknown*, which supports and rules out nothing.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Status<'a>(&'a [u8]);
 
 impl<'a> Status<'a> {
     pub const UNKNOWN: Self = Self(&[0]);
 
-    pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        decode_status(bytes, |_, _| {}).map(|_| Self(bytes))
-    }
-
-    /// Wraps bytes that came from [`Self::as_bytes`] or [`History::encode`].
-    pub fn from_trusted_bytes(bytes: &'a [u8]) -> Self {
+    /// `bytes` must have 1 to [`STATUS_SIZE_MAX`] bytes.
+    #[inline]
+    pub fn from_bytes(bytes: &'a [u8]) -> Self {
         Self(bytes)
     }
 
+    #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
         self.0
     }
 
-    /// Overwrites `history`, which is too large to return cheaply. Returns false for an unknown status.
+    #[inline]
+    pub(crate) fn encode(status: Option<Self>, output: &mut Vec<u8>) {
+        write_sized_bytes(status.map_or(&[], Self::as_bytes), output);
+    }
+
+    #[inline]
+    pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Option<Self>, DecodeError> {
+        let bytes = reader.read_sized_bytes()?;
+        DecodeError::check_field(bytes.len() <= STATUS_SIZE_MAX, "status_size", bytes.len())?;
+        Ok((!bytes.is_empty()).then_some(Self(bytes)))
+    }
+
+    /// Returns false for an unknown status. `history` is then partly overwritten.
+    #[inline]
     pub fn decode_into(self, history: &mut History) -> bool {
-        history.prepared.clear();
-        let result = decode_status(self.0, |field, ballot| history.prepared.0.push((field, ballot)));
-        result.ok().flatten().map(|votes| (history.observation, history.commit) = votes).is_some()
+        history.decode_in_place(&mut Reader::new(self.0)).is_ok()
     }
 
     pub fn decode_history(self) -> Option<History> {

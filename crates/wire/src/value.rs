@@ -33,21 +33,6 @@ impl PartialEq for Input<'_> {
     }
 }
 
-/// A [`Value`] named by one digest. Only a receiver that holds the value can tell which it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ShortValue {
-    pub period: Period,
-    pub digest: Digest,
-}
-
-impl ShortValue {
-    #[inline]
-    pub fn compute(value: &Value) -> Self {
-        let frames = value.frames.map(|digest| digest.0);
-        Self { period: value.period, digest: Digest::compute(&[&value.period.to_le_bytes(), frames.as_flattened()]) }
-    }
-}
-
 impl Value {
     pub(crate) const ENCODED_SIZE_MAX: usize = 8 + 1 + SOURCE_COUNT_MAX * Digest::SIZE;
 
