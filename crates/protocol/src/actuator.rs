@@ -1,6 +1,6 @@
 //! One loop's actuator: counts signed votes, and either applies before the deadline or signals the miss.
 
-use crate::tally::{Quorum, Tally};
+use crate::output_tally::{Quorum, Tally};
 use crate::{Clock, Rejection, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
 

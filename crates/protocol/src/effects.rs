@@ -1,11 +1,10 @@
 //! What a replica reports to its caller.
 
 use crate::StepFailure;
-use crate::suspicion::Evidence;
 use quorumloop_wire::{CheckpointId, LoopId, Message, Period, ReplicaSet, Time, Value};
 
 pub trait Effects {
-    /// `recipients` never includes the sender.
+    /// `recipients` never includes the sender. Consecutive messages usually fit in one group.
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message);
     fn report_execution(&mut self, execution: &Execution);
     fn report_event(&mut self, loop_id: LoopId, event: Event);
@@ -30,6 +29,15 @@ pub struct Execution<'a> {
     pub milestones: Milestones,
     /// Once per checkpoint interval while the replica votes: what that interval has shown about the replicas.
     pub evidence: Option<Evidence>,
+}
+
+/// What decided slots have shown about the replicas. It changes no rule.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// Cast a vote that no correct replica could have cast.
+    pub faulty: ReplicaSet,
+    /// Committed or announced a decided value.
+    pub agreeing: ReplicaSet,
 }
 
 /// When a slot passed each stage, on the shared clock; 0 for a stage that it skipped.

@@ -5,15 +5,8 @@
 //! decisions come from a stall or a slow hop, and skipping would double their cost. So a replica has a budget of *late
 //! joins*, which is refilled only by a period that no correct replica skips. See `journal/late-decisions.md`.
 
-use crate::Timing;
+use crate::{DECISION_HOP_COUNT, LATE_JOIN_COUNT_MAX, Timing};
 use quorumloop_wire::{Period, Time};
-
-/// A decision within this many hops of the tick leaves time for the step and the vote.
-const DECISION_HOP_COUNT: i64 = 7;
-/// A replica that has observed within this many hops of the tick is in time for that period's ballot.
-pub const OBSERVATION_HOP_COUNT: i64 = 3;
-/// Each late join lets a faulty replica cause more misses. With a limit of 2, slow hops cause more.
-const LATE_JOIN_COUNT_MAX: u8 = 3;
 
 #[derive(Clone, Default)]
 pub struct LateJoinBudget {

@@ -1,67 +1,94 @@
-//! The most recently decided slots, for execution and for peers that lag.
+//! The most recently decided slots of each loop, for execution and for peers that lag.
 
-use crate::frames::InputBuffer;
-use crate::memory::allocate_interleaved;
-use crate::{FrameLayout, Milestones};
-use quorumloop_wire::{SlotIndex, Value};
+use crate::frame_layout::SourceSet;
+use crate::{FrameLayout, LOG_LENGTH, Milestones, allocate_bytes};
+use quorumloop_wire::{CheckpointId, Input, Period, SlotId, SlotIndex};
 
-#[derive(Clone)]
+#[derive(Clone, Copy, Default)]
 pub struct Entry {
-    pub value: Value,
-    pub input: InputBuffer,
+    pub previous_period: Period,
+    pub milestones: Milestones,
     /// The replica was voting when it decided.
     pub is_voted: bool,
-    pub milestones: Milestones,
+    period: Period,
+    sources: SourceSet,
+}
+
+/// The last decided slot of a loop.
+#[derive(Clone, Copy, Default)]
+pub struct Head {
+    pub position: CheckpointId,
+    pub period: Period,
+    /// The slots that the log holds end with this one.
+    entry_count: SlotIndex,
+}
+
+impl Head {
+    #[inline]
+    pub fn get_open_slot_id(&self) -> SlotId {
+        SlotId { epoch: self.position.epoch, previous_period: self.period }
+    }
 }
 
 #[derive(Clone)]
 pub struct Log {
-    entries: Box<[Box<Entry>]>,
-    /// The stored slots.
-    pub slots: std::ops::Range<SlotIndex>,
+    layout: FrameLayout,
+    /// By loop.
+    pub heads: Box<[Head]>,
+    /// By slot index modulo [`LOG_LENGTH`], then by loop. `bytes` has one row of readings for each.
+    entries: Box<[Entry]>,
+    bytes: Box<[u8]>,
 }
 
 impl Log {
-    /// Four checkpoint intervals.
-    pub const CAPACITY: SlotIndex = 64;
-
-    /// Returns an empty log for each of `loop_count` loops.
-    pub fn create_for_loops(layout: FrameLayout, loop_count: usize) -> Vec<Self> {
-        let (value, milestones) = Default::default();
-        let create_entry = || Box::new(Entry { value, input: InputBuffer::new(layout), is_voted: false, milestones });
-        let loops = allocate_interleaved(loop_count, Self::CAPACITY as usize, create_entry);
-        loops.into_iter().map(|entries| Self { entries: entries.into(), slots: 1..1 }).collect()
-    }
-
-    /// Empties the log. The next entry follows `head_slot`.
-    pub fn clear(&mut self, head_slot: SlotIndex) {
-        self.slots = head_slot + 1..head_slot + 1;
-    }
-
-    /// Overwrites the oldest entry if the log is full. Returns the buffer to which the caller must write the readings.
-    #[inline]
-    pub fn push_entry(&mut self, value: &Value, is_voted: bool, milestones: Milestones) -> &mut InputBuffer {
-        let slot = self.slots.end;
-        self.slots = self.slots.start.max(slot + 1 - Self::CAPACITY)..slot + 1;
-        let entry = &mut self.entries[slot as usize % Self::CAPACITY as usize];
-        (entry.value, entry.is_voted, entry.milestones) = (*value, is_voted, milestones);
-        &mut entry.input
-    }
-
-    /// The entry that the next push overwrites.
-    #[inline]
-    pub fn get_next_entry(&self) -> &Entry {
-        &self.entries[self.slots.end as usize % Self::CAPACITY as usize]
-    }
-
-    /// The entry that was pushed last.
-    #[inline]
-    pub fn get_newest_entry(&self) -> &Entry {
-        &self.entries[(self.slots.end - 1) as usize % Self::CAPACITY as usize]
+    pub fn new(layout: FrameLayout, loop_count: usize) -> Self {
+        let row_count = LOG_LENGTH as usize * loop_count;
+        Self {
+            layout,
+            heads: vec![Head::default(); loop_count].into(),
+            entries: vec![Entry::default(); row_count].into(),
+            bytes: allocate_bytes(row_count * layout.get_total_size()),
+        }
     }
 
     #[inline]
-    pub fn find_entry(&self, slot: SlotIndex) -> Option<&Entry> {
-        self.slots.contains(&slot).then(|| &*self.entries[slot as usize % Self::CAPACITY as usize])
+    fn get_row(&self, index: usize, slot: SlotIndex) -> usize {
+        (slot % LOG_LENGTH) as usize * self.heads.len() + index
+    }
+
+    /// Empties the log of loop `index`. Its next entry follows `position`.
+    pub fn move_head(&mut self, index: usize, position: CheckpointId, period: Period) {
+        self.heads[index] = Head { position, period, entry_count: 0 };
+    }
+
+    /// Overwrites the oldest entry if the log is full.
+    #[inline]
+    pub fn push_entry(&mut self, index: usize, input: &Input, is_voted: bool, milestones: Milestones) {
+        let (row, size) = (self.get_row(index, self.heads[index].position.slot + 1), self.layout.get_total_size());
+        let (head, sources) = (&mut self.heads[index], self.layout.write_row(&input.frames, &mut self.bytes[row * size..][..size]));
+        self.entries[row] = Entry { previous_period: head.period, milestones, is_voted, period: input.period, sources };
+        (head.position.slot, head.period) = (head.position.slot + 1, input.period);
+        head.entry_count = LOG_LENGTH.min(head.entry_count + 1);
+    }
+
+    #[inline]
+    pub fn find_entry(&self, index: usize, slot: SlotIndex) -> Option<&Entry> {
+        let Head { position, entry_count, .. } = self.heads[index];
+        (0..entry_count).contains(&(position.slot - slot)).then(|| &self.entries[self.get_row(index, slot)])
+    }
+
+    /// `slot` must be in the log.
+    #[inline]
+    pub fn get_input(&self, index: usize, slot: SlotIndex) -> Input<'_> {
+        let (row, size) = (self.get_row(index, slot), self.layout.get_total_size());
+        self.layout.read_row(self.entries[row].period, self.entries[row].sources, &self.bytes[row * size..][..size])
+    }
+
+    /// Returns the index of the slot named `id`, if it is logged or open.
+    pub fn find_slot_index(&self, index: usize, id: SlotId) -> Option<SlotIndex> {
+        let Head { position, period, entry_count } = self.heads[index];
+        let get_previous_period = |slot| self.find_entry(index, slot).map_or(period, |entry| entry.previous_period);
+        let mut slots = (position.slot + 1 - entry_count..=position.slot + 1).rev();
+        slots.find(|&slot| id == SlotId { epoch: position.epoch, previous_period: get_previous_period(slot) })
     }
 }

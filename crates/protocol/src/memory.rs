@@ -1,4 +1,7 @@
-//! Allocation at start, so that running causes no page fault and few cache misses.
+//! Allocation at start, so that running causes no page fault.
+
+use crate::SHARD_SIZE_MAX;
+use std::ops::{Index, IndexMut};
 
 /// Allocates a buffer and touches its pages, so that first use causes no page fault.
 pub fn allocate_bytes(size: usize) -> Box<[u8]> {
@@ -12,24 +15,28 @@ pub fn allocate_vector(capacity: usize) -> Vec<u8> {
     bytes
 }
 
-/// Reads a byte of each cache line of `bytes`, which brings them into the cache.
-#[inline]
-pub(crate) fn prefetch_bytes(bytes: &[u8]) {
-    std::hint::black_box(bytes.iter().step_by(64).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
+/// One item per member of a [`SlotSet`](crate::SlotSet).
+#[derive(Clone)]
+pub(crate) struct Column<T>([Box<[T]>; 2]);
+
+impl<T: Clone + Default> Column<T> {
+    pub fn new(loop_count: usize) -> Self {
+        Self([0, 1].map(|_| vec![T::default(); loop_count].into()))
+    }
 }
 
-/// Returns `item_count` items for each of `loop_count` loops, created item by item rather than loop by loop.
-///
-/// The loops of a shard use the same item in the same period. Allocators place consecutive requests side by side, so a
-/// pass over the loops then reads consecutive memory, instead of one page per loop.
-pub(crate) fn allocate_interleaved<T>(
-    loop_count: usize,
-    item_count: usize,
-    create_item: impl Fn() -> T,
-) -> Vec<Vec<T>> {
-    let mut loops: Vec<_> = (0..loop_count).map(|_| Vec::with_capacity(item_count)).collect();
-    for _ in 0..item_count {
-        loops.iter_mut().for_each(|items| items.push(create_item()));
+impl<T> Index<usize> for Column<T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, slot: usize) -> &T {
+        &self.0[slot / SHARD_SIZE_MAX % 2][slot % SHARD_SIZE_MAX]
     }
-    loops
+}
+
+impl<T> IndexMut<usize> for Column<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: usize) -> &mut T {
+        &mut self.0[slot / SHARD_SIZE_MAX % 2][slot % SHARD_SIZE_MAX]
+    }
 }

@@ -1,58 +1,72 @@
-//! The newest `REPORT` of each peer.
+//! The newest `REPORT` of each peer about one loop.
 
 use crate::{REPORT_LIFETIME_PERIODS, Timing};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Checkpoint, CheckpointId, Digest, EpochProposal, History, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet,
-    Report, Time,
+    Report, STATUS_SIZE_MAX, SlotId, Status, Time,
 };
 
 /// Times are monotonic.
 #[derive(Clone)]
 pub struct StoredReport {
+    peer: usize,
     /// Since when the peer has reported without a gap.
-    pub first_received_at: Time,
+    first_received_at: Time,
     received_at: Time,
-    pub open_slot: CheckpointId,
+    pub open_slot: SlotId,
     pub is_voting: bool,
-    /// `None` if the peer claims to have restarted.
-    pub history: Option<History>,
+    /// The peer claims that it may have forgotten its votes.
+    pub has_restarted: bool,
     pub certified: CheckpointId,
     pub proposal: Option<EpochProposal>,
+    status: ArrayVec<u8, STATUS_SIZE_MAX>,
     checkpoints: ArrayVec<Checkpoint, REPORT_CHECKPOINT_COUNT_MAX>,
 }
 
+impl StoredReport {
+    pub fn decode_history(&self) -> Option<History> {
+        Status::from_bytes(&self.status).decode_history()
+    }
+}
+
 #[derive(Clone, Default)]
-pub struct Reports([Option<StoredReport>; REPLICA_COUNT]);
+pub struct Reports(ArrayVec<StoredReport, { REPLICA_COUNT - 1 }>);
 
 impl Reports {
-    pub fn store_report(&mut self, peer: usize, open_slot: CheckpointId, is_voting: bool, report: &Report, now: Time) {
-        self.0[peer] = Some(StoredReport {
-            first_received_at: self.0[peer].as_ref().map_or(now, |stored| stored.first_received_at),
+    pub fn store_report(&mut self, peer: usize, open_slot: SlotId, report: &Report, now: Time) {
+        let first_received_at = self.find_report(peer).map_or(now, |stored| stored.first_received_at);
+        self.0.retain(|stored| stored.peer != peer);
+        self.0.push(StoredReport {
+            peer,
+            first_received_at,
             received_at: now,
             open_slot,
-            is_voting,
-            history: report.status.decode_history(),
+            is_voting: report.is_voting,
+            has_restarted: report.status.decode_history().is_none(),
             certified: report.certified,
             proposal: report.proposal,
+            status: report.status.as_bytes().try_into().expect("a status has at most STATUS_SIZE_MAX bytes"),
             checkpoints: report.get_checkpoints().collect(),
         });
     }
 
     /// Call before using or storing a report.
     pub fn expire_reports(&mut self, timing: Timing, now: Time) {
-        for report in &mut self.0 {
-            report.take_if(|report| now - report.received_at > REPORT_LIFETIME_PERIODS * timing.period_ns);
-        }
+        self.0.retain(|report| now - report.received_at <= REPORT_LIFETIME_PERIODS * timing.period_ns);
     }
 
     pub fn find_report(&self, peer: usize) -> Option<&StoredReport> {
-        self.0[peer].as_ref()
+        self.0.iter().find(|report| report.peer == peer)
+    }
+
+    pub fn get_reports(&self, peers: ReplicaSet) -> impl Iterator<Item = &StoredReport> + Clone {
+        peers.iter().filter_map(|peer| self.find_report(peer))
     }
 
     /// The peers whose report satisfies `predicate`.
     pub fn select_peers(&self, predicate: impl Fn(&StoredReport) -> bool) -> ReplicaSet {
-        ReplicaSet::from_predicate(|peer| self.find_report(peer).is_some_and(&predicate))
+        self.0.iter().filter(|report| predicate(report)).map(|report| report.peer).collect()
     }
 
     pub fn find_vouchers(&self, checkpoint: &Checkpoint) -> ReplicaSet {
@@ -65,8 +79,7 @@ impl Reports {
 
     /// Returns the time since which 2 peers have reported, which makes a quorum with this replica.
     pub fn find_quorum_time(&self) -> Option<Time> {
-        let mut times: ArrayVec<_, REPLICA_COUNT> =
-            self.0.iter().flatten().map(|report| report.first_received_at).collect();
+        let mut times: ArrayVec<_, REPLICA_COUNT> = self.0.iter().map(|report| report.first_received_at).collect();
         times.sort_unstable();
         times.get(1).copied()
     }

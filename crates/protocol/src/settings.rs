@@ -1,33 +1,8 @@
-//! Protocol constants, timing and the settings that all replicas of a loop share.
+//! The timing and the settings that all replicas of a loop share.
 
 use crate::FrameLayout;
-use quorumloop_wire::{Period, QUORUM_SIZE, SlotIndex, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Period, Time, WEAK_QUORUM_SIZE};
 
-/// Slots from the open one for which messages are stored.
-pub const SLOT_WINDOW: SlotIndex = 32;
-/// Periods for which a local value can still be proposed.
-pub const FRAME_PERIODS: Period = 4;
-/// The default of [`Settings::readings_periods`]. It outlasts the gaps between losses on a link that loses 2 %.
-pub const READINGS_PERIODS: u32 = 256;
-/// Periods between checkpoints.
-pub const CHECKPOINT_PERIODS: Period = 16;
-/// Periods without a decision after which a new epoch may start, and of silence after which a peer stops being a voter.
-/// Must exceed a long ballot.
-pub const STALL_PERIODS: Period = 64;
-/// Periods between `RESET`s, so that slow replicas still sign the same one.
-pub const RESET_PERIODS: Period = 8;
-/// Periods after which a peer's stored votes and signatures are dropped, because it may have been repaired since.
-/// A correct peer repeats what is still needed in its replies to `FETCH`.
-pub const EVIDENCE_PERIODS: Period = 32;
-/// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
-pub const OFFER_PERIODS: Period = 8;
-/// Periods for which a `REPORT` counts. Three may be lost in a row.
-pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
-/// Periods without a decision after which a loop raises the stall alarm. A new epoch usually takes fewer.
-pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
-/// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
-/// `COMMIT`s as a decision guarantees.
-pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
 /// The loop counts between which the default sensor delay rises from 0 to its maximum.
 const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 200];
 
@@ -140,10 +115,6 @@ pub struct Settings {
     /// saves one hop for one more signature per replica and one more verification, so it pays where hops are slow. It
     /// is off by default; see `journal/early-votes.md`.
     pub early_votes: bool,
-    /// For this many periods after a peer's observation differed, it gets observations with readings instead of
-    /// digests. `u32::MAX` always sends readings, which costs about 50 us at 200 loops; see
-    /// `journal/readings-or-digests.md`.
-    pub readings_periods: u32,
     pub frame_layout: FrameLayout,
     pub state_size: usize,
     pub setpoint_count: usize,

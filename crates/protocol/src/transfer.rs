@@ -1,52 +1,57 @@
-//! Splitting an encoded certificate into messages, and reassembling one.
+//! Splitting an encoded certificate into messages, and reassembling those of one peer.
 
-use crate::{Rejection, allocate_bytes};
+use crate::{LoopSet, Rejection, TRANSFER_COUNT_MAX, allocate_bytes};
 use quorumloop_wire::{CHECKPOINT_PART_SIZE, CheckpointId, CheckpointPart};
 
-pub fn split_certificate(certificate: &[u8]) -> impl Iterator<Item = CheckpointPart<'_>> {
+pub fn split_certificate(id: CheckpointId, certificate: &[u8]) -> impl Iterator<Item = CheckpointPart<'_>> {
     let (parts, total_size) = (certificate.chunks(CHECKPOINT_PART_SIZE).enumerate(), certificate.len() as u16);
-    parts.map(move |(index, bytes)| CheckpointPart { index: index as u8, total_size, bytes })
+    parts.map(move |(index, bytes)| CheckpointPart { id, index: index as u8, total_size, bytes })
 }
 
-/// The certificate that one peer is sending. Nothing in it is trusted before its signatures are verified.
 #[derive(Clone)]
-pub struct Transfer {
-    pub id: CheckpointId,
-    total_size: usize,
+struct Transfer {
+    /// The loop's index, the checkpoint and the size of the certificate.
+    key: (usize, CheckpointId, usize),
     /// Bit mask of the parts received.
     parts: u64,
     bytes: Box<[u8]>,
 }
 
-impl Transfer {
-    pub fn new(size_max: usize) -> Self {
-        Self { id: CheckpointId::default(), total_size: 0, parts: 0, bytes: allocate_bytes(size_max) }
+/// The certificates that one peer is sending. Nothing in them is trusted before their signatures are verified.
+#[derive(Clone)]
+pub struct Transfers {
+    /// A loop uses the one at its index, modulo their number.
+    transfers: Box<[Transfer]>,
+    pub complete_loops: LoopSet,
+}
+
+impl Transfers {
+    pub fn new(loop_count: usize, size_max: usize) -> Self {
+        let transfer = Transfer { key: Default::default(), parts: 0, bytes: allocate_bytes(size_max) };
+        Self { transfers: vec![transfer; loop_count.min(TRANSFER_COUNT_MAX)].into(), complete_loops: LoopSet::EMPTY }
     }
 
-    pub fn store_part(&mut self, id: CheckpointId, part: &CheckpointPart) -> Result<(), Rejection> {
-        let total_size = usize::from(part.total_size);
-        let whole = self.bytes.get_mut(..total_size).ok_or(Rejection::Malformed)?;
-        let destination = whole.chunks_mut(CHECKPOINT_PART_SIZE).nth(part.index.into());
-        destination
-            .filter(|bytes| bytes.len() == part.bytes.len())
-            .ok_or(Rejection::Malformed)?
-            .copy_from_slice(part.bytes);
-        if (id, total_size) != (self.id, self.total_size) {
-            (self.id, self.total_size, self.parts) = (id, total_size, 0);
+    /// Drops `part` if its buffer holds another loop's complete certificate.
+    pub fn store_part(&mut self, index: usize, part: &CheckpointPart) -> Result<(), Rejection> {
+        let (transfer, total_size) = (&mut self.transfers[index % TRANSFER_COUNT_MAX], usize::from(part.total_size));
+        if transfer.key.0 != index && self.complete_loops.contains(transfer.key.0) && transfer.parts != 0 {
+            return Ok(());
         }
-        self.parts |= 1 << part.index;
+        let whole = transfer.bytes.get_mut(..total_size).ok_or(Rejection::Malformed)?;
+        let destination = whole.chunks_mut(CHECKPOINT_PART_SIZE).nth(part.index.into());
+        destination.filter(|bytes| bytes.len() == part.bytes.len()).ok_or(Rejection::Malformed)?.copy_from_slice(part.bytes);
+        let is_same = std::mem::replace(&mut transfer.key, (index, part.id, total_size)) == transfer.key;
+        transfer.parts = if is_same { transfer.parts } else { 0 } | 1 << part.index;
+        self.complete_loops.set_member(index, transfer.parts.count_ones() as usize == total_size.div_ceil(CHECKPOINT_PART_SIZE));
         Ok(())
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.parts != 0 && self.parts.count_ones() as usize == self.total_size.div_ceil(CHECKPOINT_PART_SIZE)
-    }
-
-    /// Returns the certificate once.
-    pub fn take_certificate(&mut self) -> Option<&[u8]> {
-        self.is_complete().then(|| {
-            self.parts = 0;
-            &self.bytes[..self.total_size]
-        })
+    /// Returns a complete certificate once, with its loop's index.
+    pub fn take_certificate(&mut self) -> Option<(usize, &[u8])> {
+        let index = self.complete_loops.into_iter().next()?;
+        let transfer = &mut self.transfers[index % TRANSFER_COUNT_MAX];
+        self.complete_loops.set_member(index, false);
+        transfer.parts = 0;
+        Some((index, &transfer.bytes[..transfer.key.2]))
     }
 }

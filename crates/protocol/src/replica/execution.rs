@@ -1,15 +1,15 @@
 //! Connects agreement to the executor: candidates before the decision, the kept result after it.
 
 use super::Replica;
-use crate::candidates::select_candidates;
-use crate::executor::Outcome;
-use crate::suspicion::Evidence;
-use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, Priority, RestartCause, StepJob};
-use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
+use crate::agreement::get_loop_index;
+use crate::executor::Speculation;
+use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob};
+use quorumloop_wire::{BATCH_SIZE_MAX, Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex, Value};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
 pub struct Output<'a> {
+    pub loop_id: LoopId,
     pub epoch: Epoch,
     pub period: Period,
     /// The undecided slot, in an early vote.
@@ -20,50 +20,40 @@ pub struct Output<'a> {
 impl Output<'_> {
     /// Appends the statement to sign.
     #[inline]
-    pub fn encode(&self, loop_id: LoopId, bytes: &mut Vec<u8>) {
-        OutputStatement::encode(loop_id, self.epoch, self.period, self.early_slot, self.setpoints, bytes);
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        OutputStatement::encode(self.loop_id, self.epoch, self.period, self.early_slot, self.setpoints, bytes);
     }
 }
 
 impl Replica {
-    /// The state after the last executed slot.
-    pub fn get_state(&self) -> &[u8] {
-        self.executor.get_state()
+    /// The state after the loop's last executed slot.
+    pub fn get_state(&self, index: usize) -> &[u8] {
+        &self.executor.loops[index].current.state
     }
 
-    /// Returns the priority of the step that [`Self::claim_step`] would return.
+    /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.
     #[inline]
-    pub fn get_step_priority(&self) -> Option<Priority> {
-        self.executor.get_waiting_priority()
+    pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
+        self.executor.get_waiting_loops(priority_min)
     }
 
-    /// Copies the best waiting step into `job`. Returns false if there is none.
+    /// Copies the loop's best waiting step into `job`. Returns false if there is none, or if its readings are gone.
     #[inline]
-    pub fn claim_step(&mut self, job: &mut StepJob) -> bool {
-        job.loop_id = self.loop_id;
-        let decided = self.log.find_entry(self.executor.position.slot + 1);
-        self.executor.claim_step(job, |value, input| match decided {
-            Some(entry) => input.copy_from(&entry.input),
-            None if self.fast_path.is_active => input.copy_from(&self.local_frames.get_local_value(value.period).input),
-            None => {
-                let frames = &self.window.get_open_slot().frames;
-                input.set_input(&frames.find_input(value).expect("a candidate has its readings"));
-            }
+    pub fn claim_step(&mut self, index: usize, job: &mut StepJob) -> bool {
+        job.loop_id = self.get_loop_id(index);
+        let slot = self.executor.loops[index].position.slot + 1;
+        self.executor.claim_step(index, job, |value| match self.unexecuted_loops.contains(index) {
+            true => Some(self.log.get_input(index, slot)),
+            false => Some(self.agreement.frames.get_input(index, value)).filter(|found| found.1).map(|found| found.0),
         })
-    }
-
-    /// With `is_wide` off, no alternative is a candidate, and after a discarded observation not even the next. That
-    /// suits a step that fits in the two rounds between this replica's prepare and the decision.
-    #[inline]
-    pub fn set_speculation(&mut self, is_wide: bool) {
-        self.speculates_widely = is_wide;
     }
 
     /// Takes the result of a claimed step. `job` can then be reused.
     #[inline]
     pub fn complete_step(&mut self, job: &mut StepJob) {
-        self.executor.complete_step(job);
-        self.needs_execution |= self.window.head.slot > self.executor.position.slot || self.settings.early_votes;
+        let index = self.find_index(job.loop_id).expect("the job is from this replica");
+        self.executor.complete_step(index, job);
+        self.executable_loops.add_member(index);
     }
 
     /// Offers the running steps again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
@@ -71,40 +61,11 @@ impl Replica {
         self.executor.repeat_running_steps();
     }
 
-    /// Returns the newest setpoints if this replica may sign them and their period has not ended.
+    /// With `is_wide` off, no alternative is a candidate, and after a discarded observation not even the next. That
+    /// suits a step that fits in the two rounds between this replica's prepare and the decision.
     #[inline]
-    pub fn find_output(&self) -> Option<Output<'_>> {
-        let (epoch, period) = (self.executor.position.epoch, self.executor.period);
-        let setpoints = self.executor.get_setpoints();
-        (self.has_output && self.is_timely(period)).then_some(Output { epoch, period, early_slot: None, setpoints })
-    }
-
-    /// True if [`Self::take_early_output`] would return a vote.
-    #[inline]
-    pub fn has_early_output(&self) -> bool {
-        self.settings.early_votes && !self.has_voted_early && self.find_early_output().is_some()
-    }
-
-    /// Returns, once, the eager result of the value that this replica has committed in ballot 0 of the open slot.
-    #[inline]
-    pub fn take_early_output(&mut self) -> Option<Output<'_>> {
-        if !self.has_early_output() {
-            return None;
-        }
-        self.has_voted_early = true;
-        self.find_early_output()
-    }
-
-    #[inline]
-    fn find_early_output(&self) -> Option<Output<'_>> {
-        let find_in_slot = || self.window.get_open_slot().find_initial_commit(self.index);
-        let (head, value) = (self.window.head, self.fast_path.find_commit(self.index).or_else(find_in_slot)?);
-        // While execution lags, the candidates are those of an earlier slot.
-        if !self.is_voting() || self.executor.position != head || !self.is_timely(value.period) {
-            return None;
-        }
-        let setpoints = self.executor.find_eager_result(value)?.1.ok()?;
-        Some(Output { epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
+    pub fn set_speculation(&mut self, index: usize, is_wide: bool) {
+        self.speculating_loops.set_member(index, is_wide);
     }
 
     /// The actuator's clock may be up to Δ behind.
@@ -113,80 +74,129 @@ impl Replica {
         self.clock.now < self.settings.timing.get_tick(period + 1) + self.settings.timing.delay_bound_ns
     }
 
+    /// Returns the loop's newest setpoints if this replica may sign them and their period has not ended.
     #[inline]
-    pub(super) fn advance_execution(&mut self, effects: &mut impl Effects) {
-        while let Some(entry) = self.log.find_entry(self.executor.position.slot + 1) {
-            let previous_period = self.executor.period;
-            let (was_candidate, execution_count, failure) = match self.executor.apply_decision(&entry.value) {
-                Outcome::Pending => return,
-                Outcome::Aborted => return self.restart(RestartCause::StepFailed, effects),
-                Outcome::Applied { was_candidate, execution_count, failure } => {
-                    (was_candidate, execution_count, failure)
+    pub fn find_output(&self, index: usize) -> Option<Output<'_>> {
+        let (loop_id, execution) = (self.get_loop_id(index), &self.executor.loops[index]);
+        let (epoch, period, setpoints) = (execution.position.epoch, execution.period, &execution.current.setpoints);
+        (execution.has_output && self.is_timely(period)).then_some(Output { loop_id, epoch, period, early_slot: None, setpoints })
+    }
+
+    /// The loops for which [`Self::take_early_output`] has a vote.
+    pub fn get_early_output_loops(&self) -> LoopSet {
+        let loops = self.agreement.get_committed_loops().keep_if(self.settings.early_votes) - self.early_voted_loops;
+        loops.select_members(|index| self.find_early_output(index).is_some())
+    }
+
+    /// Returns, once, the eager result of the value that this replica has committed in ballot 0 of the open slot.
+    pub fn take_early_output(&mut self, index: usize) -> Option<Output<'_>> {
+        if !self.settings.early_votes || self.early_voted_loops.contains(index) || self.find_early_output(index).is_none() {
+            return None;
+        }
+        self.early_voted_loops.add_member(index);
+        self.find_early_output(index)
+    }
+
+    fn find_early_output(&self, index: usize) -> Option<Output<'_>> {
+        let (head, value) = (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);
+        // While execution lags, the candidates are those of an earlier slot.
+        if !self.is_voting(index) || self.unexecuted_loops.contains(index) || !self.is_timely(value.period) {
+            return None;
+        }
+        let (loop_id, setpoints) = (self.get_loop_id(index), self.executor.loops[index].find_eager_result(value)?.1.ok()?);
+        Some(Output { loop_id, epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
+    }
+
+    /// Applies the results of the decided steps that have finished.
+    pub(super) fn execute_decisions(&mut self, effects: &mut impl Effects) {
+        for index in std::mem::take(&mut self.executable_loops) & self.unexecuted_loops {
+            let previous_period = self.executor.loops[index].period;
+            match self.executor.apply_decision(index) {
+                None => {}
+                Some((_, _, Some(failure))) if failure.is_abort() => self.restart_loop(index, RestartCause::StepFailed, effects),
+                Some((value, speculation, failure)) => {
+                    self.finish_slot(index, previous_period, &value, speculation, failure, effects);
+                    self.start_next_decision(index);
                 }
-            };
+            }
+        }
+    }
+
+    /// Schedules the step of the slot after the last executed one, if that is decided.
+    #[inline]
+    pub(super) fn start_next_decision(&mut self, index: usize) {
+        let slot = self.executor.loops[index].position.slot + 1;
+        let is_decided = slot <= self.log.heads[index].position.slot;
+        self.unexecuted_loops.set_member(index, is_decided);
+        if is_decided {
+            self.executor.store_decision(index, &self.log.get_input(index, slot).compute_value());
             // Agreement waits while execution lags.
-            self.needs_agreement |= self.window.head.slot > self.executor.position.slot;
-            let is_voted = entry.is_voted && self.is_voting();
-            self.has_output = is_voted && failure.is_none();
-            let (position, period, state) = (self.executor.position, entry.value.period, self.executor.get_state());
-            let get_interval = |period| (period + self.checkpoint_phase) / CHECKPOINT_PERIODS;
-            let is_new_interval = get_interval(period) > get_interval(previous_period);
-            let evidence = (is_new_interval && is_voted).then(|| {
-                let Evidence { faulty, agreeing } = self.suspicion.take_recent_evidence();
-                Evidence { faulty: faulty.add_replicas(self.checkpoints.find_false_signers()), agreeing }
-            });
-            effects.report_execution(&Execution {
-                loop_id: self.loop_id,
-                position,
-                value: &entry.value,
-                setpoints: if failure.is_none() { self.executor.get_setpoints() } else { &[] },
-                failure,
-                state,
-                is_output: self.find_output().is_some(),
-                was_candidate,
-                execution_count,
-                milestones: entry.milestones,
-                evidence,
-            });
-            // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
-            let has_command = !entry.value.frames[SOURCE_COUNT_MAX - 1].is_absent();
-            if is_new_interval || has_command {
-                self.checkpoints.store_snapshot(position, period, state, is_voted, self.clock);
-                (self.needs_rejoin_rules, self.has_new_background_work) = (true, true);
-            }
-        }
-        if self.settings.mode == ExecutionMode::Eager {
-            self.schedule_candidates();
+            self.needs_agreement = true;
         }
     }
 
+    /// Reports the slot that has just been executed, and takes its checkpoint if one is due.
     #[inline]
-    fn schedule_candidates(&mut self) {
-        if self.fast_path.is_active {
-            let priority_min = self.get_candidate_priority_min();
-            if let Some(value) = self.fast_path.take_candidate().filter(|_| priority_min <= Priority::Observed) {
-                self.executor.schedule_candidate(value, Priority::Observed);
-            }
-        } else if std::mem::take(&mut self.window.slots[0].has_new_prepare) {
-            self.reselect_candidates();
-        }
-    }
-
-    /// What made a recovery ballot discard one observation usually persists.
-    #[inline]
-    fn get_candidate_priority_min(&self) -> Priority {
-        match (self.speculates_widely, self.was_observation_discarded) {
-            (true, _) => Priority::Alternative,
-            (false, false) => Priority::Observed,
-            (false, true) => Priority::PreparedByQuorum,
-        }
-    }
-
-    #[inline(never)]
-    fn reselect_candidates(&mut self) {
-        self.executor.drop_queued_candidates();
-        select_candidates(&self.window.slots[0], self.index, self.get_candidate_priority_min(), |value, priority| {
-            self.executor.schedule_candidate(value, priority)
+    fn finish_slot(
+        &mut self,
+        index: usize,
+        previous_period: Period,
+        value: &Value,
+        Speculation { was_candidate, execution_count }: Speculation,
+        failure: Option<StepFailure>,
+        effects: &mut impl Effects,
+    ) {
+        let (position, period) = (self.executor.loops[index].position, value.period);
+        let entry = self.log.find_entry(index, position.slot).expect("the log holds every slot that is not executed");
+        let is_voted = entry.is_voted && self.is_voting(index);
+        self.executor.loops[index].has_output = is_voted && failure.is_none();
+        // Each batch of signatures has its own period, so that a large shard does not take them all at once.
+        let phase = self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period;
+        let is_new_interval = (period + phase) / CHECKPOINT_PERIODS > (previous_period + phase) / CHECKPOINT_PERIODS;
+        let evidence = (is_new_interval && is_voted).then(|| {
+            let mut evidence = std::mem::take(&mut self.progress[index].evidence);
+            evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
+            evidence
         });
+        let result = &self.executor.loops[index].current;
+        effects.report_execution(&Execution {
+            loop_id: self.get_loop_id(index),
+            position,
+            value,
+            setpoints: if failure.is_none() { &result.setpoints } else { &[] },
+            failure,
+            state: &result.state,
+            is_output: self.find_output(index).is_some(),
+            was_candidate,
+            execution_count,
+            milestones: entry.milestones,
+            evidence,
+        });
+        // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
+        if is_new_interval || !value.frames[SOURCE_COUNT_MAX - 1].is_absent() {
+            self.recoveries[index].checkpoints.store_snapshot(position, period, &result.state, is_voted, self.clock);
+            self.note_checkpoint_change(index);
+        }
+    }
+
+    pub(super) fn schedule_candidates(&mut self) {
+        let loops = (self.loops - self.unexecuted_loops).keep_if(self.settings.mode == ExecutionMode::Eager);
+        let (undisputed, disputed) = self.agreement.take_changed_slots(loops);
+        // What made a recovery ballot discard one observation usually persists.
+        let pessimistic_loops = self.mispredicted_loops - self.speculating_loops;
+        for slot in undisputed - pessimistic_loops.to_slots() {
+            let observation = self.agreement.find_observation(self.replica_index, slot).expect("the slot is observed");
+            self.executor.schedule_candidate(get_loop_index(slot), observation, Priority::Likely);
+        }
+        for (slot, index) in disputed.into_iter().map(|slot| (slot, get_loop_index(slot))) {
+            let priority_min = match (self.speculating_loops.contains(index), pessimistic_loops.contains(index)) {
+                (true, _) => Priority::Alternative,
+                (false, false) => Priority::Likely,
+                (false, true) => Priority::Decided,
+            };
+            self.executor.drop_queued_candidates(index);
+            let schedule = |value: &Value, priority| self.executor.schedule_candidate(index, value, priority);
+            self.agreement.select_candidates(slot, priority_min, schedule);
+        }
     }
 }

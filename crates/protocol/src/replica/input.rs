@@ -1,107 +1,89 @@
-//! Validates and stores frames and messages. It applies no rule, and only notes which ones may now be enabled.
+//! Validates and stores frames and messages. It applies no rule.
 
 use super::Replica;
-use crate::retransmission::Request;
-use crate::{FRAME_PERIODS, Rejection};
-use quorumloop_wire::{Body, CheckpointId, Digest, Message, Period, ReplicaSet};
+use crate::Rejection;
+use quorumloop_wire::{Body, GroupHeader, MessageGroup, MessageType, Sample, SlotId};
 
 impl Replica {
-    pub fn store_frame(&mut self, period: Period, source: usize, readings: &[u8]) -> Result<(), Rejection> {
-        self.store_hashed_frame(period, source, readings, &Digest::compute_for_frame(period, source, readings))
+    #[inline]
+    pub fn store_frame(&mut self, frame: &Sample) -> Result<(), Rejection> {
+        self.needs_agreement = true;
+        self.agreement.store_frame(self.find_index(frame.loop_id)?, frame.period, frame.source, frame.values)
     }
 
-    /// For a caller that hashes many frames at once, which is faster.
-    #[inline(always)]
-    pub fn store_hashed_frame(
-        &mut self,
-        period: Period,
-        source: usize,
-        readings: &[u8],
-        digest: &Digest,
-    ) -> Result<(), Rejection> {
-        self.settings.frame_layout.check_frame(source, readings)?;
-        if period <= self.period - FRAME_PERIODS || period > self.period + 1 {
+    /// `sender` must be an authenticated peer. Returns the reason for the last message that was dropped, if any.
+    pub fn store_messages(&mut self, sender: usize, group: &MessageGroup) -> Result<(), Rejection> {
+        let GroupHeader { message_type, slot, ballot } = group.header;
+        let first_index = self.find_index(group.first_loop_id)?;
+        let is_in_shard = first_index + group.mask.checked_ilog2().unwrap_or(0) as usize <= self.progress.len() - 1;
+        // No correct replica is in a later slot or ballot, even if its clock is ahead. A vote for one would still be stored
+        // when its sender is long repaired.
+        let is_vote = !matches!(message_type, MessageType::Fetch | MessageType::Checkpoint | MessageType::Report);
+        if !is_in_shard || (is_vote && ballot.max(slot.previous_period) > self.period + 1) {
             return Err(Rejection::OutOfRange);
         }
-        if self
-            .fast_path
-            .find_readings_period()
-            .is_some_and(|stored| self.local_frames.would_change(stored, period, source))
-        {
-            self.leave_fast_path();
-        }
-        self.local_frames.store_hashed_frame(period, source, readings, digest);
-        if self.fast_path.is_active {
-            self.fast_path.expand_short_value(&self.local_frames);
+        let mut result = Ok(());
+        if is_vote {
+            if message_type == MessageType::Prepare {
+                self.voted_at[sender] = self.clock.monotonic;
+            }
+            let early_mask = self.store_votes(sender, group, group.mask, &mut result);
+            if early_mask != 0 {
+                self.deferred[sender].push_group(group, early_mask, self.period);
+            }
         } else {
-            self.window.expand_local_values(&self.local_frames);
+            let store = |bit, body| result = self.store_other_message(sender, first_index + bit as usize, slot, &body).and(result);
+            group.decode_rows(store).map_err(|_| Rejection::Malformed)?;
         }
-        self.needs_agreement = true;
-        Ok(())
+        result
     }
 
-    /// `sender` must be an authenticated peer.
-    #[inline(always)]
-    pub fn store_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        if !self.fast_path.is_active {
-            self.needs_agreement |= self.membership.is_report_new(sender, message.voters);
+    /// Stores the messages of `group` that are in `mask`. Returns the part of `mask` that is too early.
+    fn store_votes(&mut self, sender: usize, group: &MessageGroup, mask: u64, result: &mut Result<(), Rejection>) -> u64 {
+        let GroupHeader { message_type, slot: id, ballot } = group.header;
+        if matches!(message_type, MessageType::Status | MessageType::Relay) && ballot > self.period {
+            return mask;
         }
-        self.membership.store_report(sender, message.voters, self.clock);
-        if !message.voters.contains(sender) {
-            // A peer that is not voting has restarted, and may have been repaired.
-            self.suspicion.reset_proof_counts(ReplicaSet::from_replica(sender));
-        }
-        let is_unanimous = self.fast_path.is_active && message.slot != self.window.head.slot;
-        let is_ignored = self.suspicion.is_ignored(sender, &message.body, &self.local_frames, || {
-            !is_unanimous && self.window.is_contested(message.slot)
-        });
-        if is_ignored || (self.fast_path.is_active && self.store_unanimous_vote(sender, message)) {
-            return Ok(());
-        }
-        self.store_other_message(sender, message)
-    }
-
-    #[inline(never)]
-    fn store_other_message(&mut self, sender: usize, message: &Message) -> Result<(), Rejection> {
-        let position = CheckpointId { epoch: message.epoch, slot: message.slot };
-        match &message.body {
-            Body::Fetch(certified) => {
-                let request = Request { open_slot: position, certified: *certified };
-                self.checkpoints.vouchers.note_certified_id(sender, *certified);
-                self.retransmission.store_request(sender, request, self.clock);
-                self.has_new_background_work = true;
-                return Ok(());
-            }
-            Body::Checkpoint(part) if position > self.checkpoints.certified.id => {
-                self.has_new_background_work = true;
-                return self.transfers[sender].store_part(position, part);
-            }
-            Body::Checkpoint(_) => return Ok(()),
-            Body::Report(report) if !self.is_report_current(report) => return Ok(()),
-            Body::Report(report) => {
-                let (reports, now) = (&mut self.epoch_change.reports, self.clock.monotonic);
-                reports.expire_reports(self.settings.timing, now);
-                reports.store_report(sender, position, message.voters.contains(sender), report, now);
-                return Ok(());
-            }
-            // A reply that came too late must not end the fast path. If the slot becomes contested, `DECIDED` follows.
-            Body::Logged(_) if position == self.window.head && !self.window.is_contested(message.slot) => return Ok(()),
-            // The local value may be gone by the time that the slot opens.
-            Body::ShortObservation(short_value) => {
-                if let Some(&value) = self.local_frames.expand_value(short_value) {
-                    return self.store_other_message(sender, &Message { body: Body::Prepare(0, value), ..*message });
+        let (first_index, mut early_mask) = ((group.first_loop_id - self.first_loop_id) as usize, 0);
+        let decoded = group.decode_rows(
+            #[inline(always)]
+            |bit, body| {
+                let index = first_index + bit as usize;
+                match self.agreement.find_slot(index, id) {
+                    _ if mask >> bit & 1 == 0 => {}
+                    Some(slot) => *result = self.agreement.store_message(sender, slot, &body).and(*result),
+                    None if id > self.log.heads[index].get_open_slot_id() => early_mask |= 1 << bit,
+                    None => *result = Err(Rejection::OutOfRange),
                 }
+            },
+        );
+        *result = decoded.map_err(|_| Rejection::Malformed).and(*result);
+        self.needs_agreement = true;
+        early_mask
+    }
+
+    /// Stores the deferred messages that `is_due` selects, if their slots are open now.
+    pub(super) fn replay_deferred_messages(&mut self, is_due: impl Fn(&GroupHeader) -> bool) {
+        for peer in self.get_peers().iter() {
+            if !self.deferred[peer].is_empty() {
+                let mut deferred = std::mem::take(&mut self.deferred[peer]);
+                deferred.replay_groups(&is_due, |group, mask| self.store_votes(peer, group, mask, &mut Ok(())));
+                self.deferred[peer] = deferred;
             }
-            Body::Observation(input) | Body::Logged(input) | Body::Readings(input) => {
-                self.settings.frame_layout.check_frames(&input.frames)?;
+        }
+    }
+
+    fn store_other_message(&mut self, sender: usize, index: usize, slot: SlotId, body: &Body) -> Result<(), Rejection> {
+        let checkpoints = &mut self.recoveries[index].checkpoints;
+        match body {
+            Body::Fetch(request) => {
+                checkpoints.vouchers.note_certified_id(sender, request.certified);
+                self.store_request(sender, index, slot, request);
             }
-            body if body.get_ballot() > Some(self.period + 1) => return Err(Rejection::OutOfRange),
+            Body::Checkpoint(part) if part.id > checkpoints.certified.id => self.transfers[sender].store_part(index, part)?,
+            Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}
         }
-        let distance = self.window.get_distance(message, self.period)?;
-        self.leave_fast_path();
-        self.needs_agreement |= self.window.store_message(self.index, sender, distance, &message.body);
-        self.needs_execution |= self.window.get_open_slot().has_new_prepare;
         Ok(())
     }
 }

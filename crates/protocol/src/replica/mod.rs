@@ -1,202 +1,258 @@
-//! One replica of one control loop: its state, and the order in which its rules apply.
+//! One replica of the loops of one shard: its state, and the order in which its rules apply.
 
-mod agreement;
-mod construction;
+mod decisions;
 mod epoch_change;
 mod execution;
-mod fast_path;
+mod fetch;
 mod input;
 mod rejoin;
-mod timeline;
 mod timers;
 
 pub use execution::Output;
 
+use crate::agreement::{Agreement, Context};
 use crate::checkpoints::Checkpoints;
+use crate::deferred::DeferredMessages;
 use crate::executor::Executor;
+use crate::fence::Fence;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
-use crate::membership::Membership;
-use crate::readings::ReadingsPolicy;
-use crate::retransmission::Retransmission;
-use crate::suspicion::Suspicion;
-use crate::transfer::Transfer;
-use crate::window::Window;
-use crate::{Clock, Effects, LocalFrames, Milestones, Settings};
+use crate::transfer::Transfers;
+use crate::{Clock, Effects, Evidence, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use epoch_change::EpochChange;
-use fast_path::FastPath;
-use quorumloop_wire::{Body, CheckpointId, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotIndex, Time};
+use fetch::Requests;
+use quorumloop_wire::{Certificate, CheckpointId, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 
-/// The state machine of one replica.
+/// What each decision of a loop updates.
+#[derive(Clone, Default)]
+struct Progress {
+    /// The loop casts no vote in a slot whose previous period is below this.
+    fence: Period,
+    /// The highest period that the clock has shown since the loop started.
+    highest_period: Period,
+    /// The monotonic time at which the open slot opened.
+    opened_at: Time,
+    /// The [running time](Replica::get_running_time) of the last decided period.
+    stalled_since: Time,
+    /// The monotonic time from which a `FETCH` is allowed, and the delay after the next one.
+    fetch_at: Time,
+    fetch_interval: Time,
+    late_join_budget: LateJoinBudget,
+    /// The last slot was decided at least Δ before its deadline.
+    was_timely: bool,
+    /// Since the last checkpoint.
+    evidence: Evidence,
+}
+
+/// What a loop needs for checkpoints, restarts and new epochs, and not in a usual period.
+#[derive(Clone)]
+struct Recovery {
+    checkpoints: Checkpoints,
+    epoch_change: EpochChange,
+    fence: Fence,
+    /// Period and signers of the checkpoint from which the state derives.
+    origin: (Period, ReplicaSet),
+    /// The running time of the last stall alarm.
+    alarmed_at: Time,
+}
+
+/// The state machine of one replica of a shard. An `index` argument counts from the shard's first loop.
 ///
 /// Call order: [`set_clock`](Self::set_clock); then the `store_*` methods and [`complete_step`](Self::complete_step)
-/// for all pending input; then [`apply_rules`](Self::apply_rules) if [`needs_rules`](Self::needs_rules), and in any
-/// case at [`get_wake_time`](Self::get_wake_time). After `apply_rules`, the caller takes the work that is too slow to
-/// do under a lock: steps to run, outputs and checkpoints to sign, certificates to verify and requests to answer.
+/// for all pending input; then [`apply_rules`](Self::apply_rules), which is also due at
+/// [`get_wake_time`](Self::get_wake_time). After that, the caller takes the work that is too slow to do under a lock:
+/// steps to run, outputs and checkpoints to sign, certificates to verify and save, and requests to answer.
 #[derive(Clone)]
 pub struct Replica {
     settings: Settings,
-    loop_id: LoopId,
-    index: usize,
+    replica_index: usize,
+    first_loop_id: LoopId,
+    loops: LoopSet,
     /// Shifts the periods in which checkpoints are taken.
     checkpoint_phase: Period,
     clock: Clock,
     period: Period,
-    /// The times of `period`.
-    interval: Range<Time>,
+    /// For how long the process has been stopped, which says nothing about its loops.
+    stopped_duration: Time,
     /// The result of [`Self::get_wake_time`].
     wake_at: Time,
-    highest_time: Time,
-    fence: Period,
-    membership: Membership,
-    suspicion: Suspicion,
-    late_join_budget: LateJoinBudget,
-    readings_policy: ReadingsPolicy,
-    fast_path: FastPath,
-    window: Window,
-    milestones: Milestones,
-    local_frames: LocalFrames,
+    /// By peer: the monotonic time of its last `PREPARE`.
+    voted_at: [Time; REPLICA_COUNT],
+    agreement: Agreement,
+    deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
     executor: Executor,
-    /// The executor's setpoints may be signed.
-    has_output: bool,
-    /// The open slot's early vote has been taken.
-    has_voted_early: bool,
-    retransmission: Retransmission,
-    checkpoints: Box<Checkpoints>,
-    transfers: Box<[Transfer; REPLICA_COUNT]>,
-    /// The rules of checkpoints and epochs may be enabled. They rarely are, and their state is not in the cache.
-    needs_rejoin_rules: bool,
-    /// One of them waits for the next period.
-    has_deferred_rejoin_rule: bool,
-    has_new_background_work: bool,
-    /// A rule of agreement may be enabled. A finished step alone enables none.
+    progress: Box<[Progress]>,
+    recoveries: Box<[Recovery]>,
+    requests: [Requests; REPLICA_COUNT],
+    transfers: [Transfers; REPLICA_COUNT],
+    /// Input or a timer may have enabled a rule of agreement. A finished step alone enables none.
     needs_agreement: bool,
-    /// A finished step may yield an output, or a prepare a candidate.
-    needs_execution: bool,
+    /// No `FETCH` is due before this time on the shared clock.
+    fetch_check_at: Time,
+    /// The monotonic time from which `unsigned_loops` are signed.
+    signing_at: Time,
+    /// They have not decided the current period.
+    undecided_loops: LoopSet,
+    /// They have a decided slot that is not executed, and a reason to check whether its step has finished.
+    unexecuted_loops: LoopSet,
+    executable_loops: LoopSet,
+    /// Their late join budget is not full.
+    late_loops: LoopSet,
     /// See [`Self::set_speculation`].
-    speculates_widely: bool,
-    /// The last slot needed a recovery ballot, and decided another value than this replica observed.
-    was_observation_discarded: bool,
-    sends_short_votes: bool,
-    /// See [`Self::set_retries_allowed`].
-    may_retry: bool,
-    /// See [`Self::set_early_fetch_allowed`].
-    may_fetch_early: bool,
-    /// Period and signers of the checkpoint from which the state derives.
-    origin: (Period, ReplicaSet),
-    has_rejoined: bool,
-    /// Monotonic time at which the stall alarm is raised.
-    alarm_at: Time,
-    /// Monotonic time of the last decided period, moved on by the time for which the process was stopped.
-    stalled_since: Time,
-    /// Monotonic time at which the open slot opened.
-    head_moved_at: Time,
-    epoch_change: Box<EpochChange>,
+    speculating_loops: LoopSet,
+    /// Their last slot needed a recovery ballot, and decided another value than this replica observed.
+    mispredicted_loops: LoopSet,
+    /// The early vote of their open slot has been taken.
+    early_voted_loops: LoopSet,
+    /// The rules of checkpoints, and those of a stall, are due.
+    rejoining_loops: LoopSet,
+    stalled_loops: LoopSet,
+    /// They have a certified checkpoint to install once its period has ended.
+    installing_loops: LoopSet,
+    /// They were voting after the last rules.
+    voting_loops: LoopSet,
+    unsigned_loops: LoopSet,
+    unsaved_loops: LoopSet,
+    /// For encoding a `REPORT`.
+    buffer: Vec<u8>,
 }
 
 impl Replica {
-    /// Returns true, once, if there may be a new request, certificate or checkpoint for the caller to take.
+    /// Starts fenced, from the initial states. Pass the checkpoints from disk to [`Self::store_certificate`].
+    ///
+    /// All replicas of a shard must have the same `checkpoint_phase`.
+    pub fn new(
+        settings: &Settings,
+        loop_ids: Range<LoopId>,
+        replica_index: usize,
+        checkpoint_phase: Period,
+        write_initial_state: impl Fn(LoopId, &mut [u8]),
+        clock: Clock,
+    ) -> Self {
+        let Settings { timing, frame_layout, state_size, .. } = *settings;
+        let (loop_count, period, mut state) = (loop_ids.len(), timing.get_period(clock.now), vec![0; state_size]);
+        let create_recovery = |loop_id| {
+            write_initial_state(loop_id, &mut state);
+            Recovery {
+                checkpoints: Checkpoints::new(timing, loop_id, &state, period),
+                epoch_change: EpochChange::default(),
+                fence: Fence::new(timing, clock),
+                origin: Default::default(),
+                alarmed_at: clock.monotonic,
+            }
+        };
+        let get_loop_count = |peer| if peer == replica_index { 0 } else { loop_count };
+        let create_deferred = |peer| (peer != replica_index).then(|| DeferredMessages::new(frame_layout, loop_count));
+        let mut replica = Self {
+            settings: settings.clone(),
+            replica_index,
+            first_loop_id: loop_ids.start,
+            loops: (0..loop_count).collect(),
+            checkpoint_phase,
+            clock,
+            period,
+            stopped_duration: 0,
+            wake_at: clock.now,
+            voted_at: [clock.monotonic; _],
+            agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
+            deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
+            log: Log::new(frame_layout, loop_count),
+            executor: Executor::new(settings, loop_count),
+            progress: vec![Progress::default(); loop_count].into(),
+            recoveries: loop_ids.map(create_recovery).collect(),
+            requests: std::array::from_fn(|peer| Requests::new(get_loop_count(peer))),
+            transfers: std::array::from_fn(|peer| Transfers::new(get_loop_count(peer), Certificate::get_size_max(state_size))),
+            needs_agreement: true,
+            fetch_check_at: Time::MIN,
+            signing_at: Time::MIN,
+            undecided_loops: LoopSet::EMPTY,
+            unexecuted_loops: LoopSet::EMPTY,
+            executable_loops: LoopSet::EMPTY,
+            late_loops: LoopSet::EMPTY,
+            speculating_loops: LoopSet::ALL,
+            mispredicted_loops: LoopSet::EMPTY,
+            early_voted_loops: LoopSet::EMPTY,
+            rejoining_loops: LoopSet::EMPTY,
+            stalled_loops: LoopSet::EMPTY,
+            installing_loops: LoopSet::EMPTY,
+            voting_loops: LoopSet::EMPTY,
+            unsigned_loops: LoopSet::EMPTY,
+            unsaved_loops: LoopSet::EMPTY,
+            buffer: allocate_vector(PAYLOAD_SIZE_MAX),
+        };
+        (0..loop_count).for_each(|index| replica.forget_volatile_state(index));
+        replica
+    }
+
+    /// The last decided slot of a loop, and its period.
+    pub fn get_head(&self, index: usize) -> (CheckpointId, Period) {
+        (self.log.heads[index].position, self.log.heads[index].period)
+    }
+
+    /// The loops that have not decided the current period.
+    pub fn get_undecided_loops(&self) -> LoopSet {
+        self.undecided_loops
+    }
+
+    /// True if neither the loop's open slot nor its last decided one is fenced.
     #[inline]
-    pub fn take_background_notice(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_background_work)
+    pub fn is_voting(&self, index: usize) -> bool {
+        self.agreement.is_voting(index)
     }
 
-    /// Lets the replica send short votes. It understands them in any case.
-    pub fn set_short_votes(&mut self, sends_short_votes: bool) {
-        self.sends_short_votes = sends_short_votes;
-    }
-
-    /// Without `may_retry`, a loop that has missed a period sends no `FETCH`, and a slot starts no ballot after its
-    /// earliest period. An overloaded caller lets its loops take turns in this way. A change takes effect by the next
-    /// tick.
-    #[inline]
-    pub fn set_retries_allowed(&mut self, may_retry: bool) {
-        self.may_retry = may_retry;
-    }
-
-    /// Without `may_fetch_early`, a loop sends no `FETCH` until it has missed a period. A change takes effect with the
-    /// next [`Self::apply_rules`].
-    #[inline]
-    pub fn set_early_fetch_allowed(&mut self, may_fetch_early: bool) {
-        self.may_fetch_early = may_fetch_early;
-    }
-
-    #[inline]
-    fn may_fetch(&self) -> bool {
-        let has_missed_period = self.window.head_period + 1 < self.period;
-        if has_missed_period { self.may_retry } else { self.may_fetch_early }
-    }
-
-    /// True if the open slot is contested.
-    #[inline]
-    pub fn is_contested(&self) -> bool {
-        !self.fast_path.is_active && self.window.get_open_slot().is_contested
-    }
-
-    /// The last decided slot and its period.
-    pub fn get_head(&self) -> (CheckpointId, Period) {
-        (self.window.head, self.window.head_period)
-    }
-
-    /// True if neither the open slot nor the last decided one is fenced.
-    #[inline]
-    pub fn is_voting(&self) -> bool {
-        let get_period = || self.window.previous.as_ref().map_or(self.window.head_period, |slot| slot.previous_period);
-        self.fast_path.is_active || get_period() >= self.fence
-    }
-
-    #[inline]
-    pub fn get_voters(&self) -> ReplicaSet {
-        self.membership.get_voters(self.is_voting())
-    }
-
-    /// The peers that cannot contest a slot, because a recent vote proved them faulty.
-    pub fn get_suspects(&self) -> ReplicaSet {
-        self.suspicion.suspects
-    }
-
-    /// False if the input since the last [`Self::apply_rules`] has enabled nothing, so that the call can be skipped.
-    #[inline]
-    pub fn needs_rules(&self) -> bool {
-        self.needs_agreement | self.needs_execution | self.needs_rejoin_rules | self.has_new_background_work
+    pub fn get_voting_loops(&self) -> LoopSet {
+        self.loops - self.agreement.get_fenced_loops()
     }
 
     /// Applies every enabled rule.
-    #[inline]
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
-        if std::mem::take(&mut self.needs_rejoin_rules) || !self.has_rejoined {
-            self.apply_rejoin_rules(effects);
-            self.needs_agreement = true;
-        }
+        self.apply_rejoin_rules(effects);
         self.needs_agreement |= self.clock.now >= self.wake_at;
-        loop {
-            if self.needs_agreement {
-                self.apply_agreement_rules(effects);
-            }
-            (self.needs_agreement, self.needs_execution) = (false, false);
-            self.advance_execution(effects);
-            if !self.needs_agreement {
-                break;
-            }
+        self.execute_decisions(effects);
+        while std::mem::take(&mut self.needs_agreement) {
+            self.log_decisions();
+            self.execute_decisions(effects);
+            let context = Context {
+                now: self.clock.now,
+                awaited_peers: self.select_recent_voters(STALL_PERIODS),
+                lagging_loops: self.select_lagging_loops(2),
+            };
+            let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
+            self.postpone_fetches(self.agreement.select_open_loops(voted));
+            self.needs_agreement |= !voted.is_empty();
         }
-        if self.may_fetch() && self.retransmission.start_fetch(self.window.head_period, self.clock) {
-            let body = Body::Fetch(self.checkpoints.certified.id);
-            effects.send_message(self.get_peers(), &self.create_message(self.window.head.slot + 1, body));
-        }
-        self.report_liveness(effects);
-        if !self.fast_path.is_active {
-            self.enter_fast_path();
-        }
+        self.schedule_candidates();
+        self.send_fetches(effects);
+        self.report_rejoins(effects);
         self.wake_at = self.find_next_timer();
     }
 
     fn get_peers(&self) -> ReplicaSet {
-        ReplicaSet::ALL.remove_replica(self.index)
+        ReplicaSet::ALL.remove_replica(self.replica_index)
     }
 
-    fn create_message<'a>(&self, slot: SlotIndex, body: Body<'a>) -> Message<'a> {
-        Message { loop_id: self.loop_id, voters: self.get_voters(), epoch: self.window.head.epoch, slot, body }
+    /// The peers that have voted in any loop within `period_count` periods.
+    fn select_recent_voters(&self, period_count: Period) -> ReplicaSet {
+        let voted_at_min = self.clock.monotonic - period_count * self.settings.timing.period_ns;
+        ReplicaSet::from_predicate(|peer| peer != self.replica_index && self.voted_at[peer] > voted_at_min)
     }
+
+    #[inline]
+    fn get_loop_id(&self, index: usize) -> LoopId {
+        self.first_loop_id + index as LoopId
+    }
+
+    #[inline]
+    fn find_index(&self, loop_id: LoopId) -> Result<usize, crate::Rejection> {
+        let index = loop_id.wrapping_sub(self.first_loop_id) as usize;
+        if index < self.progress.len() { Ok(index) } else { Err(crate::Rejection::OutOfRange) }
+    }
+}
+
+#[inline(always)]
+fn create_sink(effects: &mut impl Effects) -> impl FnMut(ReplicaSet, &Message) {
+    #[inline(always)]
+    |recipients, message| effects.send_message(recipients, message)
 }

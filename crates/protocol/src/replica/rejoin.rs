@@ -1,231 +1,223 @@
-//! Catching up and helping peers to: checkpoints, restarts and replies to `FETCH`.
+//! Checkpoints, restarts and fences.
 
-use super::Replica;
-use crate::membership::Membership;
-use crate::retransmission::Retransmission;
-use crate::transfer::split_certificate;
-use crate::{ALARM_PERIODS, Effects, Event, OpenedCertificate, Rejection, RestartCause, SLOT_WINDOW};
-use quorumloop_wire::{Body, Checkpoint, Message, Period, ReplicaSet, SlotIndex, WEAK_QUORUM_SIZE};
-use std::ops::Range;
-
-/// After a larger backward step, the ballots that the replica has promised would block the slot for too long.
-const CLOCK_REGRESSION_PERIODS_MAX: Period = 16;
-/// A peer that lacks fewer slots before a certified checkpoint gets them beside the certificate.
-const LOG_REPLY_SLOT_COUNT: SlotIndex = 4;
+use super::{Progress, Replica};
+use crate::fence::Fence;
+use crate::transfer::Transfers;
+use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause};
+use quorumloop_wire::{BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 impl Replica {
+    /// Call after anything that may have changed the loop's checkpoints.
+    #[inline]
+    pub(super) fn note_checkpoint_change(&mut self, index: usize) {
+        let checkpoints = &self.recoveries[index].checkpoints;
+        if checkpoints.has_unsigned_checkpoint() {
+            if self.unsigned_loops.is_empty() {
+                // Late in the period, when neither signing nor the peers' verification delays an output.
+                self.signing_at = self.clock.monotonic + self.settings.timing.period_ns / 2;
+            }
+            self.unsigned_loops.add_member(index);
+        }
+        self.unsaved_loops.set_member(index, checkpoints.is_unsaved);
+        if checkpoints.has_diverged || checkpoints.certified.id > self.executor.loops[index].position {
+            self.rejoining_loops.add_member(index);
+        }
+    }
+
     /// Stores `signer`'s verified proof of `checkpoint`. The signer may be this replica.
     pub fn store_signature(&mut self, signer: usize, checkpoint: Checkpoint, proof: &[u8]) -> Result<(), Rejection> {
+        let index = self.find_index(checkpoint.loop_id)?;
         if checkpoint.period > self.period + 1 || (checkpoint.is_reset() && checkpoint.period != checkpoint.id.epoch) {
             return Err(Rejection::OutOfRange);
         }
-        self.needs_rejoin_rules = true;
-        self.checkpoints.store_signature(signer, checkpoint, proof, self.clock)
-    }
-
-    /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
-    pub fn stop_voting(&mut self) {
-        self.raise_voting_fence(self.period + Period::from(i32::MAX));
+        self.recoveries[index].checkpoints.store_signature(signer, checkpoint, proof, self.clock)?;
+        self.note_checkpoint_change(index);
+        Ok(())
     }
 
     /// Stores a certificate from this replica's disk if there is no `sender`. One from a peer is adopted only if a second
     /// replica vouches for it.
-    pub fn store_certificate(
-        &mut self,
-        sender: Option<usize>,
-        certificate: OpenedCertificate,
-    ) -> Result<(), Rejection> {
-        self.checkpoints.check_certificate(&certificate)?;
-        if sender.is_none_or(|sender| self.store_offer(sender, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE) {
-            self.needs_rejoin_rules = true;
-            self.checkpoints.adopt_certificate(certificate, sender.is_none());
+    pub fn store_certificate(&mut self, sender: Option<usize>, certificate: OpenedCertificate) -> Result<(), Rejection> {
+        let index = self.find_index(certificate.checkpoint.loop_id)?;
+        self.recoveries[index].checkpoints.check_certificate(&certificate)?;
+        if sender.is_none_or(|sender| self.store_offer(sender, index, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE) {
+            self.recoveries[index].checkpoints.adopt_certificate(certificate, sender.is_none());
+            self.note_checkpoint_change(index);
         }
         Ok(())
     }
 
     /// Returns the replicas that vouch for `checkpoint`.
-    fn store_offer(&mut self, sender: usize, checkpoint: Checkpoint) -> ReplicaSet {
-        let (vouchers, reports, now) =
-            (&mut self.checkpoints.vouchers, &mut self.epoch_change.reports, self.clock.monotonic);
+    fn store_offer(&mut self, sender: usize, index: usize, checkpoint: Checkpoint) -> ReplicaSet {
+        let (recovery, now) = (&mut self.recoveries[index], self.clock.monotonic);
+        let (vouchers, reports) = (&mut recovery.checkpoints.vouchers, &mut recovery.epoch_change.reports);
         vouchers.store_offer(sender, checkpoint, now);
-        vouchers.forget_resets(self.window.head_period);
+        vouchers.forget_resets(self.log.heads[index].period);
         reports.expire_reports(self.settings.timing, now);
         let is_confirmed = !reports.find_state_vouchers(checkpoint.state_digest).remove_replica(sender).is_empty();
-        vouchers
-            .find_vouchers(self.index, &checkpoint, is_confirmed, now)
-            .iter()
-            .chain(reports.find_vouchers(&checkpoint).iter())
-            .collect()
+        vouchers.find_vouchers(self.replica_index, &checkpoint, is_confirmed, now).add_replicas(reports.find_vouchers(&checkpoint))
     }
 
-    pub fn has_unsigned_checkpoint(&self) -> bool {
-        self.checkpoints.has_unsigned_checkpoint()
+    /// The monotonic time from which [`Self::take_unsigned_checkpoints`] has some; [`Time::MAX`] if there is none.
+    pub fn get_signing_time(&self) -> Time {
+        if self.unsigned_loops.is_empty() { Time::MAX } else { self.signing_at }
     }
 
-    /// The caller signs the result, sends it to the peers and passes it to [`Self::store_signature`].
-    pub fn take_unsigned_checkpoint(&mut self) -> Option<Checkpoint> {
-        self.checkpoints.take_unsigned_checkpoint()
+    /// Passes at most one batch of checkpoints to `sign`. The caller sends the signatures to the peers, and passes them
+    /// to [`Self::store_signature`].
+    pub fn take_unsigned_checkpoints(&mut self, mut sign: impl FnMut(Checkpoint)) {
+        for index in self.unsigned_loops.keep_if(self.clock.monotonic >= self.signing_at).into_iter().take(BATCH_SIZE_MAX) {
+            let checkpoints = &mut self.recoveries[index].checkpoints;
+            checkpoints.take_unsigned_checkpoint().map(&mut sign);
+            self.unsigned_loops.set_member(index, checkpoints.has_unsigned_checkpoint());
+        }
+    }
+
+    /// Lets peers send certificates with states of `state_size` bytes, which the caller converts. It may allocate.
+    pub fn accept_stored_state_size(&mut self, state_size: usize) {
+        if state_size > self.settings.state_size {
+            self.transfers.fill(Transfers::new(self.progress.len(), Certificate::get_size_max(state_size)));
+        }
     }
 
     pub fn has_unverified_certificate(&self, peer: usize) -> bool {
-        self.transfers[peer].is_complete() && self.transfers[peer].id > self.checkpoints.certified.id
+        !self.transfers[peer].complete_loops.is_empty()
     }
 
-    /// The caller verifies the result and passes it to [`Self::store_certificate`].
-    pub fn take_unverified_certificate(&mut self, peer: usize) -> Option<&[u8]> {
-        self.has_unverified_certificate(peer).then(|| self.transfers[peer].take_certificate())?
+    /// Returns a certificate with its loop's index. The caller verifies it and passes it to [`Self::store_certificate`].
+    pub fn take_unverified_certificate(&mut self, peer: usize) -> Option<(usize, &[u8])> {
+        self.transfers[peer].take_certificate()
     }
 
-    /// Offers a newly certified checkpoint to `save`, and again later if that returns false.
+    /// Offers each newly certified checkpoint to `save` with its loop's index, and again later if that returns false.
     #[inline]
-    pub fn save_certificate(&mut self, save: impl FnOnce(&[u8]) -> bool) {
-        if self.checkpoints.is_unsaved {
-            self.checkpoints.is_unsaved = self.checkpoints.find_certificate().is_some_and(|bytes| !save(bytes));
-        }
+    pub fn save_certificates(&mut self, mut save: impl FnMut(usize, &[u8]) -> bool) {
+        self.unsaved_loops = self.unsaved_loops.select_members(|index| {
+            let checkpoints = &mut self.recoveries[index].checkpoints;
+            checkpoints.is_unsaved &= checkpoints.find_certificate().is_some_and(|bytes| !save(index, bytes));
+            checkpoints.is_unsaved
+        });
     }
 
-    pub fn has_request(&self, peer: usize) -> bool {
-        self.retransmission.has_request(peer)
-    }
-
-    /// Replies to the last `FETCH` of `peer`. The caller decides when, so that replies never delay a deadline.
-    pub fn answer_request(&mut self, peer: usize, effects: &mut impl Effects) {
-        let Some(request) = self.retransmission.take_request(peer) else { return };
-        self.checkpoints.repeat_signature(self.period);
-        let (recipient, certified) = (ReplicaSet::from_replica(peer), self.checkpoints.certified.id);
-        if let Some(certificate) = self.checkpoints.find_certificate().filter(|_| certified > request.certified) {
-            for part in split_certificate(certificate) {
-                let message = self.create_message(certified.slot, Body::Checkpoint(part));
-                effects.send_message(recipient, &Message { epoch: certified.epoch, ..message });
-            }
-        }
-        if request.open_slot.epoch == self.window.head.epoch {
-            let slots = request.open_slot.slot..request.open_slot.slot + SLOT_WINDOW;
-            // The certificate replaces the slots up to it, but only if another peer offers the same one.
-            let is_replaced = certified.slot - slots.start >= LOG_REPLY_SLOT_COUNT && !self.is_stalled();
-            let logged_slots = if is_replaced { certified.slot + 1..slots.end } else { slots.clone() };
-            for (slot, entry) in logged_slots.filter_map(|slot| Some((slot, self.log.find_entry(slot)?))) {
-                effects.send_message(recipient, &self.create_message(slot, Body::Logged(entry.input.get_input())));
-            }
-            self.resend_votes(peer, slots, effects);
-        }
-    }
-
-    fn resend_votes(&self, peer: usize, slots: Range<SlotIndex>, effects: &mut impl Effects) {
-        let head_slot = self.window.head.slot;
-        for (index, slot) in [(head_slot, self.window.previous.as_ref()), (head_slot + 1, self.window.slots.front())] {
-            if slots.contains(&index) {
-                let send = &mut |body: Body| {
-                    effects.send_message(ReplicaSet::from_replica(peer), &self.create_message(index, body));
-                };
-                self.resend_unanimous_votes(index, send);
-                slot.inspect(|slot| slot.resend_votes(self.index, peer, send));
-            }
-        }
-    }
-
-    #[inline(never)]
     pub(super) fn apply_rejoin_rules(&mut self, effects: &mut impl Effects) {
-        if self.checkpoints.has_diverged {
-            self.restart(RestartCause::StateDiverged, effects);
+        for index in std::mem::take(&mut self.rejoining_loops) {
+            if self.recoveries[index].checkpoints.has_diverged {
+                self.restart_loop(index, RestartCause::StateDiverged, effects);
+            }
+            let certified = self.recoveries[index].checkpoints.certified;
+            if certified.id <= self.executor.loops[index].position {
+                continue;
+            }
+            // Until its period has ended, the replica must still be able to sign that period's output.
+            match certified.is_reset() || certified.period < self.period {
+                true => self.install_checkpoint(index, effects),
+                false => self.installing_loops.add_member(index),
+            }
         }
-        // Until its period has ended, the replica must still be able to sign that period's output.
-        let certified = self.checkpoints.certified;
-        if (certified.is_reset() || certified.period < self.period) && certified.id > self.executor.position {
-            self.install_checkpoint(effects);
-        }
-        self.apply_epoch_rules(effects);
-        let has_background_work = self.checkpoints.is_unsaved || self.checkpoints.has_unsigned_checkpoint();
-        self.has_new_background_work |= has_background_work;
-        self.has_deferred_rejoin_rule = has_background_work || certified.period >= self.period;
+        std::mem::take(&mut self.stalled_loops).into_iter().for_each(|index| self.apply_stall_rules(index, effects));
     }
 
-    #[cold]
-    fn install_checkpoint(&mut self, effects: &mut impl Effects) {
-        self.leave_fast_path();
-        let Checkpoint { id, period, .. } = self.checkpoints.certified;
-        self.executor.install_state(id, period, self.checkpoints.get_certified_state());
-        if id > self.window.head {
+    fn install_checkpoint(&mut self, index: usize, effects: &mut impl Effects) {
+        let (loop_id, head, recovery) = (self.get_loop_id(index), self.log.heads[index], &mut self.recoveries[index]);
+        let Checkpoint { id, period, .. } = recovery.checkpoints.certified;
+        self.executor.install_state(index, id, period, recovery.checkpoints.get_certified_state());
+        recovery.origin = (period, recovery.checkpoints.signers);
+        recovery.checkpoints.find_certificate().inspect(|bytes| effects.report_event(loop_id, Event::Installed(bytes)));
+        if id > head.position {
             // The signers of a `RESET` keep trying until a slot is decided, because one of them may have signed a later one.
-            if self.checkpoints.vouchers.get_last_reset_period() <= self.window.head_period {
-                self.note_progress(self.period - period);
+            if recovery.checkpoints.vouchers.get_last_reset_period() <= head.period {
+                self.note_progress(index, self.period - period);
             }
-            if id.epoch > self.window.head.epoch {
-                self.retransmission.reset_backoff();
-            }
-            self.window.move_head(id, period);
-            self.window.drop_unreachable_slots(self.period);
-            self.log.clear(id.slot);
-            self.head_moved_at = self.clock.monotonic;
-            (self.milestones, self.has_voted_early) = Default::default();
+            self.move_head(index, id, period);
+            self.restart_fetch_timer(index, id.epoch > head.position.epoch);
+            self.replay_deferred_messages(|header| header.slot.previous_period == period);
         }
-        (self.origin, self.has_rejoined, self.has_output) = ((period, self.checkpoints.signers), false, false);
-        if let Some(certificate) = self.checkpoints.find_certificate() {
-            effects.report_event(self.loop_id, Event::Installed(certificate));
+        self.start_next_decision(index);
+        self.voting_loops.set_member(index, false);
+    }
+
+    /// Forgets the loop's votes and its log, and opens the slot after `position`.
+    fn move_head(&mut self, index: usize, position: CheckpointId, period: Period) {
+        self.log.move_head(index, position, period);
+        self.agreement.clear_slots(LoopSet::from_iter([index]).to_slots());
+        let progress = &mut self.progress[index];
+        self.agreement.open_slot(index, self.log.heads[index].get_open_slot_id(), 0, progress.fence);
+        (progress.opened_at, progress.was_timely, self.needs_agreement) = (self.clock.monotonic, false, true);
+        self.undecided_loops.set_member(index, period < self.period);
+        self.early_voted_loops.set_member(index, false);
+        self.recoveries[index].epoch_change.carried_value = None;
+    }
+
+    pub(super) fn restart_loop(&mut self, index: usize, cause: RestartCause, effects: &mut impl Effects) {
+        effects.report_event(self.get_loop_id(index), Event::Restarted(cause));
+        self.forget_volatile_state(index);
+    }
+
+    /// Leaves the loop as a new process would find it. The next rules install the certified checkpoint.
+    pub(super) fn forget_volatile_state(&mut self, index: usize) {
+        let recovery = &mut self.recoveries[index];
+        (recovery.fence, recovery.epoch_change) = (Fence::new(self.settings.timing, self.clock), Default::default());
+        recovery.checkpoints.clear(self.period);
+        self.executor.install_state(index, CheckpointId::default(), 0, recovery.checkpoints.get_certified_state());
+        self.progress[index] = Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };
+        self.update_fence(index);
+        self.move_head(index, CheckpointId::default(), 0);
+        self.start_next_decision(index);
+        self.restart_fetch_timer(index, true);
+        self.note_progress(index, 0);
+        self.note_checkpoint_change(index);
+        self.voting_loops.set_member(index, false);
+    }
+
+    pub(super) fn report_rejoins(&mut self, effects: &mut impl Effects) {
+        let voting_loops = self.get_voting_loops();
+        for index in voting_loops - std::mem::replace(&mut self.voting_loops, voting_loops) {
+            let (checkpoint_period, signers) = self.recoveries[index].origin;
+            effects.report_event(self.get_loop_id(index), Event::Rejoined { checkpoint_period, signers });
         }
     }
 
-    /// True if the replica may have voted in the open slot before a restart.
-    pub fn has_forgotten_votes(&self) -> bool {
-        self.window.head_period < self.membership.get_restart_fence(self.clock)
+    /// True if the replica may have voted in the loop's open slot before a restart.
+    pub fn has_forgotten_votes(&self, index: usize) -> bool {
+        self.log.heads[index].period < self.recoveries[index].fence.get_restart_fence(self.settings.timing, self.clock)
     }
 
-    pub(super) fn raise_voting_fence(&mut self, fence: Period) {
-        self.leave_fast_path();
-        self.membership.raise_fence(fence, self.clock);
-        self.fence = self.membership.get_fence(self.clock);
+    /// Call after a change of the loop's fence or of the clock's offset.
+    pub(super) fn update_fence(&mut self, index: usize) {
+        self.progress[index].fence = self.recoveries[index].fence.get_voting_fence(self.settings.timing, self.clock);
+        self.agreement.set_fence(index, self.progress[index].fence);
     }
 
-    #[inline]
-    pub(super) fn has_clock_stepped_back(&self) -> bool {
-        self.highest_time - self.clock.now > CLOCK_REGRESSION_PERIODS_MAX * self.settings.timing.period_ns
-            && self.period >= self.window.head_period
+    pub(super) fn raise_voting_fence(&mut self, index: usize, fence: Period) {
+        self.recoveries[index].fence.raise_voting_fence(self.settings.timing, fence, self.clock);
+        self.update_fence(index);
     }
 
-    #[cold]
-    pub(super) fn restart(&mut self, cause: RestartCause, effects: &mut impl Effects) {
-        effects.report_event(self.loop_id, Event::Restarted(cause));
-        self.forget_volatile_state();
+    /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
+    pub fn stop_voting(&mut self) {
+        (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, self.period + Period::from(i32::MAX)));
     }
 
-    /// Leaves the replica as a new process would find it. The next rules install the certified checkpoint.
-    pub(super) fn forget_volatile_state(&mut self) {
-        self.highest_time = self.clock.now;
-        self.membership = Membership::new(self.settings.timing, self.index, self.clock);
-        self.fence = self.membership.get_fence(self.clock);
-        self.retransmission = Retransmission::new(self.settings.timing);
-        self.checkpoints.clear(self.period);
-        self.fast_path.clear();
-        self.window.clear();
-        self.log.clear(0);
-        self.executor.install_state(self.window.head, 0, self.checkpoints.get_certified_state());
-        (self.milestones, self.has_rejoined, self.has_output) = Default::default();
-        self.epoch_change.clear();
-        self.note_progress(0);
+    /// The highest period that this replica knows to be used.
+    pub fn get_log_period(&self) -> Period {
+        let loops = self.log.heads.iter().zip(&self.recoveries);
+        loops.map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period)).max().unwrap_or(0)
     }
 
-    /// Notes a decision for the period `age` periods ago. A stall counts from that period. Otherwise a faulty replica could
-    /// suppress the alarm and the new epoch, by letting a slot for an old period be decided now and then.
-    #[inline]
-    pub(super) fn note_progress(&mut self, age: Period) {
-        let (now, period_ns) = (self.clock.monotonic, self.settings.timing.period_ns);
-        self.head_moved_at = now;
-        self.stalled_since = self.stalled_since.max(now - age.clamp(0, ALARM_PERIODS) * period_ns);
-        self.alarm_at = self.alarm_at.max(self.stalled_since + ALARM_PERIODS * period_ns);
-    }
-
-    #[inline]
-    pub(super) fn report_liveness(&mut self, effects: &mut impl Effects) {
-        let is_voting = self.is_voting();
-        if is_voting && !self.has_rejoined {
-            let (checkpoint_period, signers) = self.origin;
-            effects.report_event(self.loop_id, Event::Rejoined { checkpoint_period, signers });
+    /// Sets the fences as a start in the current period would. The caller repeats this in every period while the
+    /// clock may be behind that of the process before a restart.
+    pub fn renew_fences(&mut self) {
+        for index in 0..self.progress.len() {
+            self.recoveries[index].fence.renew(self.settings.timing, self.clock);
+            self.update_fence(index);
         }
-        self.has_rejoined = is_voting;
-        if self.clock.monotonic >= self.alarm_at {
-            self.alarm_at = self.clock.monotonic + ALARM_PERIODS * self.settings.timing.period_ns;
-            let (last_period, voters) = (self.window.head_period, self.get_voters());
-            effects.report_event(self.loop_id, Event::Stalled { last_period, voters });
-        }
+    }
+
+    /// Call before [`Self::set_clock`] with the first reading after the clock's offset has changed. A fence moves with
+    /// a step in case that the clock was wrong at the start. That no longer concerns a loop that votes, and a
+    /// jump of the timeline beyond the age of the processes would fence them all.
+    pub fn keep_fences(&mut self, clock: Clock) {
+        let step = (clock.get_offset() - self.clock.get_offset()).max(0);
+        self.get_voting_loops().into_iter().for_each(|index| self.recoveries[index].fence.exclude_step(step));
     }
 }

@@ -3,19 +3,14 @@
 //! Any 3 signers of a `RESET` include a correct replica that committed the decided value. Such a replica gives up its
 //! own commit only on evidence that it was not decided.
 
-use crate::Slot;
-use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
-
-/// A `DECIDED` outranks the commits of every ballot.
-const DECIDED_RANK: Ballot = Ballot::MAX;
+use super::Agreement;
+use super::tally::DECIDED_BALLOT;
+use quorumloop_wire::{History, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
 
 /// What a stalled replica knows about its open slot from the reports.
 pub struct CarryContext<'a> {
-    /// This replica's index.
-    pub index: usize,
-    pub period: Period,
     /// The votes of each replica that has this slot open, this one included, unless it has restarted.
-    pub histories: [Option<&'a History>; REPLICA_COUNT],
+    pub histories: [Option<History>; REPLICA_COUNT],
     /// The replicas that claim to have restarted, this one included.
     pub restarted: ReplicaSet,
     /// The peers whose commits count in this attempt.
@@ -32,30 +27,33 @@ impl CarryContext<'_> {
     }
 }
 
-impl Slot {
+impl Agreement {
     /// Returns the highest commit that is this replica's own or is credible, if there is one.
-    pub fn choose_carried_value(&self, context: &CarryContext) -> Option<Value> {
-        let find_decided = |replica: usize| self.votes.find_value(self.votes.tallies.decisions[replica]);
-        let find_commit = |replica: usize| context.histories[replica]?.commit;
-        let own_commit = find_commit(context.index);
+    pub(crate) fn choose_carried_value(&self, slot: usize, context: &CarryContext) -> Option<Value> {
+        let find_decided = |replica: usize| {
+            let vote = self.commits.find_vote(replica, slot).filter(|vote| vote.ballot == DECIDED_BALLOT)?;
+            Some(self.get_value(slot, vote.value_id))
+        };
+        let find_commit = |replica: usize| context.histories[replica].as_ref()?.commit;
+        let own_commit = find_commit(self.replica_index);
         let ballot_min = own_commit.map_or(0, |(ballot, _)| ballot + 1);
         let find_supporters = |ballot, value: &Value| {
             ReplicaSet::from_predicate(|replica| {
                 find_decided(replica) == Some(value)
-                    || context.histories[replica].is_some_and(|history| history.supports_commit(ballot, value))
+                    || context.histories[replica].as_ref().is_some_and(|history| history.supports_commit(ballot, value))
             })
         };
         let is_supported = |ballot, value: &Value| find_supporters(ballot, value).len() >= WEAK_QUORUM_SIZE;
         let find_credible_claim = |peer: usize| {
-            let (rank, value) = find_decided(peer).map(|&value| (DECIDED_RANK, value)).or(find_commit(peer))?;
+            let (rank, value) = find_decided(peer).map(|&value| (DECIDED_BALLOT, value)).or(find_commit(peer))?;
             // If another replica only pretends to have restarted, `peer` is correct. If it has restarted, losing the slot
             // is allowed, but a forged frame is not.
             let is_trusted = !context.restarted.remove_replica(peer).is_empty()
                 && (context.has_received_frames(&value)
                     || is_supported(0, &value)
-                    || find_supporters(0, &value).contains(context.index));
+                    || find_supporters(0, &value).contains(self.replica_index));
             let is_credible = rank >= ballot_min
-                && (self.previous_period + 1..=context.period).contains(&value.period)
+                && (self.ids[slot].previous_period + 1..=self.period).contains(&value.period)
                 && (is_supported(ballot_min, &value) || is_trusted);
             is_credible.then_some((rank, value))
         };

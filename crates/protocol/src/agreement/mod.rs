@@ -1,0 +1,319 @@
+//! Agreement on the slots of all loops of a shard.
+//!
+//! Each loop has two slots: the open one, and the last decided one, in which it still helps peers that lag. What has
+//! happened in them is a set of masks. A rule computes the mask of the slots in which it is enabled, whatever period
+//! each follows, so no loop waits for another.
+
+mod candidates;
+mod carry;
+mod choice;
+mod frames;
+mod recovery;
+mod rules;
+mod statuses;
+mod storage;
+mod tally;
+
+pub use candidates::Priority;
+pub(crate) use carry::CarryContext;
+
+use crate::memory::Column;
+use crate::{Evidence, FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
+use frames::FrameStore;
+use quorumloop_wire::{Ballot, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value};
+use statuses::StatusStore;
+use std::ops::Range;
+use tally::{DECIDED_BALLOT, ReplicaSlots, Tally, ValueId, Vote};
+
+/// Three votes per replica, the choice of rule V, the decision, and the value that is being stored.
+const VALUE_COUNT_MAX: usize = 3 * REPLICA_COUNT + 3;
+/// The name of a slot that is not in use. No message decodes to it.
+const UNUSED_SLOT_ID: SlotId = SlotId { epoch: -1, previous_period: -1 };
+
+/// Takes a message and its recipients.
+pub trait MessageSink: FnMut(ReplicaSet, &Message) {}
+impl<T: FnMut(ReplicaSet, &Message)> MessageSink for T {}
+
+/// What the rules read from the rest of the replica.
+#[derive(Clone, Copy)]
+pub struct Context {
+    /// In the period of the last [`Agreement::enter_period`].
+    pub now: Time,
+    /// The peers that a round of a recovery ballot waits for.
+    pub awaited_peers: ReplicaSet,
+    /// The loops that may propose no value, because their execution lags.
+    pub lagging_loops: LoopSet,
+}
+
+/// The scalar state of one slot.
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// The first period that this replica may observe.
+    earliest_period: Period,
+    /// The ballot of this replica's last `STATUS`, or 0.
+    ballot: Ballot,
+    observed_at: Time,
+    committed_at: Time,
+    value_count: ValueId,
+    chosen_id: ValueId,
+    decided_id: ValueId,
+}
+
+/// What has happened in each slot. A slot that opens is in none of these.
+#[derive(Clone, Default)]
+struct Masks {
+    open: SlotSet,
+    decided: SlotSet,
+    /// The replica may have voted here before a restart, or has signed a `RESET` that replaces the slot.
+    fenced: SlotSet,
+    /// The earliest period has begun.
+    eligible: SlotSet,
+    contested: SlotSet,
+    /// Two peers have announced the decision, so every correct replica can learn it without this one.
+    settled: SlotSet,
+    /// The observation is of the current period.
+    observed_now: SlotSet,
+    /// See [`Timing::is_observation_late`].
+    observed_late: SlotSet,
+    /// This replica has committed in the ballot of its last `STATUS`, or in ballot 0 if it has sent none.
+    committed: SlotSet,
+    /// This replica has sent a `STATUS`.
+    recovering: SlotSet,
+    sent_contested: SlotSet,
+    sent_decided: SlotSet,
+    /// An observation or a prepare was stored since the candidates were selected.
+    changed: SlotSet,
+    /// The observation has been offered as a candidate.
+    speculated: SlotSet,
+    /// By recipient.
+    sent_readings: ReplicaSlots,
+    /// By sender: its vote among the commits is a `DECIDED`.
+    announced: ReplicaSlots,
+}
+
+impl Masks {
+    fn remove_slots(&mut self, slots: SlotSet) {
+        let Self { open, decided, fenced, eligible, contested, settled, observed_now, observed_late, .. } = self;
+        let Self { committed, recovering, sent_contested, sent_decided, changed, speculated, .. } = self;
+        for mask in [open, decided, fenced, eligible, contested, settled, observed_now, observed_late] {
+            *mask -= slots;
+        }
+        for mask in [committed, recovering, sent_contested, sent_decided, changed, speculated] {
+            *mask -= slots;
+        }
+        self.sent_readings.iter_mut().chain(&mut self.announced).for_each(|mask| *mask -= slots);
+    }
+}
+
+/// A `slot` argument is a member of a [`SlotSet`], and an `index` a member of a [`LoopSet`].
+#[derive(Clone)]
+pub struct Agreement {
+    timing: Timing,
+    replica_index: usize,
+    first_loop_id: LoopId,
+    loop_count: usize,
+    period: Period,
+    ids: Column<SlotId>,
+    slots: Column<Slot>,
+    masks: Masks,
+    /// By value id. Each distinct value of a slot is stored once, so votes compare as bytes.
+    values: [Column<Value>; VALUE_COUNT_MAX],
+    observations: Tally,
+    /// Of recovery ballots.
+    prepares: Tally,
+    /// With the peers' `DECIDED`s.
+    commits: Tally,
+    /// By sender: `COMMIT`s of ballot 0 and `DECIDED`s for an observation that has not arrived.
+    pending_commits: [ReplicaSlots; 2],
+    statuses: StatusStore,
+    pub(crate) frames: FrameStore,
+}
+
+/// Returns the index of the loop that `slot` belongs to.
+#[inline(always)]
+pub fn get_loop_index(slot: usize) -> usize {
+    slot % SHARD_SIZE_MAX
+}
+
+/// Returns the other slot of the same loop.
+#[inline(always)]
+pub fn get_other_slot(slot: usize) -> usize {
+    slot ^ SHARD_SIZE_MAX
+}
+
+impl Agreement {
+    /// No slot is open at first.
+    pub fn new(timing: Timing, layout: FrameLayout, replica_index: usize, loops: Range<LoopId>, period: Period) -> Self {
+        let loop_count = loops.len();
+        assert!((1..=SHARD_SIZE_MAX).contains(&loop_count), "loop_count={loop_count}, expected 1 to {SHARD_SIZE_MAX}");
+        let mut agreement = Self {
+            timing,
+            replica_index,
+            first_loop_id: loops.start,
+            loop_count,
+            period,
+            ids: Column::new(loop_count),
+            slots: Column::new(loop_count),
+            masks: Masks::default(),
+            values: std::array::from_fn(|_| Column::new(loop_count)),
+            observations: Tally::new(loop_count),
+            prepares: Tally::new(loop_count),
+            commits: Tally::new(loop_count),
+            pending_commits: Default::default(),
+            statuses: StatusStore::new(replica_index, loop_count, period),
+            frames: FrameStore::new(layout, loop_count),
+        };
+        agreement.clear_slots(LoopSet::from_iter(0..loop_count).to_slots());
+        agreement
+    }
+
+    /// Call whenever the period changes, before the input of the new one.
+    pub fn enter_period(&mut self, period: Period) {
+        self.period = period;
+        self.masks.observed_now = SlotSet::EMPTY;
+        self.masks.eligible = self.masks.open.select_members(|slot| self.slots[slot].earliest_period <= period);
+        self.statuses.enter_period(period, self.masks.open | self.masks.decided, |slot| self.ids[slot].previous_period);
+    }
+
+    /// Forgets all about `slots`.
+    pub fn clear_slots(&mut self, slots: SlotSet) {
+        self.masks.remove_slots(slots);
+        self.remove_votes(ReplicaSet::ALL, slots);
+        self.statuses.remove_slots(slots);
+        self.frames.clear_disputes(slots.to_loops());
+        slots.into_iter().for_each(|slot| self.ids[slot] = UNUSED_SLOT_ID);
+    }
+
+    fn remove_votes(&mut self, senders: ReplicaSet, slots: SlotSet) {
+        for tally in [&mut self.observations, &mut self.prepares, &mut self.commits] {
+            tally.remove_votes(senders, slots);
+        }
+        self.pending_commits.as_flattened_mut().iter_mut().for_each(|pending| *pending -= slots);
+    }
+
+    /// Drops what the peers have sent in `loops`, as if it had been lost.
+    pub fn forget_peer_votes(&mut self, loops: LoopSet) {
+        let slots = loops.to_slots();
+        self.remove_votes(self.get_peers(), slots);
+        self.statuses.remove_peer_statuses(slots);
+        self.masks.announced.iter_mut().for_each(|announced| *announced -= slots);
+        self.masks.settled -= slots & self.masks.open;
+    }
+
+    /// Opens a cleared `slot`. Skipping a period contests it, because peers that decided earlier may not skip.
+    #[inline]
+    pub fn open_slot(&mut self, slot: usize, id: SlotId, earliest_period: Period, fence: Period) {
+        assert!(self.ids[slot] == UNUSED_SLOT_ID && !self.masks.open.contains(get_other_slot(slot)), "slot={slot} is in use");
+        let earliest_period = earliest_period.max(id.previous_period + 1);
+        (self.ids[slot], self.slots[slot]) = (id, Slot { earliest_period, ..Slot::default() });
+        self.masks.open.add_member(slot);
+        self.masks.fenced.set_member(slot, id.previous_period < fence);
+        self.masks.eligible.set_member(slot, earliest_period <= self.period);
+        self.masks.contested.set_member(slot, earliest_period > id.previous_period + 1);
+        self.statuses.open_slot(slot, id.previous_period);
+    }
+
+    /// The loop casts no vote in a slot whose previous period is below `fence`.
+    pub fn set_fence(&mut self, index: usize, fence: Period) {
+        for slot in [index, get_other_slot(index)] {
+            self.masks.fenced.set_member(slot, self.ids[slot] != UNUSED_SLOT_ID && self.ids[slot].previous_period < fence);
+        }
+    }
+
+    /// The loops whose open or last decided slot is fenced.
+    #[inline]
+    pub fn get_fenced_loops(&self) -> LoopSet {
+        self.masks.fenced.to_loops()
+    }
+
+    #[inline]
+    pub fn is_voting(&self, index: usize) -> bool {
+        !self.masks.fenced.contains(index) && !self.masks.fenced.contains(get_other_slot(index))
+    }
+
+    #[inline(always)]
+    pub fn get_open_slot(&self, index: usize) -> usize {
+        if self.masks.open.contains(index) { index } else { get_other_slot(index) }
+    }
+
+    #[inline(always)]
+    pub fn get_slot_id(&self, slot: usize) -> SlotId {
+        self.ids[slot]
+    }
+
+    /// Returns the slot of loop `index` that is named `id`.
+    #[inline(always)]
+    pub fn find_slot(&self, index: usize, id: SlotId) -> Option<usize> {
+        [index, get_other_slot(index)].into_iter().find(|&slot| self.ids[slot] == id)
+    }
+
+    #[inline]
+    pub fn is_contested(&self, slot: usize) -> bool {
+        self.masks.contested.contains(slot)
+    }
+
+    #[inline(always)]
+    fn get_peers(&self) -> ReplicaSet {
+        ReplicaSet::ALL.remove_replica(self.replica_index)
+    }
+
+    #[inline(always)]
+    fn get_value(&self, slot: usize, id: ValueId) -> &Value {
+        &self.values[usize::from(id)][slot]
+    }
+
+    #[inline(always)]
+    fn find_observation_id(&self, slot: usize) -> Option<ValueId> {
+        self.observations.find_vote(self.replica_index, slot).map(|vote| vote.value_id)
+    }
+
+    /// Returns the observation of `replica`, if it is stored.
+    #[inline(always)]
+    pub fn find_observation(&self, replica: usize, slot: usize) -> Option<&Value> {
+        self.observations.find_vote(replica, slot).map(|vote| self.get_value(slot, vote.value_id))
+    }
+
+    #[inline]
+    pub fn find_decision(&self, slot: usize) -> Option<&Value> {
+        self.masks.decided.contains(slot).then(|| self.get_value(slot, self.slots[slot].decided_id))
+    }
+
+    /// The value that this replica committed in ballot 0, unless it has committed in a later one.
+    #[inline]
+    pub fn find_initial_commit(&self, slot: usize) -> Option<&Value> {
+        let commit = self.commits.find_vote(self.replica_index, slot).filter(|vote| vote.ballot == 0)?;
+        Some(self.get_value(slot, commit.value_id))
+    }
+
+    /// The loops in whose open slot this replica has committed.
+    pub fn get_committed_loops(&self) -> LoopSet {
+        (self.masks.open & self.commits.present[self.replica_index]).to_loops()
+    }
+
+    /// True if a recovery ballot has decided another value in `slot` than this replica observed.
+    #[inline]
+    pub fn was_observation_discarded(&self, slot: usize) -> bool {
+        self.masks.recovering.contains(slot) && self.find_observation_id(slot) != Some(self.slots[slot].decided_id)
+    }
+
+    #[inline]
+    pub fn get_milestones(&self, slot: usize, decided_at: Time) -> Milestones {
+        let Slot { observed_at, committed_at, ballot, .. } = self.slots[slot];
+        Milestones { observed_at, committed_at, decided_at, needed_recovery: ballot > 0 }
+    }
+
+    /// Adds what `slot` shows about the replicas, if it is decided. No correct replica sends a `DECIDED` against the
+    /// decision, or a `COMMIT` of ballot 0 against a quorum of observations.
+    #[inline]
+    pub fn collect_evidence(&self, slot: usize, evidence: &mut Evidence) {
+        let commits = (0..REPLICA_COUNT).filter_map(|sender| Some((sender, self.commits.find_vote(sender, slot)?)));
+        for (sender, Vote { ballot, value_id }) in commits.filter(|_| self.masks.decided.contains(slot)) {
+            let contradicts_observations = || self.find_observed_quorum(slot).is_some_and(|id| id != value_id);
+            if value_id == self.slots[slot].decided_id {
+                evidence.agreeing = evidence.agreeing.add_replica(sender);
+            } else if ballot == DECIDED_BALLOT || (ballot == 0 && contradicts_observations()) {
+                evidence.faulty = evidence.faulty.add_replica(sender);
+            }
+        }
+    }
+}

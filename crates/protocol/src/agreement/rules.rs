@@ -1,0 +1,269 @@
+//! The order of the rules, and those of ballot 0 (D, K, O, C).
+
+use super::tally::{DECIDED_BALLOT, ValueId, Vote, unite_slots};
+use super::{Agreement, Context, MessageSink, get_loop_index};
+use crate::{FRAME_PERIODS, LoopSet, SlotSet};
+use quorumloop_wire::{Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Time, Value, WEAK_QUORUM_SIZE};
+
+impl Agreement {
+    /// Sends one message in each of `slots`.
+    #[inline(always)]
+    pub(super) fn send_messages<'a>(
+        &self,
+        recipients: ReplicaSet,
+        slots: SlotSet,
+        send: &mut impl MessageSink,
+        create_body: impl Fn(usize) -> Body<'a>,
+    ) {
+        for slot in slots {
+            let loop_id = self.first_loop_id + get_loop_index(slot) as LoopId;
+            send(recipients, &Message { loop_id, slot: self.ids[slot], body: create_body(slot) });
+        }
+    }
+
+    /// Updates the masks that follow from the stored votes.
+    fn count_votes(&mut self) {
+        self.resolve_pending_commits();
+        self.prepares.compare_votes();
+        if self.observations.compare_votes() {
+            self.masks.contested |= self.observations.compare_pairs(&[SlotSet::ALL; _]).1;
+        }
+        if self.commits.compare_votes() {
+            let (equal, differing) = self.commits.compare_pairs(&self.masks.announced);
+            self.masks.settled |= equal;
+            self.masks.contested |= differing;
+        }
+    }
+
+    /// The value with 3 `COMMIT`s of one ballot or 2 `DECIDED`s, if `slot` is known to have either.
+    #[inline]
+    fn find_committed_id(&self, slot: usize) -> Option<ValueId> {
+        let find_announced = || self.commits.find_repeated_vote(slot, WEAK_QUORUM_SIZE, DECIDED_BALLOT);
+        self.commits.find_repeated_vote(slot, QUORUM_SIZE, 0).or_else(find_announced).map(|vote| vote.value_id)
+    }
+
+    #[inline]
+    pub(super) fn find_observed_quorum(&self, slot: usize) -> Option<ValueId> {
+        self.observations.find_repeated_vote(slot, QUORUM_SIZE, 0).map(|vote| vote.value_id)
+    }
+
+    /// Rule D, in all loops but `blocked_loops`. Returns the slots that it has decided. The caller must open the next ones.
+    pub fn decide_values(&mut self, blocked_loops: LoopSet) -> SlotSet {
+        self.count_votes();
+        let committed = ((self.commits.find_quorums() | self.masks.settled) & self.masks.open) - blocked_loops.to_slots();
+        let decided = committed.select_members(|slot| {
+            let Some(id) = self.find_committed_id(slot) else { return false };
+            let (value, observation_id) = (&self.values[usize::from(id)][slot], self.find_observation_id(slot));
+            // Only two liars can commit an earlier period. The next slot would then have the name of an old one.
+            let is_decided = value.period > self.ids[slot].previous_period
+                && (observation_id == Some(id) || self.frames.has_readings(get_loop_index(slot), value));
+            if is_decided && observation_id.is_none() {
+                self.frames.keep_observed_frames(slot, value);
+            }
+            self.slots[slot].decided_id = id;
+            is_decided
+        });
+        self.masks.open -= decided;
+        self.masks.decided |= decided;
+        decided
+    }
+
+    /// Applies K, O, C, S, R and V once, in that order. Returns the slots in which this replica has cast a vote or sent
+    /// a status or relay. Unless there is none, rule D and then this must follow.
+    pub fn apply_rules(&mut self, context: &Context, send: &mut impl MessageSink) -> SlotSet {
+        self.count_votes();
+        let observed = self.send_observations(context, send);
+        if !observed.is_empty() {
+            self.count_votes();
+        }
+        let voted = observed | self.send_commits(context.now, send);
+        if self.masks.contested.is_empty() {
+            return voted;
+        }
+        self.announce_contests(send);
+        let voted = voted | self.advance_recovery(context, send);
+        self.send_readings(send);
+        voted
+    }
+
+    /// Returns the loops that have an open slot among `slots`.
+    #[inline]
+    pub fn select_open_loops(&self, slots: SlotSet) -> LoopSet {
+        (slots & self.masks.open).to_loops()
+    }
+
+    /// The slots in which this replica may vote and has observed.
+    #[inline]
+    pub(super) fn get_observed_slots(&self) -> SlotSet {
+        self.observations.present[self.replica_index] - self.masks.fenced
+    }
+
+    /// Returns the next time after `now` within the period at which a rule can become enabled without input.
+    pub fn find_next_timer(&self, now: Time) -> Option<Time> {
+        let cutoff = self.timing.get_hop_time(self.period, 1);
+        let unobserved = self.masks.eligible - self.masks.fenced - self.observations.present[self.replica_index];
+        Some(cutoff).filter(|&cutoff| cutoff > now && !unobserved.is_empty()).or_else(|| self.find_ballot_timer(now))
+    }
+
+    /// Rule K.
+    fn announce_contests(&mut self, send: &mut impl MessageSink) {
+        let (peers, masks) = (self.get_peers(), &self.masks);
+        self.send_messages(peers, masks.contested - masks.sent_contested, send, |_| Body::Contested);
+        let decided = (masks.contested & masks.decided) - masks.sent_decided;
+        let observed = decided.select_members(|slot| self.find_observation_id(slot) == Some(self.slots[slot].decided_id));
+        self.send_messages(peers, observed, send, |_| Body::DecidedObserved);
+        let create_body = |slot| Body::Decided(*self.get_value(slot, self.slots[slot].decided_id));
+        self.send_messages(peers, decided - observed, send, create_body);
+        self.masks.sent_contested = self.masks.contested;
+        self.masks.sent_decided |= decided;
+    }
+
+    /// Sends the readings of the observation to each peer that has observed something else.
+    ///
+    /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
+    /// readings of each slot, it would always decide too late to observe in the next.
+    fn send_readings(&mut self, send: &mut impl MessageSink) {
+        let contested = self.masks.contested & self.get_observed_slots();
+        for peer in self.get_peers().iter() {
+            let lagging = (self.masks.decided | self.masks.recovering) - self.observations.present[peer];
+            let lacking = contested & (self.observations.get_differing(self.replica_index, peer) | lagging);
+            let (recipient, unsent) = (ReplicaSet::from_replica(peer), lacking - self.masks.sent_readings[peer]);
+            self.send_messages(recipient, unsent, send, |slot| self.create_readings(slot, self.get_observation(slot)));
+            self.masks.sent_readings[peer] |= lacking;
+        }
+    }
+
+    #[inline]
+    fn create_readings(&self, slot: usize, value: &Value) -> Body<'_> {
+        Body::Readings(self.frames.get_input(get_loop_index(slot), value).0)
+    }
+
+    #[inline]
+    pub(super) fn get_observation(&self, slot: usize) -> &Value {
+        self.find_observation(self.replica_index, slot).expect("the replica has observed in this slot")
+    }
+
+    /// The loops whose local value of `period`, which is not in the future, is complete or past its cutoff.
+    #[inline]
+    fn get_ready_loops(&self, period: Period, now: Time) -> LoopSet {
+        let is_cut_off = now >= self.timing.get_hop_time(period, 1);
+        if is_cut_off { LoopSet::ALL } else { self.frames.get_complete_loops(period) }
+    }
+
+    /// Rule O.
+    fn send_observations(&mut self, context: &Context, send: &mut impl MessageSink) -> SlotSet {
+        let (own, now, period) = (self.replica_index, context.now, self.period);
+        let pending = (self.masks.decided | self.masks.eligible) - self.masks.fenced - self.observations.present[own];
+        if pending.is_empty() {
+            return pending;
+        }
+        let is_timely = self.timing.is_proposal_timely(period, now);
+        let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
+        let has_peer_observation = unite_slots(self.get_peers().iter(), |peer| self.observations.present[peer]);
+        let observed = (pending & (self.masks.decided | has_peer_observation | may_propose)).select_members(|slot| {
+            let value_id = if self.masks.decided.contains(slot) {
+                Some(self.slots[slot].decided_id).filter(|&id| self.get_value(slot, id).period <= period)
+            } else {
+                has_peer_observation.contains(slot).then(|| self.find_adoption(slot, now)).flatten().or_else(|| {
+                    let value = may_propose.contains(slot).then(|| self.frames.get_local_value(get_loop_index(slot), period))?;
+                    Some(self.intern_value(slot, &value))
+                })
+            };
+            value_id.map(|value_id| self.store_own_observation(slot, value_id, now)).is_some()
+        });
+        self.send_messages(self.get_peers(), observed, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+        self.masks.changed |= observed;
+        observed
+    }
+
+    #[inline(always)]
+    fn store_own_observation(&mut self, slot: usize, value_id: ValueId, now: Time) {
+        let value = &self.values[usize::from(value_id)][slot];
+        assert!(value.period > self.ids[slot].previous_period && value.period <= self.period, "value={value:?}");
+        self.frames.keep_observed_frames(slot, value);
+        self.masks.observed_now.set_member(slot, value.period == self.period);
+        self.masks.observed_late.set_member(slot, self.timing.is_observation_late(value.period, now));
+        self.observations.store_vote(self.replica_index, slot, Vote { ballot: 0, value_id });
+        self.slots[slot].observed_at = now;
+    }
+
+    /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
+    #[inline]
+    fn find_adoption(&mut self, slot: usize, now: Time) -> Option<ValueId> {
+        let (index, periods) = (get_loop_index(slot), self.slots[slot].earliest_period..=self.period);
+        if let Some(Vote { value_id, .. }) = self.observations.find_repeated_vote(slot, WEAK_QUORUM_SIZE, 0)
+            && let value = &self.values[usize::from(value_id)][slot]
+            && periods.contains(&value.period)
+            && self.frames.has_readings(index, value)
+        {
+            return Some(value_id);
+        }
+        let is_local = |value: &Value| {
+            periods.contains(&value.period)
+                && self.period - value.period < FRAME_PERIODS
+                && self.get_ready_loops(value.period, now).contains(index)
+                && self.frames.get_local_value(index, value.period) == *value
+        };
+        let ids = self.get_peers().iter().filter_map(|peer| Some(self.observations.find_vote(peer, slot)?.value_id));
+        ids.filter(|&id| is_local(self.get_value(slot, id))).max_by_key(|&id| self.get_value(slot, id).period)
+    }
+
+    /// Rule C. Sending a `STATUS` promises not to commit in any earlier ballot.
+    fn send_commits(&mut self, now: Time, send: &mut impl MessageSink) -> SlotSet {
+        let (pending, recovering) = (self.get_observed_slots() - self.masks.committed, self.masks.recovering);
+        if pending.is_empty() {
+            return pending;
+        }
+        let prepared = (self.observations.find_quorums() - recovering) | (self.prepares.find_quorums() & recovering);
+        let committed = (pending & prepared).select_members(|slot| {
+            let ballot = self.slots[slot].ballot;
+            let vote = if ballot == 0 { &self.observations } else { &self.prepares }.find_repeated_vote(slot, QUORUM_SIZE, 0);
+            let Some(vote) = vote.filter(|vote| vote.ballot == ballot) else { return false };
+            assert!(self.commits.accepts_vote(self.replica_index, slot, ballot), "a second commit in ballot={ballot}");
+            self.commits.store_vote(self.replica_index, slot, vote);
+            self.slots[slot].committed_at = now;
+            true
+        });
+        self.masks.committed |= committed;
+        self.send_own_commits(self.get_peers(), committed, send);
+        committed
+    }
+
+    fn send_own_commits(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
+        let get_commit = |slot| self.commits.find_vote(self.replica_index, slot).expect("the replica has committed");
+        let observed = slots.select_members(|slot| {
+            get_commit(slot).ballot == 0 && self.find_observation_id(slot) == Some(get_commit(slot).value_id)
+        });
+        self.send_messages(recipients, observed, send, |_| Body::CommitObserved);
+        let create_body = |slot| Body::Commit(get_commit(slot).ballot, *self.get_value(slot, get_commit(slot).value_id));
+        self.send_messages(recipients, slots - observed, send, create_body);
+    }
+
+    /// Returns a value of the open `slot` that a rule is waiting for the readings of. `carried_value` is that of rule N.
+    pub fn find_missing_value(&mut self, slot: usize, carried_value: Option<Value>) -> Option<Value> {
+        let chosen_id = self.statuses.unprepared.contains(slot).then_some(self.slots[slot].chosen_id);
+        let [committed, chosen] = [self.find_committed_id(slot), chosen_id].map(|id| id.map(|id| *self.get_value(slot, id)));
+        let mut values = [committed, carried_value, chosen].into_iter().flatten();
+        values.find(|value| !self.frames.has_readings(get_loop_index(slot), value))
+    }
+
+    /// Repeats this replica's votes in `slots`, other than `DECIDED`. For an open slot it adds the readings of the value
+    /// that `find_missing_value` returns, or else those of the observation.
+    pub fn resend_votes(
+        &self,
+        recipient: usize,
+        slots: SlotSet,
+        send: &mut impl MessageSink,
+        find_missing_value: impl Fn(usize) -> Option<Value>,
+    ) {
+        let (recipients, own) = (ReplicaSet::from_replica(recipient), self.replica_index);
+        self.send_messages(recipients, slots & self.masks.sent_contested, send, |_| Body::Contested);
+        // Two correct replicas have logged a slot that is decided and settled, and their `DECIDED`s suffice.
+        let observed = (slots & self.observations.present[own]) - (self.masks.decided & self.masks.settled);
+        self.send_messages(recipients, observed, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+        self.send_own_commits(recipients, observed & self.commits.present[own], send);
+        self.resend_recovery_votes(recipient, observed, send);
+        let get_value = |slot| find_missing_value(slot).unwrap_or(*self.get_observation(slot));
+        self.send_messages(recipients, observed & self.masks.open, send, |slot| self.create_readings(slot, &get_value(slot)));
+    }
+}

@@ -1,0 +1,121 @@
+//! Stores frames and votes, within a fixed size whatever a peer sends. It applies no rule.
+
+use super::tally::{DECIDED_BALLOT, ValueId, Vote};
+use super::{Agreement, VALUE_COUNT_MAX, get_loop_index};
+use crate::{FRAME_PERIODS, Rejection};
+use quorumloop_wire::{Ballot, Body, Input, Period, REPLICA_COUNT, Value};
+
+/// The ballots of the two kinds of [`Agreement::pending_commits`].
+const PENDING_BALLOTS: [Ballot; 2] = [0, DECIDED_BALLOT];
+
+impl Agreement {
+    /// Stores the first frame of each source and period for loop `index`.
+    #[inline]
+    pub fn store_frame(&mut self, index: usize, period: Period, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+        self.frames.layout.check_frame(source, readings)?;
+        if period <= self.period - FRAME_PERIODS || period > self.period + 1 || index >= self.loop_count {
+            return Err(Rejection::OutOfRange);
+        }
+        self.frames.store_local_frame(index, period, source, readings);
+        Ok(())
+    }
+
+    /// Stores a peer's message about `slot`. Its ballot must be at most the next period.
+    #[inline(always)]
+    pub fn store_message(&mut self, sender: usize, slot: usize, body: &Body) -> Result<(), Rejection> {
+        match *body {
+            Body::Prepare(ballot, ref value) => self.store_prepare(sender, slot, ballot, value),
+            Body::Commit(ballot, ref value) => self.store_commit_value(sender, slot, ballot, value),
+            Body::Decided(ref value) => self.store_commit_value(sender, slot, DECIDED_BALLOT, value),
+            Body::CommitObserved => self.pending_commits[0][sender].add_member(slot),
+            Body::DecidedObserved => self.pending_commits[1][sender].add_member(slot),
+            Body::Contested => self.masks.contested.add_member(slot),
+            Body::Readings(ref input) => _ = self.store_readings(sender, slot, input)?,
+            Body::Logged(ref input) => {
+                let value = match self.store_readings(sender, slot, input)? {
+                    Some(peer_offset) => self.frames.compute_received_value(get_loop_index(slot), peer_offset),
+                    None if self.masks.settled.contains(slot) => return Ok(()),
+                    None => input.compute_value(),
+                };
+                self.store_commit_value(sender, slot, DECIDED_BALLOT, &value);
+            }
+            Body::Status(ballot, status) => {
+                self.masks.contested.add_member(slot);
+                self.statuses.store_status(sender, slot, ballot, status);
+            }
+            Body::Relay(ballot, statuses) => self.statuses.store_relay(sender, slot, ballot, statuses),
+            Body::Fetch(_) | Body::Checkpoint(_) | Body::Report(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the distance of `sender` from this replica, or `None` if the slot is decided and needs no readings.
+    #[inline]
+    fn store_readings(&mut self, sender: usize, slot: usize, input: &Input) -> Result<Option<usize>, Rejection> {
+        self.frames.layout.check_frames(&input.frames)?;
+        let peer_offset = (sender + REPLICA_COUNT - self.replica_index) % REPLICA_COUNT;
+        let is_needed = self.masks.open.contains(slot);
+        if is_needed {
+            self.frames.store_received_input(get_loop_index(slot), peer_offset, input);
+        }
+        Ok(is_needed.then_some(peer_offset))
+    }
+
+    #[inline(always)]
+    fn store_prepare(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
+        if [&self.observations, &self.prepares][usize::from(ballot > 0)].accepts_vote(sender, slot, ballot) {
+            let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
+            if ballot == 0 { &mut self.observations } else { &mut self.prepares }.store_vote(sender, slot, vote);
+            self.masks.changed.add_member(slot);
+        }
+    }
+
+    #[inline]
+    fn store_commit_value(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
+        if self.commits.accepts_vote(sender, slot, ballot) {
+            let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
+            self.commits.store_vote(sender, slot, vote);
+            self.masks.announced[sender].set_member(slot, ballot == DECIDED_BALLOT);
+        }
+    }
+
+    /// Stores the commits that name an observation which is now here. A correct replica has one observation per slot.
+    pub(super) fn resolve_pending_commits(&mut self) {
+        for (pending, ballot) in self.pending_commits.iter_mut().zip(PENDING_BALLOTS) {
+            for sender in (0..REPLICA_COUNT).filter(|&sender| sender != self.replica_index) {
+                if pending[sender].is_empty() {
+                    continue;
+                }
+                let resolved = pending[sender] & self.observations.present[sender];
+                pending[sender] -= resolved;
+                for slot in resolved - self.commits.present[sender].keep_if(ballot == 0) {
+                    let observation = self.observations.find_vote(sender, slot).expect("the observation is present");
+                    self.commits.store_vote(sender, slot, Vote { ballot, ..observation });
+                }
+                self.masks.announced[sender] |= resolved.keep_if(ballot == DECIDED_BALLOT);
+            }
+        }
+    }
+
+    /// The id stays valid only if a vote, the choice or the decision takes it before the next call.
+    #[inline(always)]
+    pub(super) fn intern_value(&mut self, slot: usize, value: &Value) -> ValueId {
+        let value_count = self.slots[slot].value_count;
+        if let Some(id) = (0..value_count).find(|&id| self.get_value(slot, id) == value) {
+            return id;
+        }
+        let id = if usize::from(value_count) < VALUE_COUNT_MAX { value_count } else { self.find_unused_id(slot) };
+        self.slots[slot].value_count = value_count.max(id + 1);
+        self.values[usize::from(id)][slot] = *value;
+        id
+    }
+
+    #[cold]
+    fn find_unused_id(&self, slot: usize) -> ValueId {
+        let tallies = [&self.observations, &self.prepares, &self.commits].into_iter();
+        let votes = tallies.flat_map(|tally| (0..REPLICA_COUNT).filter_map(move |sender| tally.find_vote(sender, slot)));
+        let used_ids = votes.map(|vote| vote.value_id).chain([self.slots[slot].chosen_id, self.slots[slot].decided_id]);
+        let mut ids = 0..VALUE_COUNT_MAX as ValueId;
+        ids.find(|&id| used_ids.clone().all(|used_id| used_id != id)).expect("there are more values than votes")
+    }
+}

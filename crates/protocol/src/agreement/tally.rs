@@ -1,0 +1,144 @@
+//! One type of vote of all replicas in all slots. Quorums are a few operations on the masks of pairwise equality.
+
+use crate::SlotSet;
+use crate::memory::Column;
+use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet};
+
+/// The ballot of a `DECIDED`, which counts as a `COMMIT` of every ballot.
+pub const DECIDED_BALLOT: Ballot = Ballot::MAX;
+const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)];
+/// The indexes in [`PAIRS`] of the pairs within each set of 3 replicas.
+const TRIPLES: [[usize; 3]; 4] = [[0, 1, 3], [0, 2, 4], [1, 2, 5], [3, 4, 5]];
+
+/// An index into the distinct values of one slot.
+pub type ValueId = u8;
+/// A set of slots per replica.
+pub type ReplicaSlots = [SlotSet; REPLICA_COUNT];
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub value_id: ValueId,
+}
+
+impl Vote {
+    #[inline(always)]
+    fn matches(self, other: Self) -> bool {
+        self.value_id == other.value_id && (self.ballot == other.ballot || self.ballot.max(other.ballot) == DECIDED_BALLOT)
+    }
+}
+
+/// Holds each replica's first vote of its highest ballot.
+#[derive(Clone)]
+pub struct Tally {
+    pub present: ReplicaSlots,
+    /// The votes that were stored since the last [`Self::compare_votes`], and their senders.
+    uncompared: ReplicaSlots,
+    uncompared_senders: ReplicaSet,
+    /// By pair: both votes are present and match.
+    equal: [SlotSet; PAIRS.len()],
+    votes: Column<[Vote; REPLICA_COUNT]>,
+}
+
+/// Returns the union of `get_slots` over `items`.
+#[inline(always)]
+pub fn unite_slots<T>(items: impl IntoIterator<Item = T>, get_slots: impl Fn(T) -> SlotSet) -> SlotSet {
+    let mut union = SlotSet::EMPTY;
+    for item in items {
+        union |= get_slots(item);
+    }
+    union
+}
+
+impl Tally {
+    pub fn new(loop_count: usize) -> Self {
+        let (present, uncompared, uncompared_senders, equal) = Default::default();
+        Self { present, uncompared, uncompared_senders, equal, votes: Column::new(loop_count) }
+    }
+
+    #[inline(always)]
+    pub fn find_vote(&self, sender: usize, slot: usize) -> Option<Vote> {
+        self.present[sender].contains(slot).then(|| self.votes[slot][sender])
+    }
+
+    /// A `DECIDED` replaces an earlier one, because a liar may be repaired and then needed.
+    #[inline(always)]
+    pub fn accepts_vote(&self, sender: usize, slot: usize, ballot: Ballot) -> bool {
+        ballot == DECIDED_BALLOT || self.find_vote(sender, slot).is_none_or(|vote| vote.ballot < ballot)
+    }
+
+    /// [`Self::compare_votes`] must follow before the next query of equal votes.
+    #[inline(always)]
+    pub fn store_vote(&mut self, sender: usize, slot: usize, vote: Vote) {
+        self.votes[slot][sender] = vote;
+        self.present[sender].add_member(slot);
+        self.uncompared[sender].add_member(slot);
+        self.uncompared_senders = self.uncompared_senders.add_replica(sender);
+    }
+
+    /// Returns false if no vote was stored since the last call.
+    pub fn compare_votes(&mut self) -> bool {
+        let senders = std::mem::take(&mut self.uncompared_senders);
+        for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
+            if senders.contains(first) || senders.contains(second) {
+                let changed = (self.uncompared[first] | self.uncompared[second]) & self.present[first] & self.present[second];
+                let is_equal = |slot: usize| self.votes[slot][first].matches(self.votes[slot][second]);
+                *equal = (*equal - changed) | changed.select_members(is_equal);
+            }
+        }
+        senders.iter().for_each(|sender| self.uncompared[sender] = SlotSet::EMPTY);
+        !senders.is_empty()
+    }
+
+    pub fn remove_votes(&mut self, senders: ReplicaSet, slots: SlotSet) {
+        senders.iter().for_each(|sender| self.present[sender] -= slots);
+        for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
+            if senders.contains(first) || senders.contains(second) {
+                *equal -= slots;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn get_differing_pair(&self, pair_index: usize) -> SlotSet {
+        let (first, second) = PAIRS[pair_index];
+        (self.present[first] & self.present[second]) - self.equal[pair_index]
+    }
+
+    /// The slots in which the votes of two replicas are present and differ.
+    #[inline]
+    pub fn get_differing(&self, first: usize, second: usize) -> SlotSet {
+        let pair = (first.min(second), first.max(second));
+        self.get_differing_pair(PAIRS.iter().position(|&other| other == pair).expect("the replicas differ"))
+    }
+
+    /// The slots in which 2 of `voters` have equal votes, and those in which 2 have different ones.
+    pub fn compare_pairs(&self, voters: &ReplicaSlots) -> (SlotSet, SlotSet) {
+        let get_voters = |pair_index: usize| voters[PAIRS[pair_index].0] & voters[PAIRS[pair_index].1];
+        (
+            unite_slots(0..PAIRS.len(), |index| self.equal[index] & get_voters(index)),
+            unite_slots(0..PAIRS.len(), |index| self.get_differing_pair(index) & get_voters(index)),
+        )
+    }
+
+    /// The slots with 3 equal votes.
+    pub fn find_quorums(&self) -> SlotSet {
+        unite_slots(TRIPLES, |[first, second, third]| self.equal[first] & self.equal[second] & self.equal[third])
+    }
+
+    /// The slots in which 3 equal votes exist or can still arrive.
+    pub fn find_possible_quorums(&self) -> SlotSet {
+        unite_slots(TRIPLES, |pairs| SlotSet::ALL - unite_slots(pairs, |index| self.get_differing_pair(index)))
+    }
+
+    /// Returns a vote of at least `ballot_min` that `count_min` replicas have cast in `slot`.
+    #[inline(always)]
+    pub fn find_repeated_vote(&self, slot: usize, count_min: usize, ballot_min: Ballot) -> Option<Vote> {
+        let find_vote = |sender| self.find_vote(sender, slot).filter(|vote| vote.ballot >= ballot_min);
+        (0..=REPLICA_COUNT - count_min).find_map(|first| {
+            let vote = find_vote(first)?;
+            let others = (first + 1..REPLICA_COUNT).filter_map(find_vote);
+            (1 + others.filter(|&other| vote.matches(other)).count() >= count_min).then_some(vote)
+        })
+    }
+}

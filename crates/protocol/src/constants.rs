@@ -1,0 +1,86 @@
+//! Every limit and interval of a replica's protocol, with its reason. No rule's safety depends on their values, except
+//! where a comment says so.
+
+use quorumloop_wire::{Period, QUORUM_SIZE, SlotIndex};
+
+/// The most loops in one state machine. Their frames take about one default Δ to hash.
+pub const SHARD_SIZE_MAX: usize = 512;
+
+// Agreement
+
+/// Periods for which a local value can still be proposed. A replica that is later than this has missed the deadline.
+pub const FRAME_PERIODS: Period = 4;
+/// Periods whose local frames are stored: the next, the current one, and those of a slot that has been open for
+/// [`IDLE_PERIODS`].
+pub const STORED_FRAME_PERIODS: usize = 8;
+/// Ballot `b` is due this many hops after `T(b)`, which is the time that ballot 0 needs.
+pub const BALLOT_START_HOP_COUNT: i64 = 3;
+/// A decision within this many hops of the tick leaves time for the step and the vote.
+pub const DECISION_HOP_COUNT: i64 = 7;
+/// A ballot is long if it is a multiple of this, and at least this far above the previous slot's period.
+pub const LONG_BALLOT_INTERVAL: Period = 32;
+/// Three rounds of [`LONG_TIMEOUT_PERIODS`] fit in a long ballot.
+pub const LONG_BALLOT_PERIODS: Period = 16;
+/// Exceeds a hop of 40Δ, the slowest with which a loop must still decide.
+pub const LONG_TIMEOUT_PERIODS: Period = 5;
+/// Each late join lets a faulty replica cause more misses. With a limit of 2, slow hops cause more.
+pub const LATE_JOIN_COUNT_MAX: u8 = 3;
+/// A correct replica votes within this many periods while its peers decide, even if it skips them.
+pub const RECENT_VOTE_PERIODS: Period = 2;
+
+// Execution
+
+/// Loops of a shard that can have all their candidates at once. Only slow steps gain from more than one, and a
+/// period has time for few of those.
+pub const SPECULATING_LOOP_COUNT: usize = 8;
+/// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
+/// `COMMIT`s as a decision guarantees. Safety depends on this.
+pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
+
+// Catching up
+
+/// Periods between checkpoints. A corrupted state is detected within them.
+pub const CHECKPOINT_PERIODS: Period = 16;
+/// Decided slots that are kept: one checkpoint interval, and time to repeat its lost signatures.
+pub const LOG_LENGTH: SlotIndex = 24;
+/// A peer that lacks fewer slots before a certified checkpoint gets them beside the certificate.
+pub const LOG_REPLY_SLOT_COUNT: SlotIndex = 4;
+/// Without backoff, the replies to `FETCH` would keep the queues full after an overload has ended.
+pub const FETCH_INTERVAL_PERIODS_MAX: Period = 4;
+/// Periods for which a message waits for its slot to open. Replies of 2 peers are at most a slow hop apart.
+pub const DEFERRAL_PERIODS: Period = 8;
+/// Each peer's waiting messages have room for this many logged slots of each loop, plus those of the loops below.
+pub const DEFERRED_SLOT_COUNT: usize = 4;
+/// A small shard so catches up on its whole log with one reply.
+pub const DEFERRED_EXTRA_LOOP_COUNT: usize = 16;
+/// Certificates that one peer can have in transfer. Each is verified within microseconds.
+pub const TRANSFER_COUNT_MAX: usize = 32;
+/// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
+pub const OFFER_PERIODS: Period = 8;
+/// After a larger backward step of the clock, the ballots that a replica has promised would block a slot for too long.
+pub const CLOCK_REGRESSION_PERIODS_MAX: Period = 16;
+/// Periods after which a peer's stored votes and signatures are dropped, because it may have been repaired since.
+/// A correct peer repeats what is still needed in its replies to `FETCH`.
+pub const EVIDENCE_PERIODS: Period = 32;
+
+// New epochs
+
+/// Periods in one slot after which a replica checkpoints its state, and retains its local values.
+pub const IDLE_PERIODS: Period = 5;
+/// Periods without a decision after which a replica reports.
+pub const REPORT_DELAY_PERIODS: Period = 8;
+/// Periods without a decision after which a new epoch may start, and of silence after which a ballot stops waiting for a
+/// peer. Must exceed a long ballot.
+pub const STALL_PERIODS: Period = 64;
+/// Replaces [`STALL_PERIODS`] beside a replica that has signed a `RESET`. One last decision may have ended the earlier stall.
+pub const RESUMED_STALL_PERIODS: Period = STALL_PERIODS / 2;
+/// Periods without a decision after which a loop raises the stall alarm. A new epoch usually takes fewer.
+pub const ALARM_PERIODS: Period = 2 * STALL_PERIODS;
+/// Periods between `RESET`s, so that slow replicas still sign the same one.
+pub const RESET_PERIODS: Period = 8;
+/// Two reports precede each attempt.
+pub const REPORT_INTERVAL_PERIODS: Period = RESET_PERIODS / 2;
+/// Periods for which a `REPORT` counts. Three may be lost in a row.
+pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
+/// Periods for which a quorum must have reported before an attempt. After an outage, voters resume within them.
+pub const QUORUM_DELAY_PERIODS: Period = 16;

@@ -1,0 +1,152 @@
+//! When to ask peers for missing messages, and the replies to their requests.
+
+use super::{Replica, create_sink};
+use crate::agreement::{get_loop_index, get_other_slot};
+use crate::deferred::get_reply_slot_count;
+use crate::transfer::split_certificate;
+use crate::{Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_REPLY_SLOT_COUNT, LoopSet, SHARD_SIZE_MAX, SlotSet};
+use arrayvec::ArrayVec;
+use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
+
+/// One peer's requests.
+#[derive(Clone)]
+pub struct Requests {
+    /// By loop: the newest request, and the peer's open slot.
+    requests: Box<[(SlotId, Request)]>,
+    unanswered_loops: LoopSet,
+    /// These have had a request since `accepted_at`, and take no other until Δ after that monotonic time.
+    accepted_loops: LoopSet,
+    accepted_at: Time,
+    /// The loop after the last one answered, so that none starves.
+    next_index: usize,
+}
+
+impl Requests {
+    pub fn new(loop_count: usize) -> Self {
+        let (unanswered_loops, accepted_loops, accepted_at, next_index) = Default::default();
+        Self { requests: vec![Default::default(); loop_count].into(), unanswered_loops, accepted_loops, accepted_at, next_index }
+    }
+}
+
+impl Replica {
+    /// While this replica still casts votes in a loop, nothing that it needs has been lost. Under load, a `FETCH` for a slot
+    /// that is merely slow would only add load. Nodes that need a sensor delay take about as long for a round.
+    #[inline]
+    fn get_postponed_fetch_time(&self) -> Time {
+        self.clock.monotonic + 3 * self.settings.timing.delay_bound_ns / 2 + self.settings.timing.sensor_delay_ns
+    }
+
+    pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
+        let fetch_at = self.get_postponed_fetch_time();
+        loops.into_iter().for_each(|index| self.progress[index].fetch_at = fetch_at.max(self.progress[index].fetch_at));
+    }
+
+    /// Call when a slot opens. Only a timely decision shows that the network has recovered, and ends the backoff. After a
+    /// late one, more messages are probably on their way.
+    #[inline]
+    pub(super) fn restart_fetch_timer(&mut self, index: usize, is_timely: bool) {
+        let (fetch_at, progress) = (self.get_postponed_fetch_time(), &mut self.progress[index]);
+        (progress.fetch_at, progress.fetch_interval) = match is_timely {
+            true => (Time::MIN, 2 * self.settings.timing.delay_bound_ns),
+            false => (fetch_at, progress.fetch_interval),
+        };
+        if self.log.heads[index].period < self.period {
+            self.fetch_check_at = Time::MIN;
+        }
+    }
+
+    /// Sends `FETCH` from 2Δ into a loop's first undecided period, at intervals that double.
+    pub(super) fn send_fetches(&mut self, effects: &mut impl Effects) {
+        let (timing, clock) = (self.settings.timing, self.clock);
+        if clock.now < self.fetch_check_at {
+            return;
+        }
+        // The wake time is rounded up to a multiple of Δ. Half of Δ keeps jitter from moving it to the next one.
+        let offset = clock.get_offset() - timing.delay_bound_ns / 2;
+        self.fetch_check_at = Time::MAX;
+        for index in self.undecided_loops {
+            let (head, progress) = (self.log.heads[index], &mut self.progress[index]);
+            let get_due_time = |fetch_at: Time| timing.get_hop_time(head.period + 1, 2).max(fetch_at.saturating_add(offset));
+            if clock.now >= get_due_time(progress.fetch_at) {
+                progress.fetch_at = clock.monotonic + progress.fetch_interval;
+                progress.fetch_interval = (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
+                let (slot, recovery) = (self.agreement.get_open_slot(index), &self.recoveries[index]);
+                let missing_value = self.agreement.find_missing_value(slot, recovery.epoch_change.carried_value);
+                let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });
+                self.send_message(self.get_peers(), index, body, effects);
+            }
+            self.fetch_check_at = self.fetch_check_at.min(get_due_time(self.progress[index].fetch_at));
+        }
+    }
+
+    /// Sends a message about the loop's open slot.
+    pub(super) fn send_message(&self, recipients: ReplicaSet, index: usize, body: Body, effects: &mut impl Effects) {
+        let (loop_id, slot) = (self.get_loop_id(index), self.log.heads[index].get_open_slot_id());
+        effects.send_message(recipients, &Message { loop_id, slot, body });
+    }
+
+    pub(super) fn store_request(&mut self, peer: usize, index: usize, open_slot: SlotId, request: &Request) {
+        let requests = &mut self.requests[peer];
+        if self.clock.monotonic >= requests.accepted_at + self.settings.timing.delay_bound_ns {
+            (requests.accepted_loops, requests.accepted_at) = (LoopSet::EMPTY, self.clock.monotonic);
+        }
+        if !requests.accepted_loops.contains(index) {
+            requests.requests[index] = (open_slot, *request);
+            requests.accepted_loops.add_member(index);
+            requests.unanswered_loops.add_member(index);
+        }
+    }
+
+    pub fn has_request(&self, peer: usize) -> bool {
+        !self.requests[peer].unanswered_loops.is_empty()
+    }
+
+    /// Replies to the last `FETCH` of `peer` in at most `loop_count_max` loops. The caller decides when, so that replies
+    /// never delay a deadline.
+    pub fn answer_requests(&mut self, peer: usize, loop_count_max: usize, effects: &mut impl Effects) {
+        let (recipient, requests) = (ReplicaSet::from_replica(peer), &mut self.requests[peer]);
+        let indexes = requests.unanswered_loops.rotate_members(requests.next_index).take(loop_count_max);
+        let loops: LoopSet = indexes.inspect(|index| requests.next_index = index + 1).collect();
+        requests.unanswered_loops -= loops;
+        for index in loops {
+            self.recoveries[index].checkpoints.repeat_signature(self.period);
+            self.note_checkpoint_change(index);
+            let checkpoints = &self.recoveries[index].checkpoints;
+            let is_newer = checkpoints.certified.id > self.requests[peer].requests[index].1.certified;
+            let certificate = checkpoints.find_certificate().filter(|_| is_newer).unwrap_or_default();
+            for part in split_certificate(checkpoints.certified.id, certificate) {
+                self.send_message(recipient, index, Body::Checkpoint(part), effects);
+            }
+        }
+        let first_slots = loops.into_iter().filter_map(|index| Some((index, self.find_first_reply_slot(peer, index)?)));
+        let (first_slots, slot_count): (ArrayVec<_, SHARD_SIZE_MAX>, _) = (first_slots.collect(), get_reply_slot_count(self.progress.len()));
+        for (distance, &(index, first_slot)) in (0..slot_count).flat_map(|distance| std::iter::repeat(distance).zip(&first_slots)) {
+            if let Some(entry) = self.log.find_entry(index, first_slot + distance) {
+                let slot = SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
+                let body = Body::Logged(self.log.get_input(index, first_slot + distance));
+                effects.send_message(recipient, &Message { loop_id: self.get_loop_id(index), slot, body });
+            }
+        }
+        let mut slots = SlotSet::EMPTY;
+        for &(index, first_slot) in &first_slots {
+            let (distance, open_slot) = (self.log.heads[index].position.slot - first_slot, self.agreement.get_open_slot(index));
+            slots.set_member(get_other_slot(open_slot), (0..slot_count).contains(&distance));
+            slots.set_member(open_slot, distance < slot_count);
+        }
+        self.agreement.resend_votes(peer, slots, &mut create_sink(effects), |slot| {
+            let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
+            request.missing_value.filter(|_| open_slot == self.agreement.get_slot_id(slot))
+        });
+    }
+
+    /// Returns the index of the first slot that `peer` needs, unless it is ahead or has stalled on an earlier epoch.
+    fn find_first_reply_slot(&self, peer: usize, index: usize) -> Option<SlotIndex> {
+        let (open_slot, head) = (self.requests[peer].requests[index].0, self.log.heads[index]);
+        let certified = self.recoveries[index].checkpoints.certified.id;
+        let has_certificate = certified.epoch == head.position.epoch && certified <= head.position;
+        // The certificate replaces the slots up to it, but only if another peer offers the same one.
+        let is_replaced = |slot: &SlotIndex| has_certificate && certified.slot - slot >= LOG_REPLY_SLOT_COUNT && !self.is_stalled(index);
+        let requested_slot = self.log.find_slot_index(index, open_slot).filter(|slot| !is_replaced(slot));
+        requested_slot.or((has_certificate && open_slot < head.get_open_slot_id()).then_some(certified.slot + 1))
+    }
+}

@@ -1,0 +1,95 @@
+//! One control step, as a replica hands it to a worker.
+
+use crate::frame_layout::SourceSet;
+use crate::{FrameLayout, Priority, Settings, allocate_bytes};
+use quorumloop_wire::{Input, LoopId, Period};
+
+/// Why a step has no setpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StepFailure {
+    NonFiniteSetpoint,
+    Panic,
+    Crash,
+    Timeout,
+}
+
+impl StepFailure {
+    pub const ALL: [Self; 4] = [Self::NonFiniteSetpoint, Self::Panic, Self::Crash, Self::Timeout];
+
+    /// True if the step has no result at all. Such a failure depends on the host's memory layout or speed, so a peer
+    /// may complete the same step, and no state may be derived from it. After the other failures every correct replica
+    /// has the same state, and the slot is executed without an output.
+    #[inline]
+    pub fn is_abort(self) -> bool {
+        matches!(self, Self::Crash | Self::Timeout)
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::NonFiniteSetpoint => "non_finite_setpoint",
+            Self::Panic => "panic",
+            Self::Crash => "crash",
+            Self::Timeout => "timeout",
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct StepResult {
+    pub state: Box<[u8]>,
+    pub setpoints: Box<[f32]>,
+}
+
+impl StepResult {
+    pub fn new(settings: &Settings) -> Self {
+        Self { state: allocate_bytes(settings.state_size), setpoints: vec![0.0; settings.setpoint_count].into() }
+    }
+}
+
+/// One control step on a private copy of its input and state. Any thread can run it, and it can be repeated.
+#[derive(Clone)]
+pub struct StepJob {
+    pub loop_id: LoopId,
+    pub period: Period,
+    pub previous_period: Period,
+    /// The slot is the first of its epoch, so slots after the state may have been lost.
+    pub is_state_lost: bool,
+    pub priority: Priority,
+    /// The caller sets this if the step produced no setpoints.
+    pub failure: Option<StepFailure>,
+    pub(crate) candidate_id: u64,
+    pub(crate) result: StepResult,
+    layout: FrameLayout,
+    sources: SourceSet,
+    readings: Box<[u8]>,
+}
+
+impl StepJob {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            loop_id: 0,
+            period: 0,
+            previous_period: 0,
+            is_state_lost: false,
+            priority: Priority::Decided,
+            failure: None,
+            candidate_id: 0,
+            result: StepResult::new(settings),
+            layout: settings.frame_layout,
+            sources: 0,
+            readings: allocate_bytes(settings.frame_layout.get_total_size()),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn set_input(&mut self, input: &Input) {
+        (self.period, self.sources) = (input.period, self.layout.write_row(&input.frames, &mut self.readings));
+    }
+
+    /// Returns the input, the state to update in place, and the setpoints to write.
+    #[inline]
+    pub fn get_arguments(&mut self) -> (Input<'_>, &mut [u8], &mut [f32]) {
+        let input = self.layout.read_row(self.period, self.sources, &self.readings);
+        (input, &mut self.result.state, &mut self.result.setpoints)
+    }
+}
