@@ -1,6 +1,8 @@
 //! One peer's messages that came before their slot had opened, or before their ballot was due.
 
-use crate::{DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, allocate_vector};
+use crate::{
+    DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, allocate_vector,
+};
 use quorumloop_wire::{GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, SlotIndex};
 use std::ops::Range;
 
@@ -41,11 +43,17 @@ impl DeferredMessages {
         let slot_count = DEFERRED_SLOT_COUNT * (loop_count + DEFERRED_EXTRA_LOOP_COUNT);
         let entry_count = GROUP_COUNT_PER_SLOT * DEFERRED_SLOT_COUNT * DEFERRED_EXTRA_LOOP_COUNT + loop_count;
         let size = slot_count * (layout.get_total_size() + ROW_OVERHEAD) + 2 * PAYLOAD_SIZE_MAX;
-        Self { entries: Vec::with_capacity(entry_count), bytes: allocate_vector(size), dropped_size: 0, limits: (entry_count, size) }
+        Self {
+            entries: Vec::with_capacity(entry_count),
+            bytes: allocate_vector(size),
+            dropped_size: 0,
+            limits: (entry_count, size),
+        }
     }
 
     fn drop_oldest(&mut self, entry_count: usize) {
-        let first_offset = self.entries.get(entry_count).map_or(self.dropped_size + self.bytes.len(), |entry| entry.rows.start);
+        let first_offset =
+            self.entries.get(entry_count).map_or(self.dropped_size + self.bytes.len(), |entry| entry.rows.start);
         self.entries.drain(..entry_count);
         self.bytes.drain(..first_offset - self.dropped_size);
         self.dropped_size = first_offset;
@@ -58,14 +66,23 @@ impl DeferredMessages {
         {
             self.drop_oldest(self.entries.len().div_ceil(2));
         }
-        let (MessageGroup { header, first_loop_id, mask, rows }, offset) = (*group, self.dropped_size + self.bytes.len());
+        let (MessageGroup { header, first_loop_id, mask, rows }, offset) =
+            (*group, self.dropped_size + self.bytes.len());
         self.bytes.extend_from_slice(rows);
-        self.entries.push(Entry { header, first_loop_id, mask, pending_mask, rows: offset..offset + rows.len(), received_period });
+        self.entries.push(Entry {
+            header,
+            first_loop_id,
+            mask,
+            pending_mask,
+            rows: offset..offset + rows.len(),
+            received_period,
+        });
     }
 
     /// Call whenever the period changes.
     pub fn expire_groups(&mut self, period: Period) {
-        let is_live = |entry: &Entry| entry.pending_mask != 0 && (period - entry.received_period).abs() <= DEFERRAL_PERIODS;
+        let is_live =
+            |entry: &Entry| entry.pending_mask != 0 && (period - entry.received_period).abs() <= DEFERRAL_PERIODS;
         self.drop_oldest(self.entries.iter().position(is_live).unwrap_or(self.entries.len()));
     }
 
@@ -74,10 +91,15 @@ impl DeferredMessages {
     }
 
     /// Calls `store` with each group that `is_due` and its pending mask. `store` returns what must wait longer.
-    pub fn replay_groups(&mut self, is_due: impl Fn(&GroupHeader) -> bool, mut store: impl FnMut(&MessageGroup, u64) -> u64) {
+    pub fn replay_groups(
+        &mut self,
+        is_due: impl Fn(&GroupHeader) -> bool,
+        mut store: impl FnMut(&MessageGroup, u64) -> u64,
+    ) {
         for entry in self.entries.iter_mut().filter(|entry| entry.pending_mask != 0 && is_due(&entry.header)) {
             let rows = &self.bytes[entry.rows.start - self.dropped_size..entry.rows.end - self.dropped_size];
-            let group = MessageGroup { header: entry.header, first_loop_id: entry.first_loop_id, mask: entry.mask, rows };
+            let group =
+                MessageGroup { header: entry.header, first_loop_id: entry.first_loop_id, mask: entry.mask, rows };
             entry.pending_mask = store(&group, entry.pending_mask);
         }
     }

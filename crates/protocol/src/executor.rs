@@ -53,7 +53,8 @@ impl LoopExecution {
     /// The result that the next slot has if it decides `value`, once that step has finished.
     #[inline]
     pub fn find_eager_result(&self, value: &Value) -> Option<EagerResult<'_>> {
-        let Candidate { progress, result, .. } = &**self.candidates.iter().find(|candidate| candidate.value == *value)?;
+        let Candidate { progress, result, .. } =
+            &**self.candidates.iter().find(|candidate| candidate.value == *value)?;
         let Progress::Done(failure) = *progress else { return None };
         Some((&result.state, failure.map_or(Ok(&result.setpoints), Err)))
     }
@@ -97,7 +98,10 @@ impl Executor {
         Self {
             loops: (0..loop_count).map(create_loop).collect(),
             candidate_limit: settings.candidate_limit,
-            pool: vec![Box::new(Candidate { id: 0, value, priority, progress: Progress::Queued, result }); loop_count + spare_count],
+            pool: vec![
+                Box::new(Candidate { id: 0, value, priority, progress: Progress::Queued, result });
+                loop_count + spare_count
+            ],
             spare_count,
             last_candidate_id: 0,
             waiting_loops: Default::default(),
@@ -107,20 +111,24 @@ impl Executor {
     /// The loops that have a waiting step of at least `priority_min`.
     #[inline]
     pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
-        self.waiting_loops[usize::from(priority_min >= Priority::Likely) + usize::from(priority_min == Priority::Decided)]
+        self.waiting_loops
+            [usize::from(priority_min >= Priority::Likely) + usize::from(priority_min == Priority::Decided)]
     }
 
     #[inline(always)]
     fn update_waiting_loops(&mut self, index: usize) {
         let priority = self.loops[index].find_waiting_candidate().map(|candidate| candidate.priority);
-        for (loops, priority_min) in self.waiting_loops.iter_mut().zip([Priority::Alternative, Priority::Likely, Priority::Decided]) {
+        for (loops, priority_min) in
+            self.waiting_loops.iter_mut().zip([Priority::Alternative, Priority::Likely, Priority::Decided])
+        {
             loops.set_member(index, priority >= Some(priority_min));
         }
     }
 
     #[inline]
     fn push_candidate(&mut self, index: usize, value: &Value, priority: Priority) {
-        let (mut candidate, candidates) = (self.pool.pop().expect("the pool has room"), &mut self.loops[index].candidates);
+        let (mut candidate, candidates) =
+            (self.pool.pop().expect("the pool has room"), &mut self.loops[index].candidates);
         self.spare_count -= usize::from(!candidates.is_empty());
         self.last_candidate_id += 1;
         (candidate.id, candidate.value) = (self.last_candidate_id, *value);
@@ -149,7 +157,9 @@ impl Executor {
 
     /// Drops the candidates that have not started, before they are selected again.
     pub fn drop_queued_candidates(&mut self, index: usize) {
-        self.drop_candidates(index, |candidate| candidate.progress == Progress::Queued && candidate.priority != Priority::Carried);
+        self.drop_candidates(index, |candidate| {
+            candidate.progress == Progress::Queued && candidate.priority != Priority::Carried
+        });
     }
 
     /// Returns false if there is no room. Alternatives leave the last entry for a value that gets prepared.
@@ -160,7 +170,8 @@ impl Executor {
             return true;
         }
         let reserve = usize::from(priority == Priority::Alternative && self.candidate_limit > 2);
-        let has_room = candidates.is_empty() || (candidates.len() + reserve < self.candidate_limit && self.spare_count > 0);
+        let has_room =
+            candidates.is_empty() || (candidates.len() + reserve < self.candidate_limit && self.spare_count > 0);
         if has_room {
             self.push_candidate(index, value, priority);
         }
@@ -213,7 +224,12 @@ impl Executor {
 
     /// Copies the best waiting step into `job`. A candidate for which `find_input` has no readings is dropped instead.
     #[inline]
-    pub fn claim_step<'a>(&mut self, index: usize, job: &mut StepJob, find_input: impl FnOnce(&Value) -> Option<Input<'a>>) -> bool {
+    pub fn claim_step<'a>(
+        &mut self,
+        index: usize,
+        job: &mut StepJob,
+        find_input: impl FnOnce(&Value) -> Option<Input<'a>>,
+    ) -> bool {
         let Some(candidate) = self.loops[index].find_waiting_candidate() else { return false };
         (job.candidate_id, job.priority, job.failure) = (candidate.id, candidate.priority, None);
         let Some(input) = find_input(&candidate.value) else {
@@ -233,7 +249,9 @@ impl Executor {
     #[inline]
     pub fn complete_step(&mut self, index: usize, job: &mut StepJob) {
         let candidate = self.loops[index].candidates.iter_mut().find(|candidate| candidate.id == job.candidate_id);
-        let Some(candidate) = candidate.filter(|candidate| !matches!(candidate.progress, Progress::Done(_))) else { return };
+        let Some(candidate) = candidate.filter(|candidate| !matches!(candidate.progress, Progress::Done(_))) else {
+            return;
+        };
         std::mem::swap(&mut candidate.result, &mut job.result);
         if std::mem::replace(&mut candidate.progress, Progress::Done(job.failure)) == Progress::Overdue {
             self.update_waiting_loops(index);
@@ -244,7 +262,9 @@ impl Executor {
     pub fn repeat_running_steps(&mut self) {
         for index in 0..self.loops.len() {
             let candidates = self.loops[index].candidates.iter_mut();
-            candidates.filter(|candidate| candidate.progress == Progress::Running).for_each(|candidate| candidate.progress = Progress::Overdue);
+            candidates
+                .filter(|candidate| candidate.progress == Progress::Running)
+                .for_each(|candidate| candidate.progress = Progress::Overdue);
             self.update_waiting_loops(index);
         }
     }

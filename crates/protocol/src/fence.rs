@@ -25,7 +25,10 @@ impl Fence {
     /// Raises both fences to those of a start at `clock`.
     pub fn renew(&mut self, timing: Timing, clock: Clock) {
         let renewed = Self::new(timing, clock);
-        *self = Self { voting_at: self.voting_at.max(renewed.voting_at), restart_at: self.restart_at.max(renewed.restart_at) };
+        *self = Self {
+            voting_at: self.voting_at.max(renewed.voting_at),
+            restart_at: self.restart_at.max(renewed.restart_at),
+        };
     }
 
     /// The loop casts no vote in a slot whose previous period is below this.

@@ -65,7 +65,8 @@ impl Log {
     #[inline]
     pub fn push_entry(&mut self, index: usize, input: &Input, is_voted: bool, milestones: Milestones) {
         let (row, size) = (self.get_row(index, self.heads[index].position.slot + 1), self.layout.get_total_size());
-        let (head, sources) = (&mut self.heads[index], self.layout.write_row(&input.frames, &mut self.bytes[row * size..][..size]));
+        let (head, sources) =
+            (&mut self.heads[index], self.layout.write_row(&input.frames, &mut self.bytes[row * size..][..size]));
         self.entries[row] = Entry { previous_period: head.period, milestones, is_voted, period: input.period, sources };
         (head.position.slot, head.period) = (head.position.slot + 1, input.period);
         head.entry_count = LOG_LENGTH.min(head.entry_count + 1);

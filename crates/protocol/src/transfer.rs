@@ -39,10 +39,14 @@ impl Transfers {
         }
         let whole = transfer.bytes.get_mut(..total_size).ok_or(Rejection::Malformed)?;
         let destination = whole.chunks_mut(CHECKPOINT_PART_SIZE).nth(part.index.into());
-        destination.filter(|bytes| bytes.len() == part.bytes.len()).ok_or(Rejection::Malformed)?.copy_from_slice(part.bytes);
+        destination
+            .filter(|bytes| bytes.len() == part.bytes.len())
+            .ok_or(Rejection::Malformed)?
+            .copy_from_slice(part.bytes);
         let is_same = std::mem::replace(&mut transfer.key, (index, part.id, total_size)) == transfer.key;
         transfer.parts = if is_same { transfer.parts } else { 0 } | 1 << part.index;
-        self.complete_loops.set_member(index, transfer.parts.count_ones() as usize == total_size.div_ceil(CHECKPOINT_PART_SIZE));
+        self.complete_loops
+            .set_member(index, transfer.parts.count_ones() as usize == total_size.div_ceil(CHECKPOINT_PART_SIZE));
         Ok(())
     }
 

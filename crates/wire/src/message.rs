@@ -188,7 +188,9 @@ impl<'a> Body<'a> {
             MessageType::Readings => Self::Readings(Input::decode(reader)?),
             MessageType::Fetch => Self::Fetch(Request {
                 certified: CheckpointId::decode(reader)?,
-                missing_value: (reader.read_index("value_count", 2)? == 1).then(|| Value::decode(reader)).transpose()?,
+                missing_value: (reader.read_index("value_count", 2)? == 1)
+                    .then(|| Value::decode(reader))
+                    .transpose()?,
             }),
             MessageType::Checkpoint => Self::Checkpoint(CheckpointPart {
                 id: CheckpointId::decode(reader)?,

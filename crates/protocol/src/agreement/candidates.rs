@@ -61,19 +61,23 @@ impl Agreement {
             self.prepares.find_repeated_vote(slot, count_min, ballot_min).or_else(find_observed)
         };
         // With timely links every correct replica prepares the same value in a recovery ballot.
-        let [observation, prepare] = [&self.observations, &self.prepares].map(|tally| tally.find_vote(self.replica_index, slot));
+        let [observation, prepare] =
+            [&self.observations, &self.prepares].map(|tally| tally.find_vote(self.replica_index, slot));
         let votes = match priority_min <= Priority::Likely {
             true => [find_prepared(QUORUM_SIZE), prepare, find_prepared(WEAK_QUORUM_SIZE), observation],
             false => [prepare, None, None, None],
         };
         let (frames, values) = (&mut self.frames, &self.values);
-        let mut offer = |value: &Value, priority| !frames.has_readings(get_loop_index(slot), value) || schedule(value, priority);
+        let mut offer =
+            |value: &Value, priority| !frames.has_readings(get_loop_index(slot), value) || schedule(value, priority);
         let get_value = |vote: super::Vote| &values[usize::from(vote.value_id)][slot];
         votes.into_iter().flatten().for_each(|vote| _ = offer(get_value(vote), Priority::Likely));
         // The alternatives only anticipate the result of rule V.
         if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && prepare.is_none()) {
             let observations = (0..REPLICA_COUNT).filter_map(|replica| self.observations.find_vote(replica, slot));
-            select_alternatives(get_value(observation), observations.map(get_value), |value| offer(value, Priority::Alternative));
+            select_alternatives(get_value(observation), observations.map(get_value), |value| {
+                offer(value, Priority::Alternative)
+            });
         }
     }
 }

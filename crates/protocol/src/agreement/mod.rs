@@ -143,7 +143,13 @@ pub fn get_other_slot(slot: usize) -> usize {
 
 impl Agreement {
     /// No slot is open at first.
-    pub fn new(timing: Timing, layout: FrameLayout, replica_index: usize, loops: Range<LoopId>, period: Period) -> Self {
+    pub fn new(
+        timing: Timing,
+        layout: FrameLayout,
+        replica_index: usize,
+        loops: Range<LoopId>,
+        period: Period,
+    ) -> Self {
         let loop_count = loops.len();
         assert!((1..=SHARD_SIZE_MAX).contains(&loop_count), "loop_count={loop_count}, expected 1 to {SHARD_SIZE_MAX}");
         let mut agreement = Self {
@@ -203,7 +209,10 @@ impl Agreement {
     /// Opens a cleared `slot`. Skipping a period contests it, because peers that decided earlier may not skip.
     #[inline]
     pub fn open_slot(&mut self, slot: usize, id: SlotId, earliest_period: Period, fence: Period) {
-        assert!(self.ids[slot] == UNUSED_SLOT_ID && !self.masks.open.contains(get_other_slot(slot)), "slot={slot} is in use");
+        assert!(
+            self.ids[slot] == UNUSED_SLOT_ID && !self.masks.open.contains(get_other_slot(slot)),
+            "slot={slot} is in use"
+        );
         let earliest_period = earliest_period.max(id.previous_period + 1);
         (self.ids[slot], self.slots[slot]) = (id, Slot { earliest_period, ..Slot::default() });
         self.masks.open.add_member(slot);
@@ -216,7 +225,9 @@ impl Agreement {
     /// The loop casts no vote in a slot whose previous period is below `fence`.
     pub fn set_fence(&mut self, index: usize, fence: Period) {
         for slot in [index, get_other_slot(index)] {
-            self.masks.fenced.set_member(slot, self.ids[slot] != UNUSED_SLOT_ID && self.ids[slot].previous_period < fence);
+            self.masks
+                .fenced
+                .set_member(slot, self.ids[slot] != UNUSED_SLOT_ID && self.ids[slot].previous_period < fence);
         }
     }
 

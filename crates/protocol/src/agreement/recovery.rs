@@ -47,7 +47,8 @@ impl Agreement {
             history.prepared.record_prepare(ballot, self.get_value(slot, value_id));
         }
         history.observation = self.find_observation(own, slot).copied().unwrap_or_default();
-        history.commit = self.commits.find_vote(own, slot).map(|vote| (vote.ballot, *self.get_value(slot, vote.value_id)));
+        history.commit =
+            self.commits.find_vote(own, slot).map(|vote| (vote.ballot, *self.get_value(slot, vote.value_id)));
         history
     }
 
@@ -178,7 +179,9 @@ impl Agreement {
         // basis, and with the late one they usually save the period.
         let changed = due | (running & self.statuses.has_vector & self.statuses.has_new_status);
         self.statuses.has_new_status -= changed;
-        self.store_choices(changed, |this, slot| this.choose_from(slot, |origin| this.find_undisputed_status(origin, slot)));
+        self.store_choices(changed, |this, slot| {
+            this.choose_from(slot, |origin| this.find_undisputed_status(origin, slot))
+        });
     }
 
     /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
@@ -190,7 +193,10 @@ impl Agreement {
                 false => self.frames.keep_prepared_frames(slot, &self.values[usize::from(vote.value_id)][slot]),
             };
             if has_readings {
-                assert!(self.prepares.accepts_vote(self.replica_index, slot, vote.ballot), "a second prepare: {vote:?}");
+                assert!(
+                    self.prepares.accepts_vote(self.replica_index, slot, vote.ballot),
+                    "a second prepare: {vote:?}"
+                );
                 self.prepares.store_vote(self.replica_index, slot, vote);
             }
             has_readings

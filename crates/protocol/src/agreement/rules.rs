@@ -50,7 +50,8 @@ impl Agreement {
     /// Rule D, in all loops but `blocked_loops`. Returns the slots that it has decided. The caller must open the next ones.
     pub fn decide_values(&mut self, blocked_loops: LoopSet) -> SlotSet {
         self.count_votes();
-        let committed = ((self.commits.find_quorums() | self.masks.settled) & self.masks.open) - blocked_loops.to_slots();
+        let committed =
+            ((self.commits.find_quorums() | self.masks.settled) & self.masks.open) - blocked_loops.to_slots();
         let decided = committed.select_members(|slot| {
             let Some(id) = self.find_committed_id(slot) else { return false };
             let (value, observation_id) = (&self.values[usize::from(id)][slot], self.find_observation_id(slot));
@@ -110,7 +111,8 @@ impl Agreement {
         let (peers, masks) = (self.get_peers(), &self.masks);
         self.send_messages(peers, masks.contested - masks.sent_contested, send, |_| Body::Contested);
         let decided = (masks.contested & masks.decided) - masks.sent_decided;
-        let observed = decided.select_members(|slot| self.find_observation_id(slot) == Some(self.slots[slot].decided_id));
+        let observed =
+            decided.select_members(|slot| self.find_observation_id(slot) == Some(self.slots[slot].decided_id));
         self.send_messages(peers, observed, send, |_| Body::DecidedObserved);
         let create_body = |slot| Body::Decided(*self.get_value(slot, self.slots[slot].decided_id));
         self.send_messages(peers, decided - observed, send, create_body);
@@ -165,7 +167,9 @@ impl Agreement {
                 Some(self.slots[slot].decided_id).filter(|&id| self.get_value(slot, id).period <= period)
             } else {
                 has_peer_observation.contains(slot).then(|| self.find_adoption(slot, now)).flatten().or_else(|| {
-                    let value = may_propose.contains(slot).then(|| self.frames.get_local_value(get_loop_index(slot), period))?;
+                    let value = may_propose
+                        .contains(slot)
+                        .then(|| self.frames.get_local_value(get_loop_index(slot), period))?;
                     Some(self.intern_value(slot, &value))
                 })
             };
@@ -217,7 +221,8 @@ impl Agreement {
         let prepared = (self.observations.find_quorums() - recovering) | (self.prepares.find_quorums() & recovering);
         let committed = (pending & prepared).select_members(|slot| {
             let ballot = self.slots[slot].ballot;
-            let vote = if ballot == 0 { &self.observations } else { &self.prepares }.find_repeated_vote(slot, QUORUM_SIZE, 0);
+            let vote =
+                if ballot == 0 { &self.observations } else { &self.prepares }.find_repeated_vote(slot, QUORUM_SIZE, 0);
             let Some(vote) = vote.filter(|vote| vote.ballot == ballot) else { return false };
             assert!(self.commits.accepts_vote(self.replica_index, slot, ballot), "a second commit in ballot={ballot}");
             self.commits.store_vote(self.replica_index, slot, vote);
@@ -235,14 +240,16 @@ impl Agreement {
             get_commit(slot).ballot == 0 && self.find_observation_id(slot) == Some(get_commit(slot).value_id)
         });
         self.send_messages(recipients, observed, send, |_| Body::CommitObserved);
-        let create_body = |slot| Body::Commit(get_commit(slot).ballot, *self.get_value(slot, get_commit(slot).value_id));
+        let create_body =
+            |slot| Body::Commit(get_commit(slot).ballot, *self.get_value(slot, get_commit(slot).value_id));
         self.send_messages(recipients, slots - observed, send, create_body);
     }
 
     /// Returns a value of the open `slot` that a rule is waiting for the readings of. `carried_value` is that of rule N.
     pub fn find_missing_value(&mut self, slot: usize, carried_value: Option<Value>) -> Option<Value> {
         let chosen_id = self.statuses.unprepared.contains(slot).then_some(self.slots[slot].chosen_id);
-        let [committed, chosen] = [self.find_committed_id(slot), chosen_id].map(|id| id.map(|id| *self.get_value(slot, id)));
+        let [committed, chosen] =
+            [self.find_committed_id(slot), chosen_id].map(|id| id.map(|id| *self.get_value(slot, id)));
         let mut values = [committed, carried_value, chosen].into_iter().flatten();
         values.find(|value| !self.frames.has_readings(get_loop_index(slot), value))
     }
@@ -264,6 +271,8 @@ impl Agreement {
         self.send_own_commits(recipients, observed & self.commits.present[own], send);
         self.resend_recovery_votes(recipient, observed, send);
         let get_value = |slot| find_missing_value(slot).unwrap_or(*self.get_observation(slot));
-        self.send_messages(recipients, observed & self.masks.open, send, |slot| self.create_readings(slot, &get_value(slot)));
+        self.send_messages(recipients, observed & self.masks.open, send, |slot| {
+            self.create_readings(slot, &get_value(slot))
+        });
     }
 }

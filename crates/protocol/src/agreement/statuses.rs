@@ -101,7 +101,8 @@ impl StatusStore {
 
     /// Drops the ballots that end. `slots` are those in use.
     pub fn enter_period(&mut self, period: Period, slots: SlotSet, get_previous_period: impl Fn(usize) -> Period) {
-        let is_same_long_ballot = find_long_ballot(period) == find_long_ballot(std::mem::replace(&mut self.period, period));
+        let is_same_long_ballot =
+            find_long_ballot(period) == find_long_ballot(std::mem::replace(&mut self.period, period));
         let continued = self.long.keep_if(is_same_long_ballot);
         self.remove_slots(SlotSet::ALL - continued);
         self.is_in_use &= !continued.is_empty();
@@ -180,7 +181,9 @@ impl StatusStore {
         self.scratch.clear();
         history.encode(&mut self.scratch);
         self.own_statuses[slot].clear();
-        self.own_statuses[slot].try_extend_from_slice(&self.scratch).expect("a status has at most STATUS_SIZE_MAX bytes");
+        self.own_statuses[slot]
+            .try_extend_from_slice(&self.scratch)
+            .expect("a status has at most STATUS_SIZE_MAX bytes");
         self.has_status[self.replica_index].add_member(slot);
         self.is_in_use = true;
     }

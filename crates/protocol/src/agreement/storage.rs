@@ -11,7 +11,13 @@ const PENDING_BALLOTS: [Ballot; 2] = [0, DECIDED_BALLOT];
 impl Agreement {
     /// Stores the first frame of each source and period for loop `index`.
     #[inline]
-    pub fn store_frame(&mut self, index: usize, period: Period, source: usize, readings: &[u8]) -> Result<(), Rejection> {
+    pub fn store_frame(
+        &mut self,
+        index: usize,
+        period: Period,
+        source: usize,
+        readings: &[u8],
+    ) -> Result<(), Rejection> {
         self.frames.layout.check_frame(source, readings)?;
         if period <= self.period - FRAME_PERIODS || period > self.period + 1 || index >= self.loop_count {
             return Err(Rejection::OutOfRange);
@@ -113,7 +119,8 @@ impl Agreement {
     #[cold]
     fn find_unused_id(&self, slot: usize) -> ValueId {
         let tallies = [&self.observations, &self.prepares, &self.commits].into_iter();
-        let votes = tallies.flat_map(|tally| (0..REPLICA_COUNT).filter_map(move |sender| tally.find_vote(sender, slot)));
+        let votes =
+            tallies.flat_map(|tally| (0..REPLICA_COUNT).filter_map(move |sender| tally.find_vote(sender, slot)));
         let used_ids = votes.map(|vote| vote.value_id).chain([self.slots[slot].chosen_id, self.slots[slot].decided_id]);
         let mut ids = 0..VALUE_COUNT_MAX as ValueId;
         ids.find(|&id| used_ids.clone().all(|used_id| used_id != id)).expect("there are more values than votes")

@@ -24,7 +24,8 @@ pub struct Vote {
 impl Vote {
     #[inline(always)]
     fn matches(self, other: Self) -> bool {
-        self.value_id == other.value_id && (self.ballot == other.ballot || self.ballot.max(other.ballot) == DECIDED_BALLOT)
+        self.value_id == other.value_id
+            && (self.ballot == other.ballot || self.ballot.max(other.ballot) == DECIDED_BALLOT)
     }
 }
 
@@ -81,7 +82,8 @@ impl Tally {
         let senders = std::mem::take(&mut self.uncompared_senders);
         for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
             if senders.contains(first) || senders.contains(second) {
-                let changed = (self.uncompared[first] | self.uncompared[second]) & self.present[first] & self.present[second];
+                let changed =
+                    (self.uncompared[first] | self.uncompared[second]) & self.present[first] & self.present[second];
                 let is_equal = |slot: usize| self.votes[slot][first].matches(self.votes[slot][second]);
                 *equal = (*equal - changed) | changed.select_members(is_equal);
             }

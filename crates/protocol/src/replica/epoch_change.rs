@@ -6,9 +6,9 @@ use crate::agreement::CarryContext;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::{
-    ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, Execution, IDLE_PERIODS, Milestones, Priority, QUORUM_DELAY_PERIODS,
-    REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS, RESUMED_STALL_PERIODS,
-    RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
+    ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, Execution, IDLE_PERIODS, Milestones, Priority,
+    QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
+    RESUMED_STALL_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -72,7 +72,8 @@ impl Replica {
 
     /// A delayed or repeated report from an earlier stall could claim a restart that its sender has long recovered from.
     pub(super) fn store_report(&mut self, sender: usize, index: usize, open_slot: SlotId, report: &Report) {
-        let is_current = report.period > self.log.heads[index].period && (report.period - self.period).abs() <= REPORT_LIFETIME_PERIODS;
+        let is_current = report.period > self.log.heads[index].period
+            && (report.period - self.period).abs() <= REPORT_LIFETIME_PERIODS;
         if is_current && self.is_stalled(index) {
             let reports = &mut self.recoveries[index].epoch_change.reports;
             reports.expire_reports(self.settings.timing, self.clock.monotonic);
@@ -87,7 +88,8 @@ impl Replica {
             return;
         }
         self.recoveries[index].epoch_change.reports.expire_reports(self.settings.timing, self.clock.monotonic);
-        let history = (!self.has_forgotten_votes(index)).then(|| self.agreement.get_history(self.agreement.get_open_slot(index)));
+        let history =
+            (!self.has_forgotten_votes(index)).then(|| self.agreement.get_history(self.agreement.get_open_slot(index)));
         let attempt = self.find_attempt(index);
         let proposal = attempt.and_then(|attempt| self.find_proposal(index, attempt, history.as_ref(), effects));
         if self.period % REPORT_INTERVAL_PERIODS == REPORT_INTERVAL_PERIODS / 2 {
@@ -109,7 +111,10 @@ impl Replica {
             self.recoveries[index].alarmed_at = self.get_running_time();
             let peers = self.get_reports(index).select_peers(|report| report.is_voting);
             let voters = if self.is_voting(index) { peers.add_replica(self.replica_index) } else { peers };
-            effects.report_event(self.get_loop_id(index), Event::Stalled { last_period: self.log.heads[index].period, voters });
+            effects.report_event(
+                self.get_loop_id(index),
+                Event::Stalled { last_period: self.log.heads[index].period, voters },
+            );
         }
     }
 
@@ -120,7 +125,8 @@ impl Replica {
         if !is_idle || execution.position != head || recovery.epoch_change.idle_head.replace(head) == Some(head) {
             return;
         }
-        (recovery.epoch_change.local_values, recovery.epoch_change.carried_value) = (self.agreement.frames.get_local_values(index), None);
+        (recovery.epoch_change.local_values, recovery.epoch_change.carried_value) =
+            (self.agreement.frames.get_local_values(index), None);
         // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
         if let (Some(period), state) = &execution.previous {
             recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, *period, state);
@@ -145,7 +151,8 @@ impl Replica {
             self.count_periods_since(reports.find_quorum_time()?) - if has_begun { 0 } else { QUORUM_DELAY_PERIODS };
         // A replica that was stopped for most of the stall takes the word of 2 peers for its length.
         let is_stall_confirmed = reports.select_peers(|report| report.proposal.is_some()).len() >= WEAK_QUORUM_SIZE;
-        let stall_age = self.count_stalled_periods(index) - if has_begun { RESUMED_STALL_PERIODS } else { STALL_PERIODS };
+        let stall_age =
+            self.count_stalled_periods(index) - if has_begun { RESUMED_STALL_PERIODS } else { STALL_PERIODS };
         Some(-if is_stall_confirmed && has_begun { 0 } else { quorum_age.min(stall_age).min(0) })
     }
 
@@ -168,7 +175,13 @@ impl Replica {
         let restarted = reports.select_peers(|report| report.has_restarted);
         let restarted = if self.has_forgotten_votes(index) { restarted.add_replicas(own) } else { restarted };
         let is_log_lost = reporters.add_replicas(own).remove_replicas(restarted).len() < WEAK_QUORUM_SIZE;
-        (reporters.len() >= WEAK_QUORUM_SIZE).then_some(Attempt { members, reporters, restarted, exclusion, is_log_lost })
+        (reporters.len() >= WEAK_QUORUM_SIZE).then_some(Attempt {
+            members,
+            reporters,
+            restarted,
+            exclusion,
+            is_log_lost,
+        })
     }
 
     /// Returns `None` while the state is being fetched or computed.
@@ -182,17 +195,22 @@ impl Replica {
         if attempt.is_log_lost {
             return self.find_certified_proposal(index, attempt);
         }
-        let (head, slot, recovery) = (self.log.heads[index], self.agreement.get_open_slot(index), &mut self.recoveries[index]);
+        let (head, slot, recovery) =
+            (self.log.heads[index], self.agreement.get_open_slot(index), &mut self.recoveries[index]);
         if self.executor.loops[index].position != head.position || recovery.checkpoints.certified.id > head.position {
             return None;
         }
         let EpochChange { reports, local_values, carried_value, .. } = &mut recovery.epoch_change;
         let find_history = |replica| match replica == self.replica_index {
             true => history.cloned(),
-            false => reports.find_report(replica).filter(|report| report.open_slot == head.get_open_slot_id())?.decode_history(),
+            false => reports
+                .find_report(replica)
+                .filter(|report| report.open_slot == head.get_open_slot_id())?
+                .decode_history(),
         };
         let (histories, restarted, claimants) = (std::array::from_fn(find_history), attempt.restarted, attempt.members);
-        let value = self.agreement.choose_carried_value(slot, &CarryContext { histories, restarted, claimants, local_values });
+        let value =
+            self.agreement.choose_carried_value(slot, &CarryContext { histories, restarted, claimants, local_values });
         *carried_value = value.or(*carried_value);
         let state = match value {
             None => &self.executor.loops[index].current.state,
@@ -222,9 +240,13 @@ impl Replica {
         let mut newest = checkpoints.certified;
         if attempt.restarted.contains(self.replica_index) {
             let senders = if attempt.exclusion >= Exclusion::Certificate { attempt.members } else { self.get_peers() };
-            let offers = senders.iter().filter_map(|peer| checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
-            newest = offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, |checkpoint| checkpoint.id));
-            let is_offer_pending = self.get_reports(index).get_reports(attempt.reporters).any(|report| report.certified > newest.id);
+            let offers = senders
+                .iter()
+                .filter_map(|peer| checkpoints.vouchers.find_offer(peer, EVIDENCE_PERIODS, self.clock.monotonic));
+            newest =
+                offers.fold(newest, |newest, offer| std::cmp::max_by_key(offer, newest, |checkpoint| checkpoint.id));
+            let is_offer_pending =
+                self.get_reports(index).get_reports(attempt.reporters).any(|report| report.certified > newest.id);
             if is_offer_pending && attempt.exclusion == Exclusion::Commit {
                 return None;
             }
@@ -232,15 +254,23 @@ impl Replica {
         Some(EpochProposal { base: newest.id, state_digest: newest.state_digest })
     }
 
-    fn send_report(&mut self, index: usize, history: Option<&History>, proposal: Option<EpochProposal>, effects: &mut impl Effects) {
-        let (certified, vouchers) = (self.recoveries[index].checkpoints.certified.id, &self.recoveries[index].checkpoints.vouchers);
+    fn send_report(
+        &mut self,
+        index: usize,
+        history: Option<&History>,
+        proposal: Option<EpochProposal>,
+        effects: &mut impl Effects,
+    ) {
+        let (certified, vouchers) =
+            (self.recoveries[index].checkpoints.certified.id, &self.recoveries[index].checkpoints.vouchers);
         self.buffer.clear();
         vouchers.get_own_checkpoints().iter().for_each(|checkpoint| checkpoint.encode(&mut self.buffer));
         let status_offset = self.buffer.len();
         history.inspect(|history| history.encode(&mut self.buffer));
         let (checkpoints, status) = self.buffer.split_at(status_offset);
         let status = history.map_or(Status::UNKNOWN, |_| Status::from_bytes(status));
-        let report = Report { status, is_voting: self.is_voting(index), certified, proposal, checkpoints, period: self.period };
+        let report =
+            Report { status, is_voting: self.is_voting(index), certified, proposal, checkpoints, period: self.period };
         self.send_message(self.get_peers(), index, Body::Report(report), effects);
     }
 
@@ -267,7 +297,8 @@ impl Replica {
     fn find_followed_state(&self, index: usize, attempt: Attempt) -> Option<Digest> {
         let certified = self.recoveries[index].checkpoints.certified;
         let proposals = self.get_proposals(index, attempt);
-        let proposals = proposals.filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest);
+        let proposals = proposals
+            .filter(|proposal| proposal.base >= certified.id || proposal.state_digest == certified.state_digest);
         let digests: ArrayVec<_, REPLICA_COUNT> = proposals.map(|proposal| proposal.state_digest).collect();
         let may_follow = attempt.is_log_lost || attempt.restarted.contains(self.replica_index);
         filter_repeated(&digests, |digest| digest).next().copied().filter(|_| may_follow)
@@ -275,7 +306,9 @@ impl Replica {
 
     /// Signing ends this replica's voting in the epoch, so it signs no state that it alone proposes.
     fn confirm_proposal(&self, index: usize, attempt: Attempt, proposal: EpochProposal) -> Option<Digest> {
-        self.get_proposals(index, attempt).any(|other| other.state_digest == proposal.state_digest).then_some(proposal.state_digest)
+        self.get_proposals(index, attempt)
+            .any(|other| other.state_digest == proposal.state_digest)
+            .then_some(proposal.state_digest)
     }
 
     fn sign_reset(&mut self, index: usize, state_digest: Digest, is_followed: bool, effects: &mut impl Effects) {

@@ -3,7 +3,9 @@
 use super::Replica;
 use crate::agreement::get_loop_index;
 use crate::executor::Speculation;
-use crate::{CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob};
+use crate::{
+    CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob,
+};
 use quorumloop_wire::{BATCH_SIZE_MAX, Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex, Value};
 
 /// Setpoints that the replica vouches for.
@@ -79,7 +81,13 @@ impl Replica {
     pub fn find_output(&self, index: usize) -> Option<Output<'_>> {
         let (loop_id, execution) = (self.get_loop_id(index), &self.executor.loops[index]);
         let (epoch, period, setpoints) = (execution.position.epoch, execution.period, &execution.current.setpoints);
-        (execution.has_output && self.is_timely(period)).then_some(Output { loop_id, epoch, period, early_slot: None, setpoints })
+        (execution.has_output && self.is_timely(period)).then_some(Output {
+            loop_id,
+            epoch,
+            period,
+            early_slot: None,
+            setpoints,
+        })
     }
 
     /// The loops for which [`Self::take_early_output`] has a vote.
@@ -90,7 +98,10 @@ impl Replica {
 
     /// Returns, once, the eager result of the value that this replica has committed in ballot 0 of the open slot.
     pub fn take_early_output(&mut self, index: usize) -> Option<Output<'_>> {
-        if !self.settings.early_votes || self.early_voted_loops.contains(index) || self.find_early_output(index).is_none() {
+        if !self.settings.early_votes
+            || self.early_voted_loops.contains(index)
+            || self.find_early_output(index).is_none()
+        {
             return None;
         }
         self.early_voted_loops.add_member(index);
@@ -98,12 +109,14 @@ impl Replica {
     }
 
     fn find_early_output(&self, index: usize) -> Option<Output<'_>> {
-        let (head, value) = (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);
+        let (head, value) =
+            (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);
         // While execution lags, the candidates are those of an earlier slot.
         if !self.is_voting(index) || self.unexecuted_loops.contains(index) || !self.is_timely(value.period) {
             return None;
         }
-        let (loop_id, setpoints) = (self.get_loop_id(index), self.executor.loops[index].find_eager_result(value)?.1.ok()?);
+        let (loop_id, setpoints) =
+            (self.get_loop_id(index), self.executor.loops[index].find_eager_result(value)?.1.ok()?);
         Some(Output { loop_id, epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
     }
 
@@ -113,7 +126,9 @@ impl Replica {
             let previous_period = self.executor.loops[index].period;
             match self.executor.apply_decision(index) {
                 None => {}
-                Some((_, _, Some(failure))) if failure.is_abort() => self.restart_loop(index, RestartCause::StepFailed, effects),
+                Some((_, _, Some(failure))) if failure.is_abort() => {
+                    self.restart_loop(index, RestartCause::StepFailed, effects)
+                }
                 Some((value, speculation, failure)) => {
                     self.finish_slot(index, previous_period, &value, speculation, failure, effects);
                     self.start_next_decision(index);

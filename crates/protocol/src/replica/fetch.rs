@@ -24,7 +24,13 @@ pub struct Requests {
 impl Requests {
     pub fn new(loop_count: usize) -> Self {
         let (unanswered_loops, accepted_loops, accepted_at, next_index) = Default::default();
-        Self { requests: vec![Default::default(); loop_count].into(), unanswered_loops, accepted_loops, accepted_at, next_index }
+        Self {
+            requests: vec![Default::default(); loop_count].into(),
+            unanswered_loops,
+            accepted_loops,
+            accepted_at,
+            next_index,
+        }
     }
 }
 
@@ -66,10 +72,12 @@ impl Replica {
         self.fetch_check_at = Time::MAX;
         for index in self.undecided_loops {
             let (head, progress) = (self.log.heads[index], &mut self.progress[index]);
-            let get_due_time = |fetch_at: Time| timing.get_hop_time(head.period + 1, 2).max(fetch_at.saturating_add(offset));
+            let get_due_time =
+                |fetch_at: Time| timing.get_hop_time(head.period + 1, 2).max(fetch_at.saturating_add(offset));
             if clock.now >= get_due_time(progress.fetch_at) {
                 progress.fetch_at = clock.monotonic + progress.fetch_interval;
-                progress.fetch_interval = (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
+                progress.fetch_interval =
+                    (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
                 let (slot, recovery) = (self.agreement.get_open_slot(index), &self.recoveries[index]);
                 let missing_value = self.agreement.find_missing_value(slot, recovery.epoch_change.carried_value);
                 let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });
@@ -119,17 +127,22 @@ impl Replica {
             }
         }
         let first_slots = loops.into_iter().filter_map(|index| Some((index, self.find_first_reply_slot(peer, index)?)));
-        let (first_slots, slot_count): (ArrayVec<_, SHARD_SIZE_MAX>, _) = (first_slots.collect(), get_reply_slot_count(self.progress.len()));
-        for (distance, &(index, first_slot)) in (0..slot_count).flat_map(|distance| std::iter::repeat(distance).zip(&first_slots)) {
+        let (first_slots, slot_count): (ArrayVec<_, SHARD_SIZE_MAX>, _) =
+            (first_slots.collect(), get_reply_slot_count(self.progress.len()));
+        for (distance, &(index, first_slot)) in
+            (0..slot_count).flat_map(|distance| std::iter::repeat(distance).zip(&first_slots))
+        {
             if let Some(entry) = self.log.find_entry(index, first_slot + distance) {
-                let slot = SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
+                let slot =
+                    SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
                 let body = Body::Logged(self.log.get_input(index, first_slot + distance));
                 effects.send_message(recipient, &Message { loop_id: self.get_loop_id(index), slot, body });
             }
         }
         let mut slots = SlotSet::EMPTY;
         for &(index, first_slot) in &first_slots {
-            let (distance, open_slot) = (self.log.heads[index].position.slot - first_slot, self.agreement.get_open_slot(index));
+            let (distance, open_slot) =
+                (self.log.heads[index].position.slot - first_slot, self.agreement.get_open_slot(index));
             slots.set_member(get_other_slot(open_slot), (0..slot_count).contains(&distance));
             slots.set_member(open_slot, distance < slot_count);
         }
@@ -145,7 +158,9 @@ impl Replica {
         let certified = self.recoveries[index].checkpoints.certified.id;
         let has_certificate = certified.epoch == head.position.epoch && certified <= head.position;
         // The certificate replaces the slots up to it, but only if another peer offers the same one.
-        let is_replaced = |slot: &SlotIndex| has_certificate && certified.slot - slot >= LOG_REPLY_SLOT_COUNT && !self.is_stalled(index);
+        let is_replaced = |slot: &SlotIndex| {
+            has_certificate && certified.slot - slot >= LOG_REPLY_SLOT_COUNT && !self.is_stalled(index)
+        };
         let requested_slot = self.log.find_slot_index(index, open_slot).filter(|slot| !is_replaced(slot));
         requested_slot.or((has_certificate && open_slot < head.get_open_slot_id()).then_some(certified.slot + 1))
     }

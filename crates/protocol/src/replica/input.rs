@@ -32,14 +32,22 @@ impl Replica {
                 self.deferred[sender].push_group(group, early_mask, self.period);
             }
         } else {
-            let store = |bit, body| result = self.store_other_message(sender, first_index + bit as usize, slot, &body).and(result);
+            let store = |bit, body| {
+                result = self.store_other_message(sender, first_index + bit as usize, slot, &body).and(result)
+            };
             group.decode_rows(store).map_err(|_| Rejection::Malformed)?;
         }
         result
     }
 
     /// Stores the messages of `group` that are in `mask`. Returns the part of `mask` that is too early.
-    fn store_votes(&mut self, sender: usize, group: &MessageGroup, mask: u64, result: &mut Result<(), Rejection>) -> u64 {
+    fn store_votes(
+        &mut self,
+        sender: usize,
+        group: &MessageGroup,
+        mask: u64,
+        result: &mut Result<(), Rejection>,
+    ) -> u64 {
         let GroupHeader { message_type, slot: id, ballot } = group.header;
         if matches!(message_type, MessageType::Status | MessageType::Relay) && ballot > self.period {
             return mask;
@@ -80,7 +88,9 @@ impl Replica {
                 checkpoints.vouchers.note_certified_id(sender, request.certified);
                 self.store_request(sender, index, slot, request);
             }
-            Body::Checkpoint(part) if part.id > checkpoints.certified.id => self.transfers[sender].store_part(index, part)?,
+            Body::Checkpoint(part) if part.id > checkpoints.certified.id => {
+                self.transfers[sender].store_part(index, part)?
+            }
             Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}
         }

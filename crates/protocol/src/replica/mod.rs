@@ -21,7 +21,9 @@ use crate::transfer::Transfers;
 use crate::{Clock, Effects, Evidence, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use epoch_change::EpochChange;
 use fetch::Requests;
-use quorumloop_wire::{Certificate, CheckpointId, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{
+    Certificate, CheckpointId, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
+};
 use std::ops::Range;
 
 /// What each decision of a loop updates.
@@ -163,7 +165,9 @@ impl Replica {
             progress: vec![Progress::default(); loop_count].into(),
             recoveries: loop_ids.map(create_recovery).collect(),
             requests: std::array::from_fn(|peer| Requests::new(get_loop_count(peer))),
-            transfers: std::array::from_fn(|peer| Transfers::new(get_loop_count(peer), Certificate::get_size_max(state_size))),
+            transfers: std::array::from_fn(|peer| {
+                Transfers::new(get_loop_count(peer), Certificate::get_size_max(state_size))
+            }),
             needs_agreement: true,
             fetch_check_at: Time::MIN,
             signing_at: Time::MIN,

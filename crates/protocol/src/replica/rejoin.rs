@@ -4,7 +4,9 @@ use super::{Progress, Replica};
 use crate::fence::Fence;
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause};
-use quorumloop_wire::{BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{
+    BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE,
+};
 
 impl Replica {
     /// Call after anything that may have changed the loop's checkpoints.
@@ -37,10 +39,15 @@ impl Replica {
 
     /// Stores a certificate from this replica's disk if there is no `sender`. One from a peer is adopted only if a second
     /// replica vouches for it.
-    pub fn store_certificate(&mut self, sender: Option<usize>, certificate: OpenedCertificate) -> Result<(), Rejection> {
+    pub fn store_certificate(
+        &mut self,
+        sender: Option<usize>,
+        certificate: OpenedCertificate,
+    ) -> Result<(), Rejection> {
         let index = self.find_index(certificate.checkpoint.loop_id)?;
         self.recoveries[index].checkpoints.check_certificate(&certificate)?;
-        if sender.is_none_or(|sender| self.store_offer(sender, index, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE) {
+        if sender.is_none_or(|sender| self.store_offer(sender, index, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE)
+        {
             self.recoveries[index].checkpoints.adopt_certificate(certificate, sender.is_none());
             self.note_checkpoint_change(index);
         }
@@ -55,7 +62,9 @@ impl Replica {
         vouchers.forget_resets(self.log.heads[index].period);
         reports.expire_reports(self.settings.timing, now);
         let is_confirmed = !reports.find_state_vouchers(checkpoint.state_digest).remove_replica(sender).is_empty();
-        vouchers.find_vouchers(self.replica_index, &checkpoint, is_confirmed, now).add_replicas(reports.find_vouchers(&checkpoint))
+        vouchers
+            .find_vouchers(self.replica_index, &checkpoint, is_confirmed, now)
+            .add_replicas(reports.find_vouchers(&checkpoint))
     }
 
     /// The monotonic time from which [`Self::take_unsigned_checkpoints`] has some; [`Time::MAX`] if there is none.
@@ -66,7 +75,9 @@ impl Replica {
     /// Passes at most one batch of checkpoints to `sign`. The caller sends the signatures to the peers, and passes them
     /// to [`Self::store_signature`].
     pub fn take_unsigned_checkpoints(&mut self, mut sign: impl FnMut(Checkpoint)) {
-        for index in self.unsigned_loops.keep_if(self.clock.monotonic >= self.signing_at).into_iter().take(BATCH_SIZE_MAX) {
+        for index in
+            self.unsigned_loops.keep_if(self.clock.monotonic >= self.signing_at).into_iter().take(BATCH_SIZE_MAX)
+        {
             let checkpoints = &mut self.recoveries[index].checkpoints;
             checkpoints.take_unsigned_checkpoint().map(&mut sign);
             self.unsigned_loops.set_member(index, checkpoints.has_unsigned_checkpoint());
@@ -159,7 +170,8 @@ impl Replica {
         (recovery.fence, recovery.epoch_change) = (Fence::new(self.settings.timing, self.clock), Default::default());
         recovery.checkpoints.clear(self.period);
         self.executor.install_state(index, CheckpointId::default(), 0, recovery.checkpoints.get_certified_state());
-        self.progress[index] = Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };
+        self.progress[index] =
+            Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };
         self.update_fence(index);
         self.move_head(index, CheckpointId::default(), 0);
         self.start_next_decision(index);

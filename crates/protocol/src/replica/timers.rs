@@ -70,11 +70,13 @@ impl Replica {
     /// Has an effect only if the votes that were stored by 3Δ show that no correct replica skips the period. One
     /// that skips it contests the slot and sends no observation.
     fn refill_late_join_budgets(&mut self) {
-        let (period, voters) = (self.period, self.select_recent_voters(RECENT_VOTE_PERIODS).add_replica(self.replica_index));
+        let (period, voters) =
+            (self.period, self.select_recent_voters(RECENT_VOTE_PERIODS).add_replica(self.replica_index));
         let refilled_loops = self.late_loops.select_members(|index| {
             let (is_decided, open_slot) = (self.log.heads[index].period == period, self.agreement.get_open_slot(index));
             let slot = if is_decided { get_other_slot(open_slot) } else { open_slot };
-            let has_joined = |replica| self.agreement.find_observation(replica, slot).is_some_and(|value| value.period == period);
+            let has_joined =
+                |replica| self.agreement.find_observation(replica, slot).is_some_and(|value| value.period == period);
             if self.agreement.is_contested(slot) { voters.iter().all(has_joined) } else { is_decided }
         });
         refilled_loops.into_iter().for_each(|index| self.progress[index].late_join_budget = LateJoinBudget::default());

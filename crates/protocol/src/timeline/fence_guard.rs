@@ -4,7 +4,7 @@ use super::{STARTUP_PERIODS, TimelineFollower, get_unused_time};
 use crate::{Clock, Replica, Settings, Timing};
 use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
-/// Tells a new process when to call [`Replica::renew_fence`]: in every period until it has evidence that its clock is
+/// Tells a new process when to call [`Replica::renew_fences`]: in every period until it has evidence that its clock is
 /// not behind the timeline.
 #[derive(Clone)]
 pub struct FenceGuard {
@@ -63,8 +63,8 @@ impl FenceGuard {
         }
     }
 
-    /// Call with each reading of the shard's clock, before `replicas` get it.
-    pub fn needs_renewal(&mut self, timeline: &TimelineFollower, clock: Clock, replicas: &[Replica]) -> bool {
+    /// Call with each reading of the shard's clock, before `replica` gets it.
+    pub fn needs_renewal(&mut self, timeline: &TimelineFollower, clock: Clock, replica: &Replica) -> bool {
         if !self.is_active {
             return false;
         }
@@ -74,11 +74,11 @@ impl FenceGuard {
                 (ReplicaSet::EMPTY, ReplicaSet::EMPTY, true);
         }
         let last_period = std::mem::replace(&mut self.period, self.timing.get_period(clock.now));
-        let log_period = replicas.iter().map(Replica::get_log_period).max().unwrap_or(0);
+        let log_period = replica.get_log_period();
         let is_log_ahead = log_period > last_period + 1;
         self.was_past_logs = log_period == 0 || clock.now >= get_unused_time(self.timing, log_period);
         let needs_renewal = (self.was_in_doubt || is_log_ahead) && self.period != last_period;
-        self.is_active = self.was_in_doubt || is_log_ahead || !replicas.iter().any(Replica::is_voting);
+        self.is_active = self.was_in_doubt || is_log_ahead || replica.get_voting_loops().is_empty();
         let (confirmation_count, other_count) = timeline.count_confirmations(clock);
         let peers = if confirmation_count > 0 { self.reached_peers } else { self.confirming_peers };
         let have_peers_confirmed = peers.len() >= WEAK_QUORUM_SIZE && clock.monotonic >= self.peers_count_at;
