@@ -1,7 +1,18 @@
-//! Rate limits that several workers can share without a lock.
+//! Rate limits that several workers can share without a lock, and what a link's budget is charged for.
 
 use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+// A token of a link's budget stands for about 10 ns of work. `journal/link-budget.md` has the measurements.
+
+/// Reading a datagram and checking its MAC, or building and sending one in reply.
+pub const DATAGRAM_COST: usize = 64;
+pub const GROUP_COST: usize = 6;
+/// Each loop in a group's mask.
+pub const MESSAGE_COST: usize = 3;
+/// A `LOGGED` or a checkpoint statement, which must be hashed.
+pub const HASH_COST: usize = 32;
+pub const VERIFICATION_COST: usize = 3000;
 
 /// A token bucket, stored as the time at which it is full again. Concurrent spending may go uncounted.
 pub struct Budget {
@@ -30,9 +41,9 @@ impl Budget {
         self.full_at.store(self.full_at.load(Relaxed).max(now) + token_count as Time * self.token_interval, Relaxed);
     }
 
-    /// Leaves no token until the next one is due.
-    pub fn empty_bucket(&self, now: Time) {
-        self.full_at.fetch_max(now + self.burst_interval + self.token_interval, Relaxed);
+    /// Leaves only the tokens of the duration `reserve`.
+    pub fn empty_bucket(&self, reserve: Time, now: Time) {
+        self.full_at.fetch_max(now + self.burst_interval + self.token_interval - reserve, Relaxed);
     }
 
     #[inline]

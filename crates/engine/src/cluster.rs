@@ -1,12 +1,9 @@
 //! What all nodes must agree on: the controller, the timing, the keys and the placement.
 
 use crate::simulation_guard::DeviceKind;
-use crate::{
-    CommandMailbox, DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard,
-    Sites,
-};
+use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline, SHARD_SIZE_MAX, Shard, Sites};
 use quorumloop_controller::{Program, Retention, RideThrough};
-use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
+use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
     ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT, SecretKey, ShardId, Time,
 };
@@ -14,10 +11,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use xxhash_rust::xxh3::xxh3_64;
-
-/// Large shards are for nodes near their capacity. Readings take 4 times the bytes of short votes, so a stall that
-/// makes observations differ must not cause them for long.
-const LARGE_SHARD_READINGS_PERIODS: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClusterError {
@@ -56,10 +49,6 @@ pub struct Cluster {
     pub carry_over: BTreeMap<String, Retention>,
     /// Only actuators use it, so it is not in the fingerprint. [`Self::new`] leaves it off.
     pub ride_through: Option<RideThrough>,
-    /// Replicas send short votes, which saves over half of their traffic and a tenth of their time. Replicas may differ
-    /// in it. A configuration without the key keeps the full votes that it was measured with; `init` and [`Self::new`]
-    /// turn short ones on. See `journal/short-votes.md`.
-    pub short_votes: bool,
     /// Replaces the timeouts that a replica derives from the period. Replicas may differ in it.
     pub step_timeout: Option<Time>,
 }
@@ -94,14 +83,12 @@ impl Cluster {
                 return Err(ClusterError::InvalidShard(shard.id));
             }
         }
-        let has_large_shard = shards.iter().any(|shard| shard.loops.len() > DEFAULT_SHARD_SIZE);
         let settings = Settings {
             timing,
             replica_count,
             mode,
             candidate_limit,
             early_votes: false,
-            readings_periods: if has_large_shard { LARGE_SHARD_READINGS_PERIODS } else { READINGS_PERIODS },
             frame_layout: FrameLayout::new(&program.get_frame_sizes(), description.sources.len()),
             state_size: program.get_state_size(),
             setpoint_count: description.setpoints.len(),
@@ -121,7 +108,6 @@ impl Cluster {
             public_keys,
             fingerprint,
             ride_through: None,
-            short_votes: true,
             step_timeout: None,
         })
     }
@@ -131,11 +117,6 @@ impl Cluster {
     pub fn with_early_votes(mut self, early_votes: bool) -> Self {
         self.settings.early_votes = early_votes;
         self
-    }
-
-    #[must_use]
-    pub fn with_short_votes(self, short_votes: bool) -> Self {
-        Self { short_votes, ..self }
     }
 
     pub fn with_step_timeout(self, step_timeout: Option<Time>) -> Self {

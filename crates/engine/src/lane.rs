@@ -1,11 +1,11 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
-use crate::budget::Budget;
+use crate::budget::{Budget, DATAGRAM_COST, HASH_COST, MESSAGE_COST, VERIFICATION_COST};
 use crate::timeline::PublishedTimeline;
 use crate::vote_verifier::get_vote_datagram_rate;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::{Clock, FRAME_PERIODS, Rejection};
+use quorumloop_protocol::{Clock, Rejection};
 use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
@@ -24,16 +24,13 @@ pub struct Link {
     pub role: Role,
     /// The index of the peer's device in the lane's shard; 0 for a replica.
     pub device_index: usize,
-    /// In datagrams. Beyond it the peer's datagrams stay in its own socket buffer, until an idle worker discards them.
-    pub receive_budget: Budget,
+    /// For all work that the peer causes. Beyond it the peer's datagrams stay in its own socket buffer, until an idle
+    /// worker discards them.
+    pub budget: Budget,
+    /// The tokens of this duration are kept for a replica's votes. Replies and verifications take only the others.
+    reserve: Time,
     /// In reads that discard datagrams.
     pub discard_budget: Budget,
-    /// The link is not read before this monotonic time, whatever its budget.
-    pub paused_until: AtomicI64,
-    /// In verifications of checkpoint signatures.
-    pub verify_budget: Budget,
-    /// In a sensor node's frames or a replica's checkpoint statements. It is charged before they are hashed.
-    pub hash_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
@@ -62,41 +59,60 @@ pub struct Lane<State> {
     has_drops: AtomicBool,
 }
 
-/// Datagrams per period that a correct replica stays under: a recovery ballot and retransmissions on every loop.
-pub fn get_datagram_rate(node: &Node, shard: &Shard) -> usize {
-    let settings = &node.cluster.settings;
-    let loop_size = 2000 + 4 * settings.frame_layout.get_total_size() + settings.state_size;
-    24 + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX
-}
-
-/// A loop has one frame per source, or at most one checkpoint, in a period. A worker may repeat them, and after a stall
-/// those of [`FRAME_PERIODS`] are still valid.
-fn create_hash_budget(shard: &Shard, peer: NodeId, period_ns: Time) -> Budget {
-    let source_count = shard.devices[0].sources.iter().filter(|&&node_id| node_id == peer).count();
-    let usual_count = shard.loops.len() * source_count.max(1);
-    Budget::new(3 * usual_count, period_ns, 3 * FRAME_PERIODS as usize * usual_count)
+/// Returns the budget of a link from a node with `role` to `node`. `shard` holds the loops of that link.
+fn create_link_budget(node: &Node, shard: &Shard, role: Role) -> Budget {
+    let (settings, loop_count) = (&node.cluster.settings, shard.loops.len());
+    let (period_ns, row_size) = (settings.timing.period_ns, settings.frame_layout.get_total_size());
+    let get_datagram_cost = |loop_size: usize| DATAGRAM_COST * (24 + loop_count * loop_size / PAYLOAD_SIZE_MAX);
+    let rate = match (shard.find_role(node.get_id()), role) {
+        (Some(Role::Actuator), _) => DATAGRAM_COST * get_vote_datagram_rate(settings, shard),
+        // A correct peer stays under this with a recovery ballot and a reply to `FETCH` in every loop. The burst lets a
+        // replica that rejoins verify all its certificates.
+        (Some(Role::Replica(_)), Role::Replica(_)) => {
+            let verification_cost = VERIFICATION_COST * shard.get_batch_count();
+            let rate = get_datagram_cost(1000 + 2 * row_size + settings.state_size / 4)
+                + loop_count * (16 * MESSAGE_COST + 2 * HASH_COST)
+                + verification_cost;
+            return Budget::new(rate, period_ns, 2 * rate + 8 * verification_cost);
+        }
+        // A worker may repeat the frames.
+        _ => get_datagram_cost(4 * (row_size + 64)),
+    };
+    Budget::new(rate, period_ns, 8 * rate)
 }
 
 impl Link {
     /// A device's budgets are those of its own loops, whatever else the shard holds.
     fn new(node: &Node, shard: &Shard, peer: NodeId) -> Self {
-        let (settings, period_ns) = (&node.cluster.settings, node.cluster.settings.timing.period_ns);
-        let device_index = shard.find_device_index(peer);
+        let (device_index, role) =
+            (shard.find_device_index(peer), shard.find_role(peer).expect("a peer has a role in the shard"));
         let shard = &device_index.map_or_else(|| shard.clone(), |index| shard.select_device(&shard.devices[index]));
-        let is_actuator = shard.find_role(node.get_id()) == Some(Role::Actuator);
-        let rate = if is_actuator { get_vote_datagram_rate(settings, shard) } else { get_datagram_rate(node, shard) };
         Self {
             peer,
-            role: shard.find_role(peer).expect("a peer has a role in the shard"),
+            role,
             device_index: device_index.unwrap_or(0),
-            receive_budget: Budget::new(rate, period_ns, 8 * rate),
+            budget: create_link_budget(node, shard, role),
+            reserve: node.cluster.settings.timing.period_ns,
             discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
-            paused_until: AtomicI64::new(Time::MIN),
-            verify_budget: Budget::new(2 * shard.get_batch_count(), period_ns, 16 * shard.get_batch_count()),
-            hash_budget: create_hash_budget(shard, peer, period_ns),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         }
+    }
+
+    /// The monotonic time from which the budget has more than its reserve.
+    #[inline]
+    pub fn get_surplus_time(&self) -> Time {
+        self.budget.get_ready_time() + self.reserve
+    }
+
+    /// Charges `token_count` and returns true, unless the budget has only its reserve.
+    pub fn try_spend_surplus(&self, token_count: usize, now: Time) -> bool {
+        (now >= self.get_surplus_time()).then(|| self.budget.spend_tokens(token_count, now)).is_some()
+    }
+
+    /// Only a faulty peer sends an invalid signature, so it loses its burst.
+    pub fn revoke_surplus(&self, now: Time) {
+        self.budget.empty_bucket(self.reserve * 3 / 4, now);
     }
 
     /// True if the peer is the sensor node of the source of `frame`, for its loop. `shard` is the lane's.
@@ -122,6 +138,15 @@ impl<State> Lane<State> {
             repeat_budget: Budget::new(1, 2 * period_ns, 2),
             has_drops: AtomicBool::new(false),
         }
+    }
+
+    /// The links to the other replicas, each with its index and the peer's replica index.
+    #[inline]
+    pub fn get_replica_links(&self) -> impl Iterator<Item = (usize, usize, &Link)> + Clone {
+        let links = self.links.iter().enumerate();
+        links.filter_map(
+            |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, link)) } else { None },
+        )
     }
 
     /// Returns the links to the actuator nodes of `devices`, whose bit `i` represents device `i`. This node must not be

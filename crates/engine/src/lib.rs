@@ -36,14 +36,15 @@ pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use layout::{Layout, LoopName, Sites};
 pub use placement::{
-    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, SHARD_SIZE_MAX, Shard, place_devices,
-    place_loops, split_evenly,
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, place_devices, place_loops,
+    split_evenly,
 };
 pub use quorumloop_protocol::{
-    Clock, ExecutionMode, Milestones, RestartCause, Settings, StepFailure, Timing, allocate_vector,
+    Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, Settings, StepFailure, Timing,
+    allocate_vector,
 };
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
-pub use replica::{LoopSet, create_replica_workers};
+pub use replica::create_replica_workers;
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
 pub use timeline::PublishedTimeline;

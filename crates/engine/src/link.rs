@@ -1,9 +1,10 @@
 //! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
 
+use crate::budget::DATAGRAM_COST;
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
-use quorumloop_protocol::{Clock, SLOT_WINDOW, allocate_bytes};
+use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
 use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,7 +42,7 @@ pub struct Inbox {
     pub unshifted_links: LinkSet,
     pub shifted_links: LinkSet,
     pub has_clock_messages: bool,
-    /// When to look again at a link that is paused or over its budget, or at a lane that another worker is using.
+    /// When to look again at a link that is over its budget, or at a lane that another worker is using.
     pub throttled_until: Option<Time>,
 }
 
@@ -99,10 +100,10 @@ impl Inbox {
     ) -> bool {
         self.clear();
         self.polled_at = now;
-        let is_backlog = now - lane.visited_at.load(Relaxed) > SLOT_WINDOW * node.cluster.settings.timing.period_ns;
+        let is_backlog = now - lane.visited_at.load(Relaxed) > LOG_LENGTH * node.cluster.settings.timing.period_ns;
         let mut read_links: LinkSet = 0;
         for (link_index, link) in select_links(lane, links) {
-            let ready_at = link.receive_budget.get_ready_time().max(link.paused_until.load(Relaxed));
+            let ready_at = link.budget.get_ready_time();
             if is_backlog {
                 self.discard_backlog(lane, link, host);
             } else if now < ready_at {
@@ -114,7 +115,7 @@ impl Inbox {
         // One read nearly always empties a link. A poll confirms that for all links, and costs less than another read.
         if read_links != 0 {
             for (link_index, link) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
-                while now >= link.receive_budget.get_ready_time() && self.read_link(node, lane, link_index, host) {}
+                while now >= link.budget.get_ready_time() && self.read_link(node, lane, link_index, host) {}
             }
         }
         read_links != 0
@@ -124,7 +125,7 @@ impl Inbox {
     /// the socket, they would delay the peer's messages for dozens of periods after it has been repaired.
     #[cold]
     pub fn discard_excess<State>(&mut self, lane: &Lane<State>, now: Time, host: &mut dyn Host) -> bool {
-        let is_over_budget = |link: &Link| now < link.receive_budget.get_ready_time();
+        let is_over_budget = |link: &Link| now < link.budget.get_ready_time();
         if !lane.links.iter().any(is_over_budget) {
             return false;
         }
@@ -168,7 +169,7 @@ impl Inbox {
         let datagram_count = reception.size.div_ceil(segment_size).max(1);
         self.used_size = end;
         self.read_counts[link_index] += datagram_count;
-        link.receive_budget.spend_tokens(datagram_count, self.polled_at);
+        link.budget.spend_tokens(DATAGRAM_COST * datagram_count, self.polled_at);
         for offset in (start..end).step_by(segment_size) {
             if let Err(reason) = self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size)) {
                 lane.count_drops(link, reason, 1);

@@ -2,12 +2,13 @@
 
 use crate::LinkSet;
 use arrayvec::ArrayVec;
+use quorumloop_protocol::SHARD_SIZE_MAX;
 use quorumloop_wire::{BATCH_SIZE_MAX, BUILDER_BATCH_COUNT, LoopId, NodeId, REPLICA_COUNT, ShardId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// At 512 loops a shard's system calls cost a replica less than its loops do, so larger shards would gain little.
-pub const SHARD_SIZE_MAX: usize = BUILDER_BATCH_COUNT * BATCH_SIZE_MAX;
+const _: () =
+    assert!(SHARD_SIZE_MAX <= BUILDER_BATCH_COUNT * BATCH_SIZE_MAX, "one builder signs the outputs of a shard");
 /// The most loops per shard unless `shard_size` is set. Placement and ports follow from it, so it must not change.
 pub const DEFAULT_SHARD_SIZE: usize = 64;
 /// Per shard. A replica serves them one by one, with two system calls for each. Placement and ports follow from it.

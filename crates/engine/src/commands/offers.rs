@@ -1,10 +1,10 @@
 //! The workers' side of the mailbox, for one shard.
 
 use super::mailbox::{PENDING_COMMAND_COUNT_MAX, ShardMailbox};
-use crate::replica::{LoopSet, VisitEffects};
+use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Shard};
 use quorumloop_controller::{COMMAND_SOURCE, Command};
-use quorumloop_protocol::{Clock, Replica};
+use quorumloop_protocol::{Clock, LoopSet, Replica};
 use quorumloop_wire::{LoopId, Period, Sample};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -52,38 +52,34 @@ impl CommandOffers {
         self.mailbox.loops.start + index as LoopId
     }
 
-    /// Once per period, adds each loop's first due command to its local value. Call it before the rules. Returns the
-    /// loops that got input.
+    /// Once per period, adds each loop's first due command to its local value. Call it before the rules.
     #[cold]
-    pub fn offer_commands(&mut self, replicas: &mut [Replica], clock: Clock, effects: &mut VisitEffects) -> LoopSet {
-        let (period, mut offered_loops) = (self.cluster.settings.timing.get_period(clock.now), LoopSet::EMPTY);
+    pub fn offer_commands(&mut self, replica: &mut Replica, clock: Clock, effects: &mut VisitEffects) {
+        let period = self.cluster.settings.timing.get_period(clock.now);
         if self.mailbox.has_any_change.swap(false, SeqCst) {
             (0..self.loops.len()).for_each(|index| self.read_change(index, period, effects));
         }
         if self.offered_period.replace(period) == Some(period) {
-            return offered_loops;
+            return;
         }
         for index in self.pending_loops {
             let (loop_id, program) = (self.get_loop_id(index), &self.cluster.program);
-            let (pending, replica) = (&mut self.loops[index].pending, &mut replicas[index]);
+            let pending = &mut self.loops[index].pending;
             pending.retain(|command| period < command.get_entry_periods().end);
             self.pending_loops.set_member(index, !pending.is_empty());
             if pending.first().is_none_or(|command| period < command.activation_period) {
                 continue;
             }
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
-            let last_order = program.get_command_history(replica.get_state()).find_last_order(program, period);
+            let last_order = program.get_command_history(replica.get_state(index)).find_last_order(program, period);
             let next = pending.iter().find(|command| Some(command.get_order(program)) > last_order);
             if let Some(command) = next.filter(|command| period >= command.activation_period) {
-                let values = &command.encode()[..];
-                effects.record_command(Sample { loop_id, period, source: COMMAND_SOURCE, values });
-                replica.set_clock(clock, effects);
+                let frame = Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] };
+                effects.record_command(frame);
                 // A verified command fits the layout, and the period is the current one.
-                _ = replica.store_frame(period, COMMAND_SOURCE, values);
-                offered_loops.add_member(index);
+                _ = replica.store_frame(&frame);
             }
         }
-        offered_loops
     }
 
     fn read_change(&mut self, index: usize, period: Period, effects: &mut VisitEffects) {

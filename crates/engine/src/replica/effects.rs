@@ -1,11 +1,10 @@
 //! Turns the effects of a visit into messages and records.
 
-use super::loop_set::LoopSet;
 use super::outbox::Outbox;
 use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state, truncate_digest};
 use quorumloop_controller::AcceptedCommand;
-use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution};
-use quorumloop_wire::{Body, Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
+use quorumloop_wire::{Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
 
 /// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
 const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
@@ -17,12 +16,11 @@ pub struct VisitEffects<'a> {
     cluster: &'a Cluster,
     /// Loops that have executed a slot whose setpoints must be signed.
     pub outputs: LoopSet,
-    pub fetch_count: usize,
 }
 
 impl<'a> VisitEffects<'a> {
     pub fn new(outbox: &'a mut Outbox, block: &'a mut BlockWriter, shard: &'a Shard, cluster: &'a Cluster) -> Self {
-        Self { outbox, block, shard, cluster, outputs: LoopSet::EMPTY, fetch_count: 0 }
+        Self { outbox, block, shard, cluster, outputs: LoopSet::EMPTY }
     }
 
     pub fn push_record(&mut self, record: &Record) {
@@ -78,9 +76,8 @@ fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> 
 }
 
 impl Effects for VisitEffects<'_> {
-    #[inline]
+    #[inline(always)]
     fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        self.fetch_count += usize::from(matches!(message.body, Body::Fetch(_)));
         self.outbox.push_message(recipients, message);
     }
 

@@ -1,12 +1,8 @@
 //! The replica node. A visit to a lane reads its links, advances its loops under the lock, takes one batch of work,
 //! and then sends, signs or executes without the lock.
 
-mod admission;
 mod backlog;
 mod effects;
-mod fairness;
-mod loop_set;
-mod loss_detection;
 mod outbox;
 mod output_queue;
 mod shard;
@@ -22,7 +18,6 @@ use crate::timeline::ClockOutbox;
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::Backlogs;
 pub(crate) use effects::VisitEffects;
-pub use loop_set::LoopSet;
 use outbox::Outbox;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
@@ -39,7 +34,7 @@ enum Purpose {
     Urgent,
     /// One slow step of at least this priority.
     SlowStep(Priority),
-    /// Replies to `FETCH`, checkpoints, quick steps of alternative values, and prefetching.
+    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
     Background,
 }
 
@@ -73,8 +68,9 @@ pub fn create_replica_workers<'a>(
         |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, timeouts.clone(), clock);
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
-        for (replica, loop_id) in state.replicas.iter_mut().zip(shard.loops.clone()) {
-            replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
+        let replica = &mut state.replica;
+        replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
+        for loop_id in shard.loops.clone() {
             let may_verify = &mut || {
                 host.note_work(Work::Verify);
                 true
@@ -96,7 +92,7 @@ pub fn create_replica_workers<'a>(
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         clock_outbox: ClockOutbox::new(),
         steps: StepBatch::new(&node.cluster.settings, timeouts.clone()),
-        verifier: Verifier::new(&node.cluster.settings),
+        verifier: Verifier::new(&node.cluster.settings, node.get_shard_size_max()),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
@@ -209,24 +205,22 @@ impl ReplicaService {
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
+        outbox.sender = state.replica_index;
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster);
-        state.guard_fences(lane, inbox, clock, effects);
+        state.set_clock(lane, inbox, clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams(lane, inbox, clock, effects, host);
         state.advance_loops(is_repeat, clock, effects, host);
         let task = match purpose {
             Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
                 .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))
-                .or_else(|| state.take_quick_steps(steps, Priority::Observed).then_some(Task::ExecuteSteps)),
+                .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority).then_some(Task::ExecuteSteps),
-            Purpose::Background if state.answer_requests(clock, effects) => None,
-            Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
-                .or_else(|| state.take_checkpoints(batch, clock).then_some(Task::SignCheckpoints))
+            Purpose::Background if state.answer_requests(lane, clock, effects) => None,
+            Purpose::Background => (state.take_certificates(lane, verifier, clock).map(Task::VerifyCertificates))
+                .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
-        if purpose == Purpose::Background {
-            state.prefetch_next_period(clock);
-        }
         clock_outbox.push_request(lane, state.take_clock_request(clock));
         state.publish_status(lane, &self.backlogs.lanes[lane_index], clock);
         lane.record_block(block, host);

@@ -1,83 +1,65 @@
-//! Packs the messages of a visit into datagrams, and sends them.
+//! Packs the messages of a visit into groups and datagrams, and sends them.
 
 use crate::lane::Lane;
 use crate::link::Sender;
-use crate::{Host, Node, Role};
+use crate::{Host, Node};
 use quorumloop_protocol::{Settings, allocate_vector};
-use quorumloop_wire::{Body, DatagramBuffer, Kind, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time};
-
-const PEER_COUNT: usize = REPLICA_COUNT - 1;
-
-#[derive(Clone, Copy)]
-enum Contents {
-    Empty,
-    /// Every message so far is for all peers, and is only in the buffer of this index, the sender's.
-    Broadcast(usize),
-    /// Each recipient's buffer has its own messages.
-    Separate,
-}
+use quorumloop_wire::{
+    Body, DatagramBuffer, GroupWriter, Kind, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time,
+};
 
 /// A worker's unsent messages.
 pub struct Outbox {
-    /// By replica index of the recipient.
-    buffers: [DatagramBuffer; REPLICA_COUNT],
-    contents: Contents,
+    writer: GroupWriter,
+    /// Those of the writer's unfinished group.
+    recipients: ReplicaSet,
+    /// By recipient, in increasing order without `sender`.
+    buffers: [DatagramBuffer; REPLICA_COUNT - 1],
+    /// The replica index of this node in the visited shard.
+    pub sender: usize,
     /// The buffers hold a vote that a peer's decision may be waiting for.
     pub is_urgent: bool,
     pub scratch: Vec<u8>,
 }
 
+fn push_group(buffers: &mut [DatagramBuffer], sender: usize, recipients: ReplicaSet, group: &[u8]) {
+    recipients.iter().for_each(|peer| buffers[peer - usize::from(peer > sender)].push_message(Kind::Messages, group));
+}
+
 impl Outbox {
     pub fn new(settings: &Settings, shard_size: usize) -> Self {
-        // Every loop can send two observations and a recovery round in one visit.
-        let datagram_count =
-            32 + shard_size * (1 + (2 * settings.frame_layout.get_total_size()).div_ceil(PAYLOAD_SIZE_MAX));
+        // Every loop can send its readings and a recovery round in one visit.
+        let datagram_count = 48 + shard_size * (600 + settings.frame_layout.get_total_size()) / PAYLOAD_SIZE_MAX;
         Self {
+            writer: GroupWriter::default(),
+            recipients: ReplicaSet::EMPTY,
             buffers: std::array::from_fn(|_| DatagramBuffer::new(datagram_count)),
-            contents: Contents::Empty,
+            sender: 0,
             is_urgent: false,
             scratch: allocate_vector(PAYLOAD_SIZE_MAX),
         }
     }
 
-    /// The number of datagrams that are addressed to `peer` separately.
-    pub fn get_datagram_count(&self, peer: usize) -> usize {
-        self.buffers[peer].get_datagram_count()
+    fn finish_group(&mut self) {
+        self.writer.finish_group(|group| push_group(&mut self.buffers, self.sender, self.recipients, group));
     }
 
-    #[inline]
+    pub fn count_datagrams(&mut self, peer: usize) -> usize {
+        self.finish_group();
+        self.buffers[peer - usize::from(peer > self.sender)].get_datagram_count()
+    }
+
+    #[inline(always)]
     pub fn push_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        self.is_urgent |=
-            !matches!(message.body, Body::Decided(_) | Body::Contested | Body::Fetch(_) | Body::Report(_));
-        self.scratch.clear();
-        message.encode(&mut self.scratch);
-        match self.contents {
-            Contents::Broadcast(index) if recipients.len() == PEER_COUNT => {
-                self.buffers[index].push_message(Kind::Messages, &self.scratch);
-            }
-            _ => self.push_encoded_message(recipients),
+        self.is_urgent |= matches!(
+            message.body,
+            Body::Prepare(..) | Body::Commit(..) | Body::CommitObserved | Body::Status(..) | Body::Relay(..)
+        );
+        if recipients != self.recipients {
+            self.finish_group();
+            self.recipients = recipients;
         }
-    }
-
-    fn push_encoded_message(&mut self, mut recipients: ReplicaSet) {
-        match self.contents {
-            Contents::Empty if recipients.len() == PEER_COUNT => {
-                recipients = ReplicaSet::ALL.remove_replicas(recipients);
-                self.contents = recipients.iter().next().map_or(Contents::Separate, Contents::Broadcast);
-            }
-            Contents::Broadcast(index) => self.copy_broadcast(index),
-            _ => self.contents = Contents::Separate,
-        }
-        recipients.iter().for_each(|index| self.buffers[index].push_message(Kind::Messages, &self.scratch));
-    }
-
-    fn copy_broadcast(&mut self, index: usize) {
-        for peer in ReplicaSet::ALL.remove_replica(index).iter() {
-            let [broadcast, buffer] = self.buffers.get_disjoint_mut([index, peer]).expect("a peer is another replica");
-            broadcast.get_payloads().for_each(|(kind, payload)| buffer.push_datagram(kind, payload));
-        }
-        self.buffers[index].clear();
-        self.contents = Contents::Separate;
+        self.writer.push_message(message, |group| push_group(&mut self.buffers, self.sender, recipients, group));
     }
 
     pub fn send_messages<State>(
@@ -88,11 +70,12 @@ impl Outbox {
         caused_at: Time,
         host: &mut dyn Host,
     ) {
+        self.finish_group();
         self.is_urgent = false;
-        let is_broadcast = matches!(std::mem::replace(&mut self.contents, Contents::Empty), Contents::Broadcast(_));
-        for (index, buffer) in self.buffers.iter_mut().enumerate() {
-            let is_recipient = |role| matches!(role, Role::Replica(peer) if is_broadcast || peer == index);
-            sender.send_buffer(node, lane, buffer, caused_at, host, is_recipient);
+        for ((link_index, ..), buffer) in
+            lane.get_replica_links().zip(&mut self.buffers).filter(|(_, buffer)| !buffer.is_empty())
+        {
+            sender.send_on_links(node, lane, buffer, caused_at, host, 1 << link_index);
         }
     }
 }

@@ -1,12 +1,12 @@
 //! The loops of a shard whose outputs wait to share one signature.
 
-use super::loop_set::LoopSet;
 use crate::budget::Budget;
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::Time;
 
 /// Times are monotonic.
 pub struct OutputQueue {
-    pub loops: LoopSet,
+    loops: LoopSet,
     /// When the oldest of the waiting outputs became ready.
     pub oldest_at: Time,
     /// In signed batches.
@@ -18,10 +18,14 @@ impl OutputQueue {
         Self { loops: LoopSet::EMPTY, oldest_at: 0, root_budget }
     }
 
-    /// Call before a visit adds loops.
     #[inline]
-    pub fn start_visit(&mut self, now: Time) {
-        if self.loops.is_empty() {
+    pub fn get_loops(&self) -> LoopSet {
+        self.loops
+    }
+
+    #[inline]
+    pub fn set_loops(&mut self, loops: LoopSet, now: Time) {
+        if std::mem::replace(&mut self.loops, loops).is_empty() {
             self.oldest_at = now;
         }
     }

@@ -1,19 +1,17 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
+use crate::budget::{HASH_COST, VERIFICATION_COST};
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
-use crate::{CertificateOpener, DropReason, Host, LinkSet, Node, OpenError, Role, SHARD_SIZE_MAX, Shard, Work};
+use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
-    Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet, SignedBatch,
+    BATCH_SIZE_MAX, Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet,
+    SignedBatch,
 };
 use std::ops::Range;
 
-/// Per signer and visit: two statements per loop.
-const SIGNATURE_COUNT_MAX: usize = 2 * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
-/// Signed batches verified per link, visit and 128 loops. They precede the visit's votes, and a peer can sign any number.
-const VISIT_ROOT_COUNT_MAX: u8 = 2;
 /// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
 const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
 
@@ -30,7 +28,6 @@ pub fn precompute_peer_keys(node: &Node) {
 }
 
 pub struct Signature {
-    pub loop_index: usize,
     pub signer: usize,
     pub checkpoint: Checkpoint,
     proof: Range<usize>,
@@ -49,6 +46,8 @@ pub struct Verifier {
     signatures: Vec<Signature>,
     /// By signer.
     signature_counts: [usize; REPLICA_COUNT],
+    /// Per signer and visit: a statement of each loop, and one more batch.
+    signature_count_max: usize,
     proof_bytes: Vec<u8>,
     certificates: Vec<ReceivedCertificate>,
     /// The opened state of each of `certificates`.
@@ -59,13 +58,15 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, shard_size: usize) -> Self {
+        let signature_count_max = shard_size + shard_size.min(BATCH_SIZE_MAX) + 8;
         Self {
+            signature_count_max,
             opener: CertificateOpener::default(),
             states: vec![vec![0; settings.state_size].into(); CERTIFICATE_COUNT_MAX],
-            signatures: Vec::with_capacity(REPLICA_COUNT * SIGNATURE_COUNT_MAX),
+            signatures: Vec::with_capacity(REPLICA_COUNT * signature_count_max),
             signature_counts: [0; _],
-            proof_bytes: allocate_vector(REPLICA_COUNT * SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
+            proof_bytes: allocate_vector(REPLICA_COUNT * signature_count_max * PROOF_SIZE_MAX),
             certificate_sender: 0,
             certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
             certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
@@ -85,11 +86,10 @@ impl Verifier {
         self.signatures.iter().map(|signature| (signature, &self.proof_bytes[signature.proof.clone()]))
     }
 
-    /// Each verified certificate with its loop index.
-    pub fn get_certificates(&self) -> impl Iterator<Item = (usize, OpenedCertificate<'_>)> {
+    pub fn get_certificates(&self) -> impl Iterator<Item = OpenedCertificate<'_>> {
         self.certificates.iter().zip(&self.states).filter_map(|(received, state)| {
             let ((checkpoint, signers), bytes) = (received.opened?, &self.certificate_bytes[received.bytes.clone()]);
-            Some((received.loop_index, OpenedCertificate { checkpoint, state, signers, bytes }))
+            Some(OpenedCertificate { checkpoint, state, signers, bytes })
         })
     }
 
@@ -101,12 +101,9 @@ impl Verifier {
         inbox: &Inbox,
         host: &mut dyn Host,
     ) {
-        let mut root_counts = [0; LinkSet::BITS as usize];
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
-            let (link, root_count) = (&lane.links[datagram.link_index], &mut root_counts[datagram.link_index]);
-            if let Err(reason) =
-                self.verify_signature_batch(node, &lane.shard, link, datagram.payload, root_count, host)
-            {
+            let link = &lane.links[datagram.link_index];
+            if let Err(reason) = self.verify_signature_batch(node, &lane.shard, link, datagram.payload, host) {
                 reject_signature(lane, link, reason, host);
             }
         }
@@ -118,29 +115,20 @@ impl Verifier {
         shard: &Shard,
         link: &Link,
         payload: &[u8],
-        root_count: &mut u8,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
         let (now, statement_count) = (host.read_clock().monotonic, batch.get_statements().len());
-        let is_new_root = !self.opener.roots.has_signature(link.peer, batch.proof.signature);
-        let can_verify = *root_count < VISIT_ROOT_COUNT_MAX * shard.get_batch_count() as u8
-            && now >= link.verify_budget.get_ready_time();
-        if (is_new_root && !can_verify) || now < link.hash_budget.get_ready_time() {
+        if !link.try_spend_surplus(HASH_COST * (statement_count + 1), now) {
             return Err(DropReason::OverBudget);
         }
-        link.hash_budget.spend_tokens(statement_count.max(1), now);
         host.note_work(Work::Hashes(statement_count));
         let root = batch.compute_root(&mut self.opener.tree)?;
         if !self.opener.roots.has_root(link.peer, &root) {
-            // Another digest under a verified signature is as costly to reject as a new root.
-            if !can_verify {
-                return Err(DropReason::OverBudget);
-            }
-            *root_count += 1;
+            link.budget.spend_tokens(VERIFICATION_COST, now);
         }
-        self.opener.roots.verify_root(node, link.peer, &root, Some(&link.verify_budget), host)?;
+        self.opener.roots.verify_root(node, link.peer, &root, None, host)?;
         self.split_batch(shard, signer, &batch)
     }
 
@@ -158,15 +146,15 @@ impl Verifier {
     fn split_batch(&mut self, shard: &Shard, signer: usize, batch: &SignedBatch) -> Result<(), DropReason> {
         for (index, statement) in batch.get_statements().enumerate() {
             let checkpoint = Checkpoint::parse(statement)?;
-            let loop_index = shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
-            if self.signature_counts[signer] == SIGNATURE_COUNT_MAX {
+            shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
+            if self.signature_counts[signer] == self.signature_count_max {
                 return Err(DropReason::OverBudget);
             }
             self.signature_counts[signer] += 1;
             let start = self.proof_bytes.len();
             batch
                 .select_range(index..index + 1, &self.opener.tree, |single| single.proof.encode(&mut self.proof_bytes));
-            self.signatures.push(Signature { loop_index, signer, checkpoint, proof: start..self.proof_bytes.len() });
+            self.signatures.push(Signature { signer, checkpoint, proof: start..self.proof_bytes.len() });
         }
         Ok(())
     }
@@ -197,10 +185,11 @@ impl Verifier {
         let link = &lane.links[link_index];
         let Role::Replica(sender) = link.role else { return self.certificates.clear() };
         self.certificate_sender = sender;
+        link.budget.spend_tokens(4 * HASH_COST * self.certificates.len(), host.read_clock().monotonic);
         for (received, state) in self.certificates.iter_mut().zip(&mut self.states) {
             let loop_id = lane.shard.loops.start + received.loop_index as LoopId;
             let may_verify = &mut || {
-                let has_budget = link.verify_budget.try_spend_token(host.read_clock().monotonic);
+                let has_budget = link.try_spend_surplus(VERIFICATION_COST, host.read_clock().monotonic);
                 has_budget.then(|| host.note_work(Work::Verify)).is_some()
             };
             let bytes = &self.certificate_bytes[received.bytes.clone()];
@@ -215,11 +204,9 @@ impl Verifier {
     }
 }
 
-/// The budget allows a burst of verifications for a rejoin, which takes longer than the delay bound. Only a faulty peer
-/// sends an invalid signature, so it loses that burst.
 fn reject_signature<State>(lane: &Lane<State>, link: &Link, reason: DropReason, host: &mut dyn Host) {
     if reason == DropReason::InvalidSignature {
-        link.verify_budget.empty_bucket(host.read_clock().monotonic);
+        link.revoke_surplus(host.read_clock().monotonic);
     }
     lane.count_drops(link, reason, 1);
 }

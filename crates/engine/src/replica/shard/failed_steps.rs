@@ -15,7 +15,7 @@ impl ReplicaShard {
     #[cold]
     pub(super) fn note_failed_step(&mut self, step: &mut ClaimedStep, effects: &mut VisitEffects) {
         let (Some(failure), Some(error)) = (step.job.failure, step.error.take()) else { return };
-        let (loop_id, period) = (self.first_loop_id + step.loop_index as LoopId, step.job.get_arguments().0.period);
+        let (loop_id, period) = (self.first_loop_id + step.loop_index as LoopId, step.job.period);
         let mut cause = Cursor::new([0; CAUSE_SIZE_MAX]);
         // The only error is a full buffer.
         _ = write!(cause, "{error}");
@@ -23,30 +23,18 @@ impl ReplicaShard {
         effects.push_record(&Record::StepFailed { loop_id, period, failure, cause });
         if failure == StepFailure::Timeout {
             self.held_loops.add_member(step.loop_index);
-            self.update_pending_step(step.loop_index);
         }
-    }
-
-    /// Returns the priority of the loop's waiting step, unless it must not be executed now.
-    #[inline]
-    pub(super) fn find_allowed_priority(&self, index: usize) -> Option<Priority> {
-        let priority = self.replicas[index].get_step_priority()?;
-        let is_withheld = self.held_loops.contains(index)
-            || (self.unspeculated_loops.contains(index) && priority != Priority::Decided);
-        (!is_withheld).then_some(priority)
     }
 
     /// Lets the next held loop that has a decided step execute it, if the node allows a retry.
     #[cold]
     pub(super) fn release_held_loop(&mut self, clock: Clock) {
-        let (held, cursor) = (self.held_loops, self.retry_cursor);
-        let mut indexes = held.filter(|&index| index >= cursor).chain(held.filter(|&index| index < cursor));
-        if let Some(index) = indexes.find(|&index| self.replicas[index].get_step_priority() == Some(Priority::Decided))
+        let loops = self.held_loops & self.replica.get_waiting_loops(Priority::Decided);
+        if let Some(index) = loops.rotate_members(self.retry_cursor).next()
             && self.timeouts.try_start_retry(self.estimates[index].duration, clock.monotonic)
         {
             self.held_loops.set_member(index, false);
             self.retry_cursor = index + 1;
-            self.update_pending_step(index);
         }
     }
 }

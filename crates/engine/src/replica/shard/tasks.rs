@@ -1,59 +1,61 @@
 //! Selects what a visit takes from the shard: steps to execute, statements to sign, certificates and requests.
 
 use super::ReplicaShard;
-use crate::Role;
+use crate::budget::DATAGRAM_COST;
 use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
-use quorumloop_protocol::{Clock, Priority, Replica};
-use quorumloop_wire::{BatchBuilder, LoopId, ReplicaSet, Time};
+use quorumloop_protocol::{Clock, LoopSet, Priority};
+use quorumloop_wire::{BatchBuilder, Time};
 
 /// The undecided steps of a shard run in this many batches, unless those would be smaller than the minimum.
 const STEP_BATCH_COUNT: usize = 3;
 const STEP_BATCH_SIZE_MIN: usize = 8;
-/// Datagrams of replies per visit, so that a reply delays urgent work by only microseconds.
+/// Datagrams of replies per peer and visit, so that they delay urgent work by only microseconds.
 const REPLY_DATAGRAM_COUNT: usize = 12;
+/// Loops that are answered at once. They share their groups.
+const REPLY_LOOP_COUNT: usize = 8;
 
 impl ReplicaShard {
-    /// The loops that have a step of at least `priority_min`, the most important first.
-    fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> impl Iterator<Item = usize> + use<> {
-        let classes = [
-            (Priority::Decided, self.pending.decided_steps),
-            (Priority::Observed, self.pending.likely_steps),
-            (Priority::Alternative, self.pending.alternative_steps),
-        ];
-        let slow_step_loops = self.slow_step_loops;
-        let classes = classes.into_iter().filter(move |(priority, _)| *priority >= priority_min);
-        classes.flat_map(move |(_, loops)| loops.filter_by_membership(slow_step_loops, is_slow))
+    /// The loops that may now execute a step of at least `priority_min`.
+    #[inline]
+    fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
+        let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops;
+        let loops = (speculating | self.replica.get_waiting_loops(Priority::Decided)) - self.held_loops;
+        if is_slow { loops - self.quick_step_loops } else { loops & self.quick_step_loops }
     }
 
     pub(super) fn has_waiting_step(&self, is_slow: bool, priority_min: Priority) -> bool {
-        self.get_waiting_loops(is_slow, priority_min).next().is_some()
+        !self.get_waiting_loops(is_slow, priority_min).is_empty()
     }
 
-    fn take_step(&mut self, index: usize, steps: &mut StepBatch) {
-        steps.add_step(index, self.estimates[index], |job| self.replicas[index].claim_step(job));
-        self.update_pending_step(index);
+    /// Takes steps of at least `priority_min`, the most important first. Undecided ones only fill `steps` to `count_max`.
+    fn take_steps(&mut self, steps: &mut StepBatch, is_slow: bool, priority_min: Priority, count_max: usize) -> bool {
+        for priority in [Priority::Decided, Priority::Likely, Priority::Alternative] {
+            let count_max = if priority == Priority::Decided && !is_slow { usize::MAX } else { count_max };
+            for index in self.get_waiting_loops(is_slow, priority).keep_if(priority >= priority_min) {
+                if steps.is_full() || steps.get_step_count() >= count_max {
+                    return true;
+                }
+                steps.add_step(index, self.estimates[index], |job| self.replica.claim_step(index, job));
+            }
+        }
+        !steps.is_empty()
     }
 
     pub fn take_quick_steps(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
         // A part of the steps fills the wait for each round, instead of all of them delaying the second.
-        let count_max = self.replicas.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN);
-        for index in self.get_waiting_loops(false, priority_min) {
-            if steps.is_full() || (steps.get_step_count() >= count_max && !self.pending.decided_steps.contains(index)) {
-                break;
-            }
-            self.take_step(index, steps);
-        }
-        !steps.is_empty()
+        self.take_steps(
+            steps,
+            false,
+            priority_min,
+            self.estimates.len().div_ceil(STEP_BATCH_COUNT).max(STEP_BATCH_SIZE_MIN),
+        )
     }
 
     pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
-        if let Some(index) = self.get_waiting_loops(true, priority_min).next() {
-            self.take_step(index, steps);
-        }
-        !steps.is_empty()
+        self.take_steps(steps, true, priority_min, 1)
     }
 
     /// Outputs wait for the quick steps that are already decided, to share their signature, but not for long.
@@ -66,17 +68,17 @@ impl ReplicaShard {
         if clock.monotonic < self.get_flush_time() {
             return None;
         }
-        for index in self.outputs.take_loops(clock.monotonic) {
-            if let Some(output) = self.replicas[index].find_output() {
-                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
-            }
+        for output in
+            self.outputs.take_loops(clock.monotonic).into_iter().filter_map(|index| self.replica.find_output(index))
+        {
+            batch.add_statement(|bytes| output.encode(bytes));
         }
         (!batch.is_empty()).then_some(self.outputs.oldest_at + clock.get_offset())
     }
 
     /// Early outputs wait for the quick steps of all likely values in the same way.
     pub(super) fn get_early_flush_time(&self) -> Time {
-        self.early_outputs.get_flush_time(|| self.get_flush_delay(Priority::Observed))
+        self.early_outputs.get_flush_time(|| self.get_flush_delay(Priority::Likely))
     }
 
     fn get_flush_delay(&self, priority_min: Priority) -> Time {
@@ -88,66 +90,45 @@ impl ReplicaShard {
             return false;
         }
         for index in self.early_outputs.take_loops(clock.monotonic) {
-            if let Some(output) = self.replicas[index].take_early_output() {
-                batch.add_statement(|bytes| output.encode(self.first_loop_id + index as LoopId, bytes));
+            if let Some(output) = self.replica.take_early_output(index) {
+                batch.add_statement(|bytes| output.encode(bytes));
             }
         }
         !batch.is_empty()
     }
 
-    pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
-        if clock.monotonic >= self.checkpoints_due_at {
-            for index in std::mem::take(&mut self.pending.unsigned_checkpoints) {
-                if let Some(checkpoint) = self.replicas[index].take_unsigned_checkpoint() {
-                    batch.add_statement(|bytes| checkpoint.encode(bytes));
-                }
-            }
-        }
+    pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder) -> bool {
+        self.replica.take_unsigned_checkpoints(|checkpoint| batch.add_statement(|bytes| checkpoint.encode(bytes)));
         !batch.is_empty()
-    }
-
-    /// Takes cache misses off the next period's critical path.
-    pub fn prefetch_next_period(&mut self, clock: Clock) {
-        if clock.monotonic >= self.prefetch_at {
-            self.prefetch_at = Time::MAX;
-            self.replicas.iter().for_each(Replica::prefetch_next_period);
-        }
     }
 
     /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
-    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
-        let peer = self.pending.certificates.iter().position(|loops| !loops.is_empty())?;
-        while verifier.has_room_for_certificate()
-            && let Some(index) = self.pending.certificates[peer].next()
-        {
-            if let Some(certificate) = self.replicas[index].take_unverified_certificate(peer) {
+    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier, clock: Clock) -> Option<usize> {
+        let links = lane.get_replica_links().filter(|&(_, peer, _)| self.replica.has_unverified_certificate(peer));
+        let (link_index, peer, link) = links.min_by_key(|(.., link)| link.get_surplus_time())?;
+        (clock.monotonic >= link.get_surplus_time()).then(|| {
+            while verifier.has_room_for_certificate()
+                && let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
+            {
                 verifier.push_certificate(index, certificate);
             }
-        }
-        lane.links.iter().position(|link| link.role == Role::Replica(peer))
+            link_index
+        })
     }
 
     /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
-    pub fn answer_requests(&mut self, clock: Clock, effects: &mut VisitEffects) -> bool {
-        let is_ready = |peer: usize| clock.monotonic >= self.get_reply_time(peer);
-        let peers = ReplicaSet::from_predicate(is_ready);
-        for peer in peers.iter() {
-            let (requests, cursor) = (self.pending.requests[peer], self.reply_cursors[peer]);
-            for index in requests.filter(|&index| index >= cursor).chain(requests.filter(|&index| index < cursor)) {
-                self.replicas[index].set_clock(clock, effects);
-                self.replicas[index].answer_request(peer, effects);
-                self.update_pending_background_work(index);
-                self.reply_cursors[peer] = index + 1;
-                if effects.outbox.get_datagram_count(peer) >= REPLY_DATAGRAM_COUNT {
-                    break;
-                }
+    pub fn answer_requests(&mut self, lane: &Lane<Self>, clock: Clock, effects: &mut VisitEffects) -> bool {
+        let mut has_answered = false;
+        for (_, peer, link) in lane.get_replica_links().filter(|(.., link)| clock.monotonic >= link.get_surplus_time())
+        {
+            let first_count = effects.outbox.count_datagrams(peer);
+            let mut datagram_count = 0;
+            while self.replica.has_request(peer) && datagram_count < REPLY_DATAGRAM_COUNT {
+                self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
+                (datagram_count, has_answered) = (effects.outbox.count_datagrams(peer) - first_count, true);
             }
-            self.reply_budgets[peer].spend_tokens(effects.outbox.get_datagram_count(peer), clock.monotonic);
+            link.budget.spend_tokens(DATAGRAM_COST * datagram_count, clock.monotonic);
         }
-        !peers.is_empty()
-    }
-
-    pub(super) fn get_reply_time(&self, peer: usize) -> Time {
-        if self.pending.requests[peer].is_empty() { Time::MAX } else { self.reply_budgets[peer].get_ready_time() }
+        has_answered
     }
 }

@@ -1,12 +1,11 @@
 //! Keeps the loops of a shard on its timeline, and from voting before a new process knows that timeline.
 
 use super::ReplicaShard;
-use crate::Role;
 use crate::lane::Lane;
 use crate::link::Inbox;
 use crate::replica::effects::VisitEffects;
 use crate::timeline::follow_timeline;
-use quorumloop_protocol::{Clock, Replica};
+use quorumloop_protocol::Clock;
 use quorumloop_wire::{ClockMessage, Period};
 
 impl ReplicaShard {
@@ -18,52 +17,33 @@ impl ReplicaShard {
 
     /// Call before a visit stores its input.
     #[inline]
-    pub fn guard_fences(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
-        if clock.get_offset() != self.clock_offset {
-            self.move_loops(clock, effects);
-        }
-        if self.fence_guard.is_active() {
-            self.update_fence_guard(lane, inbox, clock, effects);
-        }
-    }
-
-    #[cold]
-    fn move_loops(&mut self, clock: Clock, effects: &mut VisitEffects) {
-        for replica in &mut self.replicas {
+    pub fn set_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
+        if std::mem::replace(&mut self.clock_offset, clock.get_offset()) != clock.get_offset() {
+            self.wake_at = clock.monotonic;
             if !self.fence_guard.is_active() {
-                replica.keep_fence(clock);
+                self.replica.keep_fences(clock);
             }
-            replica.set_clock(clock, effects);
         }
-        // Every timer is a time on the shard's clock.
-        self.wake_times.fill(clock.monotonic);
-        (self.wake_at, self.clock_offset) = (clock.monotonic, clock.get_offset());
+        self.replica.set_clock(clock, effects);
+        if self.fence_guard.is_active() {
+            self.update_fence_guard(lane, inbox, clock);
+        }
     }
 
     #[cold]
-    fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
-        for (index, link) in lane.links.iter().enumerate() {
-            if let Role::Replica(peer) = link.role {
-                self.fence_guard.note_peer(
-                    peer,
-                    inbox.unshifted_links >> index & 1 == 1,
-                    inbox.caused_at[index],
-                    clock,
-                );
-            }
+    fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock) {
+        for (index, peer, _) in lane.get_replica_links() {
+            self.fence_guard.note_peer(peer, inbox.unshifted_links >> index & 1 == 1, inbox.caused_at[index], clock);
         }
-        if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replicas) {
-            for replica in &mut self.replicas {
-                replica.set_clock(clock, effects);
-                replica.renew_fence();
-            }
+        if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replica) {
+            self.replica.renew_fences();
         }
         lane.timeline.publish_doubt(self.fence_guard.may_be_shifted());
     }
 
     #[inline]
     pub fn take_clock_request(&mut self, clock: Clock) -> Option<(u32, ClockMessage)> {
-        self.timeline.take_request(clock, || self.replicas.iter().map(Replica::get_log_period).max().unwrap_or(0))
+        self.timeline.take_request(clock, || self.replica.get_log_period())
     }
 
     /// Returns the periods to add to a frame of `period` from a sensor node that has not shifted its own, because it
