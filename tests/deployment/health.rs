@@ -64,7 +64,7 @@ impl Site {
 fn real_devices_refuse_simulated_ones_report_their_faults_and_stop_safely() {
     let mut site = Site::new(1);
     let policy = "ride_through = { hold_until_miss = 5, ramp_until_miss = 10, latch_at_miss = 40 }";
-    site.edit_configuration("\nshort_votes", &format!("\n{policy}\nshort_votes"));
+    site.edit_configuration("\noperator_public_key", &format!("\n{policy}\noperator_public_key"));
     site.start_nodes();
     assert!(site.fetch_status_text().contains("All devices are simulated."));
     site.dispatch_power("--key-file keys/operator.key", 0);

@@ -126,7 +126,7 @@ pub fn assemble_workers(
             _ if scenario.is_unreplicated() => {
                 create_unreplicated_workers(node.clone(), host.read_clock(), !scenario.commands.is_empty())
             }
-            _ => create_replica_workers(injector.adapt_node(), host, |loop_id| checkpoints.find_certificate(loop_id)),
+            _ => create_replica_workers(node.clone(), host, |loop_id| checkpoints.find_certificate(loop_id)),
         }));
     if !scenario.commands.is_empty() {
         let operator = OperatorWorker::new(workers.remove(0), node, scenario, first_period, clock_offset, host);

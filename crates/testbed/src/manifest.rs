@@ -269,7 +269,6 @@ impl Setup {
             manifest.nodes.iter().map(PublicKey::from).collect(),
         )?
         .with_early_votes(scenario.early_votes)
-        .with_short_votes(scenario.short_votes)
         .with_step_timeout(scenario.step_timeout)
         .with_ride_through(scenario.ride_through);
         let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {

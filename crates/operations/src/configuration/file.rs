@@ -26,8 +26,9 @@ pub struct RootTable {
     pub candidate_limit: Option<usize>,
     #[serde(default)]
     pub early_votes: bool,
-    #[serde(default)]
-    pub short_votes: bool,
+    /// Has no effect. Stored configurations contain it.
+    #[serde(default, rename = "short_votes")]
+    _short_votes: bool,
     #[serde(deserialize_with = "deserialize_public_key")]
     pub operator_public_key: PublicKey,
     pub data_directory: Option<PathBuf>,

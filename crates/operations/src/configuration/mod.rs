@@ -170,7 +170,6 @@ impl Configuration {
             .with_carry_over(table.carry_over)
             .with_early_votes(table.early_votes)
             .with_step_timeout(table.step_timeout_us.map(|value| value * 1000))
-            .with_short_votes(table.short_votes)
             .with_ride_through(ride_through.transpose()?);
         validation::check_ports(&nodes, &cluster)?;
         Ok(Self {

@@ -20,18 +20,10 @@ const SHOWN_LENGTH_MAX: usize = 40;
 fn list_reloadable_keys(kind: NodeKind) -> &'static [&'static str] {
     match kind {
         NodeKind::Replica => &["operator_public_key", "ride_through"],
-        NodeKind::Sensor => &[
-            "operator_public_key",
-            "ride_through",
-            "candidate_limit",
-            "short_votes",
-            "early_votes",
-            "step_timeout_us",
-            "carry_over",
-        ],
-        NodeKind::Actuator => {
-            &["operator_public_key", "candidate_limit", "short_votes", "step_timeout_us", "carry_over"]
+        NodeKind::Sensor => {
+            &["operator_public_key", "ride_through", "candidate_limit", "early_votes", "step_timeout_us", "carry_over"]
         }
+        NodeKind::Actuator => &["operator_public_key", "candidate_limit", "step_timeout_us", "carry_over"],
     }
 }
 
@@ -128,6 +120,8 @@ impl SettingsFile {
         let root: Table = text.parse()?;
         let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
         move_sunspec_tables(&mut remainder);
+        // It has no effect, so removing it from a file needs no restart.
+        remainder.remove("short_votes");
         for table in list_node_tables(&mut remainder) {
             node_tables.insert(get_name(table), table.clone());
             table.retain(|key, _| !PEER_KEYS.contains(&key) && key != "sunspec");
@@ -136,7 +130,6 @@ impl SettingsFile {
             ("sensor_delay_us", 0.into()),
             ("candidate_limit", (DEFAULT_CANDIDATE_LIMIT as i64).into()),
             ("early_votes", false.into()),
-            ("short_votes", false.into()),
             ("data_directory", DEFAULT_DATA_DIRECTORY.into()),
             ("recording_budget_mib", (DEFAULT_RECORDING_BUDGET_MIB as i64).into()),
         ];

@@ -3,7 +3,8 @@
 use super::clocks::ClockAgreement;
 use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, SENSOR_ROLE, get_device_role};
 use crate::scenario::{Fault, FaultKind, Link, Scenario};
-use quorumloop_engine::{LoopSet, Role, Shard};
+use quorumloop_engine::{Role, Shard};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ReplicaSet, Time};
 use std::ops::Range;
 

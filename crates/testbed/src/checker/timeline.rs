@@ -3,7 +3,8 @@
 use super::timing_evidence::TimingEvidence;
 use super::{ROLE_COUNT, RoleIndex, get_device_role};
 use crate::report::Stage;
-use quorumloop_engine::{DEVICE_COUNT_MAX, LoopSet, SHARD_SIZE_MAX};
+use quorumloop_engine::{DEVICE_COUNT_MAX, SHARD_SIZE_MAX};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};

@@ -5,20 +5,23 @@ use super::extra_traffic::ExtraTraffic;
 use super::links::Route;
 use super::transport::decode_messages;
 use crate::scenario::FaultKind;
-use quorumloop_engine::{Host, Node, Role, Shard};
-use quorumloop_protocol::SLOT_WINDOW;
+use quorumloop_engine::{Decision, Host, Node, Role, Shard};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
     DATAGRAM_SIZE_MAX, DatagramBuffer, Digest, Input, Kind, LoopId, MerkleTree, Message, NodeId, Period, REPLICA_COUNT,
-    SignedBatch, Time, parse_datagram,
+    SignedBatch, SlotId, Time, Value, parse_datagram,
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
 
 /// Every byte of the readings in a false decision. No sensor sends them.
 const FALSE_READING_BYTE: u8 = 0x42;
 /// Per loop, of checkpoints and of decisions. The oldest are dropped.
 const KEPT_COUNT_MAX: usize = 64;
+/// The furthest slot after the open one for which a peer stores messages.
+const STORED_LEAD_PERIODS: Period = 2;
+/// The furthest slot of a false decision, so that the accomplice keeps those of all slots that lie ahead.
+const DECISION_LEAD_PERIODS_MAX: Period = 31;
 
 /// The first liar's signature on a false checkpoint.
 struct KeptSignature {
@@ -32,8 +35,10 @@ struct LoopLies {
     /// What this replica signs, by the start of the fault. It stays the same throughout that fault.
     own_checkpoints: HashMap<Time, Checkpoint>,
     signatures: BTreeMap<CheckpointId, KeptSignature>,
-    /// The period of each false decision.
-    decisions: BTreeMap<CheckpointId, Period>,
+    /// The slots of the false decisions.
+    decisions: BTreeSet<SlotId>,
+    /// This replica's last decision and its period. Messages do not carry the index of a slot.
+    head: (CheckpointId, Period),
 }
 
 /// Shared by a node's workers.
@@ -55,33 +60,11 @@ fn create_false_readings(node: &Node) -> Vec<u8> {
     vec![FALSE_READING_BYTE; reading_count * size_of::<f32>()]
 }
 
-fn keep_lie<T>(lies: &mut BTreeMap<CheckpointId, T>, id: CheckpointId, lie: T) {
-    lies.insert(id, lie);
-    if lies.len() > KEPT_COUNT_MAX {
-        lies.pop_first();
-    }
-}
-
-/// Returns the period of `message` if it is the sender's first vote in a slot.
-fn find_observed_period(message: &Message) -> Option<Period> {
-    match message.body {
-        Body::Observation(input) => Some(input.period),
-        Body::Prepare(0, value) => Some(value.period),
-        Body::ShortObservation(value) => Some(value.period),
-        _ => None,
-    }
-}
-
-fn push_message(message: &Message, traffic: &mut ExtraTraffic) {
-    let mut bytes = Vec::new();
-    message.encode(&mut bytes);
-    traffic.buffer.push_message(Kind::Messages, &bytes);
-}
-
-fn push_false_decision(node: &Node, vote: &Message, id: CheckpointId, period: Period, traffic: &mut ExtraTraffic) {
-    let (readings, mut input) = (create_false_readings(node), Input { period, ..Input::default() });
+fn push_false_decision(node: &Node, loop_id: LoopId, slot: SlotId, traffic: &mut ExtraTraffic) {
+    let mut input = Input { period: slot.previous_period + 1, ..Input::default() };
+    let readings = create_false_readings(node);
     input.frames[0] = &readings;
-    push_message(&Message { epoch: id.epoch, slot: id.slot, body: Body::Logged(input), ..*vote }, traffic);
+    traffic.push_message(&Message { loop_id, slot, body: Body::Logged(input) });
 }
 
 /// Signs `checkpoint` alone, and returns the encoded proof.
@@ -99,17 +82,21 @@ fn push_certificate(node: &Node, shard: &Shard, vote: &Message, kept: &KeptSigna
     let Some(Role::Replica(own_index)) = shard.find_role(node.get_id()) else { return };
     let (own_proof, mut proofs) = (sign_checkpoint(node, &kept.checkpoint, traffic), [&[][..]; REPLICA_COUNT]);
     (proofs[kept.signer], proofs[own_index]) = (&kept.proof, &own_proof);
-    let (mut certificate, CheckpointId { epoch, slot }) = (Vec::new(), kept.checkpoint.id);
+    let (mut certificate, id) = (Vec::new(), kept.checkpoint.id);
     Certificate::encode(&kept.checkpoint, proofs, &create_false_state(node, vote.loop_id), &mut certificate);
     for (index, bytes) in certificate.chunks(CHECKPOINT_PART_SIZE).enumerate() {
-        let part = CheckpointPart { index: index as u8, total_size: certificate.len() as u16, bytes };
-        push_message(&Message { epoch, slot, body: Body::Checkpoint(part), ..*vote }, traffic);
+        let part = CheckpointPart { id, index: index as u8, total_size: certificate.len() as u16, bytes };
+        traffic.push_message(&Message { body: Body::Checkpoint(part), ..*vote });
     }
 }
 
 impl Colluder {
     fn lock_loops(&self) -> MutexGuard<'_, HashMap<LoopId, LoopLies>> {
         self.loops.lock().expect("a panic aborts the node")
+    }
+
+    pub fn note_decision(&self, decision: &Decision) {
+        self.lock_loops().entry(decision.loop_id).or_default().head = (decision.position, decision.period);
     }
 
     /// Keeps the first liar's signatures and decisions among the datagrams that `peer` sent.
@@ -135,7 +122,10 @@ impl Colluder {
                 batch.select_range(index..index + 1, &tree, |single| single.proof.encode(&mut proof));
                 let mut loops = self.lock_loops();
                 let signatures = &mut loops.entry(checkpoint.loop_id).or_default().signatures;
-                keep_lie(signatures, checkpoint.id, KeptSignature { checkpoint, signer, proof });
+                signatures.insert(checkpoint.id, KeptSignature { checkpoint, signer, proof });
+                if signatures.len() > KEPT_COUNT_MAX {
+                    signatures.pop_first();
+                }
             }
         }
         Some(())
@@ -145,8 +135,12 @@ impl Colluder {
         if let Body::Logged(input) = message.body
             && input.frames[0] == create_false_readings(node)
         {
-            let id = CheckpointId { epoch: message.epoch, slot: message.slot };
-            keep_lie(&mut self.lock_loops().entry(message.loop_id).or_default().decisions, id, input.period);
+            let mut loops = self.lock_loops();
+            let decisions = &mut loops.entry(message.loop_id).or_default().decisions;
+            decisions.insert(message.slot);
+            if decisions.len() > KEPT_COUNT_MAX {
+                decisions.pop_first();
+            }
         }
     }
 
@@ -158,9 +152,12 @@ impl Colluder {
         let messages = datagrams.filter(|&(_, kind, _)| kind == Kind::Messages);
         let (mut loops, mut signed) = (self.lock_loops(), Vec::new());
         for vote in messages.flat_map(|(_, _, payload)| decode_messages(payload)) {
-            let Some(period) = find_observed_period(&vote) else { continue };
-            let (lies, open_id) =
-                (loops.entry(vote.loop_id).or_default(), CheckpointId { epoch: vote.epoch, slot: vote.slot });
+            let Body::Prepare(0, Value { period, .. }) = vote.body else { continue };
+            let (lies, SlotId { epoch, previous_period }) = (loops.entry(vote.loop_id).or_default(), vote.slot);
+            // The record of the last decision may follow this vote.
+            let (head_id, head_period) =
+                if lies.head.0.epoch == epoch { lies.head } else { (CheckpointId { epoch, slot: 0 }, previous_period) };
+            let open_id = CheckpointId { epoch, slot: head_id.slot + 1 + (previous_period - head_period).signum() };
             for fault in route.active.0.iter().filter(|fault| fault.loops.contains(vote.loop_id)) {
                 match fault.kind {
                     FaultKind::FutureCheckpoint { lead_periods, claims_new_epoch } => {
@@ -171,10 +168,10 @@ impl Colluder {
                             period: period + lead_periods,
                             state_digest: Digest::compute(&[&create_false_state(node, vote.loop_id)]),
                         }));
-                        // The furthest slot that a peer which has not decided the open one stores.
-                        let lead = lead_periods.min(SLOT_WINDOW - 1);
-                        let id = CheckpointId { slot: open_id.slot + lead, ..open_id };
-                        push_false_decision(node, &vote, id, period + lead, traffic);
+                        for lead_max in [STORED_LEAD_PERIODS, DECISION_LEAD_PERIODS_MAX] {
+                            let slot = SlotId { epoch, previous_period: period + lead_periods.min(lead_max) - 1 };
+                            push_false_decision(node, vote.loop_id, slot, traffic);
+                        }
                     }
                     FaultKind::Accomplice => {
                         // A peer assembles one certificate at a time, so they take turns.
@@ -183,8 +180,8 @@ impl Colluder {
                             push_certificate(node, shard, &vote, kept, traffic);
                             signed.push(kept.checkpoint);
                         }
-                        for (&id, &period) in lies.decisions.range(open_id..) {
-                            push_false_decision(node, &vote, id, period, traffic);
+                        for &slot in lies.decisions.range(vote.slot..) {
+                            push_false_decision(node, vote.loop_id, slot, traffic);
                         }
                     }
                     _ => {}
@@ -192,6 +189,7 @@ impl Colluder {
             }
         }
         drop(loops);
+        traffic.finish_group();
         for checkpoints in signed.chunks(BATCH_SIZE_MAX) {
             checkpoints.iter().for_each(|checkpoint| traffic.batch.add_statement(|bytes| checkpoint.encode(bytes)));
             traffic.batch.sign_batch(Kind::Checkpoints, &node.keyring, &mut traffic.buffer);

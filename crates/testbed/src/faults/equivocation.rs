@@ -2,10 +2,13 @@
 //!
 //! A liar that is late tests less than a timely one, so this is written for speed; see `journal/liar.md`.
 
+use super::claims::ClaimStore;
 use super::transport::{Outgoing, decode_messages};
 use crate::scenario::{Fault, FaultKind};
-use quorumloop_engine::LoopSet;
-use quorumloop_wire::{Ballot, Body, History, Input, Message, Period, PreparedTable, REPLICA_COUNT, Status, Value};
+use quorumloop_protocol::LoopSet;
+use quorumloop_wire::{
+    Ballot, Body, History, Input, LoopId, Message, Period, PreparedTable, REPLICA_COUNT, SlotId, Status, Value,
+};
 
 /// Appends `readings` with `mask` applied to the low mantissa bits of the first. The change is its own inverse.
 #[inline]
@@ -20,23 +23,17 @@ pub fn get_divergence(replica: usize) -> u16 {
     1 + replica as u16
 }
 
-/// Alters each frame of each input by the input's mask. The new frames are stored in `storage`.
-fn alter_inputs<'a>(inputs: &mut [(Input<'a>, u16)], storage: &'a mut Vec<u8>) {
+/// Alters each frame of `input` by `mask`. The new frames are stored in `storage`.
+#[inline]
+pub fn alter_input<'a>(input: Input, mask: u16, storage: &'a mut Vec<u8>) -> Input<'a> {
     storage.clear();
-    for (input, mask) in &*inputs {
-        let frames = input.frames.iter().filter(|readings| !readings.is_empty());
-        frames.for_each(|readings| append_altered_readings(readings, *mask, storage));
+    let frames = input.frames.iter().filter(|readings| !readings.is_empty());
+    frames.for_each(|readings| append_altered_readings(readings, mask, storage));
+    let (mut remainder, mut altered) = (&storage[..], Input { period: input.period, ..Input::default() });
+    for (readings, original) in altered.frames.iter_mut().zip(input.frames) {
+        (*readings, remainder) = remainder.split_at(original.len());
     }
-    let mut remainder = &storage[..];
-    for readings in inputs.iter_mut().flat_map(|(input, _)| &mut input.frames) {
-        (*readings, remainder) = remainder.split_at(readings.len());
-    }
-}
-
-pub fn alter_input<'a>(input: Input<'a>, mask: u16, storage: &'a mut Vec<u8>) -> Input<'a> {
-    let mut inputs = [(input, mask)];
-    alter_inputs(&mut inputs, storage);
-    inputs[0].0
+    altered
 }
 
 /// One `equivocate` fault, as it applies to one shard and peer.
@@ -96,94 +93,123 @@ impl RewritePlan {
     fn get_mask(&self, loop_index: usize, period: Period, variant: u16) -> u16 {
         if self.divergent_loops.contains(loop_index) && period % 2 == 0 { self.echo_mask } else { (1 + variant) << 4 }
     }
-
-    /// Returns each observation that is falsified, with the mask of the peer's first variant.
-    fn select_observations<'a>(
-        &self,
-        payloads: impl Iterator<Item = &'a [u8]>,
-        outgoing: &Outgoing,
-    ) -> Vec<(Input<'a>, u16)> {
-        let mut observations = Vec::with_capacity(outgoing.shard.loops.len());
-        payloads.flat_map(decode_messages).for_each(|message| {
-            let loop_index = outgoing.get_loop_index(message.loop_id);
-            if let Body::Observation(input) = message.body
-                && !self.is_dropped(loop_index, &message.body)
-                && let Some(lie) = self.find_lie(loop_index)
-            {
-                observations.push((input, self.get_mask(loop_index, input.period, lie.first_variant)));
-            }
-        });
-        observations
-    }
 }
 
-/// It never sees a short vote or an observation with digests, because of [`super::Injector::adapt_node`].
 #[derive(Default)]
 pub struct Equivocator {
-    /// By the peer's replica index, then by loop id: the observation last claimed.
-    claims: [Vec<Value>; REPLICA_COUNT],
-    /// The frames of the first variants of one send.
-    first_readings: Vec<u8>,
+    /// The slots whose observation is in the current send.
+    observed_slots: Vec<(LoopId, SlotId)>,
     readings: Vec<u8>,
     status_bytes: Vec<u8>,
 }
 
 impl Equivocator {
-    /// Rewrites the messages of one send.
-    pub fn rewrite_messages<'a>(&mut self, payloads: impl Iterator<Item = &'a [u8]> + Clone, outgoing: &mut Outgoing) {
-        let (plan, mut storage) = (RewritePlan::new(outgoing), std::mem::take(&mut self.first_readings));
-        let claim_count = self.claims[plan.peer].len().max(outgoing.shard.loops.end as usize);
-        self.claims[plan.peer].resize(claim_count, Value::default());
-        let mut observations = plan.select_observations(payloads.clone(), outgoing);
-        alter_inputs(&mut observations, &mut storage);
-        let mut first_variants = observations.iter();
+    /// Rewrites the messages of one send. Only a node without an `equivocate` fault has no `store`.
+    pub fn rewrite_messages<'a>(
+        &mut self,
+        payloads: impl Iterator<Item = &'a [u8]>,
+        mut store: Option<&mut ClaimStore>,
+        outgoing: &mut Outgoing,
+    ) {
+        let plan = RewritePlan::new(outgoing);
+        self.observed_slots.clear();
         payloads.flat_map(decode_messages).for_each(|message| {
             let loop_index = outgoing.get_loop_index(message.loop_id);
-            if plan.is_dropped(loop_index, &message.body) {
-                return;
-            }
-            let Some(lie) = plan.find_lie(loop_index) else { return outgoing.push_message(&message) };
-            let Body::Observation(input) = message.body else {
-                return self.rewrite_vote(&message, plan.peer, lie, outgoing);
-            };
-            let &(altered, _) = first_variants.next().expect("the plan selected this observation");
-            self.claims[plan.peer][message.loop_id as usize] = altered.compute_value();
-            outgoing.push_message(&Message { body: Body::Observation(altered), ..message });
-            // The peer's share of the other variants.
-            for variant in (lie.first_variant..lie.variant_count).step_by(REPLICA_COUNT - 1).skip(1) {
-                let altered = alter_input(input, plan.get_mask(loop_index, input.period, variant), &mut self.readings);
-                outgoing.push_message(&Message { body: Body::Observation(altered), ..message });
+            if !plan.is_dropped(loop_index, &message.body) {
+                match plan.find_lie(loop_index).zip(store.as_deref_mut()) {
+                    Some((lie, store)) => self.rewrite_message(&message, &plan, lie, store, outgoing),
+                    None => outgoing.push_message(&message),
+                }
             }
         });
-        self.first_readings = storage;
+        if let Some(store) = store {
+            self.push_variants(&plan, store, outgoing);
+        }
     }
 
-    /// Makes `message` support the observation that was claimed to `peer`.
+    /// Falsifies an observation, or makes `message` support the one that was claimed to the peer.
     #[inline]
-    fn rewrite_vote(&mut self, message: &Message, peer: usize, lie: &Lie, outgoing: &mut Outgoing) {
-        let claim = self.claims[peer][message.loop_id as usize];
+    fn rewrite_message(
+        &mut self,
+        message: &Message,
+        plan: &RewritePlan,
+        lie: &Lie,
+        store: &mut ClaimStore,
+        outgoing: &mut Outgoing,
+    ) {
+        let (loop_index, slot) = (outgoing.get_loop_index(message.loop_id), message.slot);
+        if let Body::Prepare(0, observation) = &message.body {
+            store.store_observation(loop_index, slot, observation);
+            let mask = plan.get_mask(loop_index, observation.period, lie.first_variant);
+            let altered = alter_input(store.get_observed_input(loop_index, slot), mask, &mut self.readings);
+            *store.get_claim_mut(loop_index, slot, plan.peer) = altered.compute_value();
+            self.observed_slots.push((message.loop_id, slot));
+        }
+        let claim = store.get_claim_mut(loop_index, slot, plan.peer);
         let body = match message.body {
-            Body::Commit(..) | Body::Decided(_) | Body::Logged(_) if lie.withholds_commits => return,
+            Body::Commit(..) | Body::CommitObserved if lie.withholds_commits => return,
+            Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
+            // They would replace the readings of the claim.
+            Body::Readings(_) => return,
             Body::Logged(input) => Body::Logged(alter_input(input, u16::MAX, &mut self.readings)),
-            Body::Prepare(ballot, _) => Body::Prepare(ballot, claim),
-            Body::Commit(ballot, _) => Body::Commit(ballot, claim),
-            Body::Decided(_) => Body::Decided(claim),
-            Body::Status(ballot, _) => Body::Status(ballot, self.forge_status(ballot, claim, outgoing)),
-            Body::Relay { ballot, origin, .. } => {
-                Body::Relay { ballot, origin, status: Some(self.forge_status(ballot, claim, outgoing)) }
+            Body::Prepare(ballot, _) => Body::Prepare(ballot, *claim),
+            Body::Commit(ballot, _) => Body::Commit(ballot, *claim),
+            Body::Decided(_) => Body::Decided(*claim),
+            Body::Status(ballot, _) => {
+                self.status_bytes.clear();
+                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                Body::Status(ballot, Status::from_bytes(&self.status_bytes))
             }
+            Body::Relay(ballot, _) => {
+                self.status_bytes.clear();
+                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                let first_size = self.status_bytes.len();
+                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                let statuses: [_; 2] = self.status_bytes.split_at(first_size).into();
+                Body::Relay(ballot, statuses.map(|bytes| Some(Status::from_bytes(bytes))))
+            }
+            // To the peer, `CommitObserved` and `DecidedObserved` name the claim.
             body => body,
         };
         outgoing.push_message(&Message { body, ..*message });
     }
 
-    /// Claims to have observed and prepared `claim` and, at random, to have committed it in the previous ballot.
-    fn forge_status(&mut self, ballot: Ballot, claim: Value, outgoing: &mut Outgoing) -> Status<'_> {
-        let mut prepared = PreparedTable::default();
-        let commit =
-            (prepared.record_prepare(ballot - 1, &claim) && outgoing.random.bool()).then_some((ballot - 1, claim));
-        self.status_bytes.clear();
-        History { observation: claim, commit, prepared }.encode(&mut self.status_bytes);
-        Status::from_trusted_bytes(&self.status_bytes)
+    /// Adds the readings of each claim, and the peer's share of the other variants. Each pass over the loops sends one
+    /// type of message, so that they form groups.
+    fn push_variants(&mut self, plan: &RewritePlan, store: &ClaimStore, outgoing: &mut Outgoing) {
+        let mut push_pass = |rank: u16, has_readings: bool, rank_min: u16| {
+            let mut is_sent = false;
+            for &(loop_id, slot) in &self.observed_slots {
+                let loop_index = outgoing.get_loop_index(loop_id);
+                let lie = plan.find_lie(loop_index).expect("the observation was falsified");
+                let get_variant = |rank: u16| lie.first_variant + rank * (REPLICA_COUNT as u16 - 1);
+                if get_variant(rank.max(rank_min)) < lie.variant_count {
+                    let input = store.get_observed_input(loop_index, slot);
+                    let mask = plan.get_mask(loop_index, input.period, get_variant(rank));
+                    let altered = alter_input(input, mask, &mut self.readings);
+                    let body =
+                        if has_readings { Body::Readings(altered) } else { Body::Prepare(0, altered.compute_value()) };
+                    outgoing.push_message(&Message { loop_id, slot, body });
+                    is_sent = true;
+                }
+            }
+            is_sent
+        };
+        push_pass(0, true, 0);
+        let mut rank = 1;
+        while push_pass(rank, false, 0) && push_pass(rank, true, 0) {
+            rank += 1;
+        }
+        // A peer keeps the first observation, but the last readings.
+        push_pass(0, true, 1);
     }
+}
+
+/// Claims to have observed and prepared `claim` and, at random, to have committed it in the previous ballot.
+#[inline]
+fn append_forged_status(ballot: Ballot, claim: &Value, outgoing: &mut Outgoing, output: &mut Vec<u8>) {
+    let mut prepared = PreparedTable::default();
+    prepared.record_prepare(ballot - 1, claim);
+    let commit = outgoing.random.bool().then_some((ballot - 1, *claim));
+    History { observation: *claim, commit, prepared }.encode(output);
 }

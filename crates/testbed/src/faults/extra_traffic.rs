@@ -3,7 +3,7 @@
 use super::links::{Route, impair_datagrams};
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
-use quorumloop_wire::{BatchBuilder, DatagramBuffer, NonceSequence};
+use quorumloop_wire::{BatchBuilder, DatagramBuffer, GroupWriter, Kind, Message, NonceSequence};
 
 /// A certificate and 32 decisions for each loop of a small shard. The rest is dropped.
 const DATAGRAM_COUNT_MAX: usize = 128;
@@ -12,6 +12,7 @@ pub struct ExtraTraffic {
     pub buffer: DatagramBuffer,
     pub batch: BatchBuilder,
     pub random: Rng,
+    groups: GroupWriter,
     nonces: NonceSequence,
 }
 
@@ -23,12 +24,23 @@ impl ExtraTraffic {
             buffer: DatagramBuffer::new(DATAGRAM_COUNT_MAX),
             batch: BatchBuilder::default(),
             random: Rng::with_seed(seed ^ u64::from(node.get_id()) << 48 ^ stream << 32),
+            groups: GroupWriter::default(),
             nonces: NonceSequence::new(node.nonce_seed.wrapping_add(u128::from(stream) << 64)),
         }
     }
 
+    #[inline]
+    pub fn push_message(&mut self, message: &Message) {
+        self.groups.push_message(message, |group| self.buffer.push_message(Kind::Messages, group));
+    }
+
+    pub fn finish_group(&mut self) {
+        self.groups.finish_group(|group| self.buffer.push_message(Kind::Messages, group));
+    }
+
     /// Sends the buffer through the link faults of the shard's first loop, and empties it.
     pub fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
+        self.finish_group();
         if self.buffer.is_empty() {
             return;
         }

@@ -5,8 +5,8 @@ use super::transport::Outgoing;
 use fastrand::Rng;
 use quorumloop_engine::Role;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, ClockMessage, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, ReplicaSet,
-    Sample, ShortValue, Time, Value,
+    Body, Checkpoint, ClockMessage, Kind, Message, OutputStatement, PAYLOAD_SIZE_MAX, Proof, Request, Sample, SlotId,
+    Time, Value,
 };
 
 /// Datagrams are sent in bursts of this many, and a worker that has fallen behind does not make up for it.
@@ -48,12 +48,12 @@ impl Flooder {
             choice => {
                 for _ in 0..MESSAGE_COUNT_MAX {
                     let far = outgoing.random.i64(1 << 40..1 << 62);
-                    let (epoch, slot, body) = match choice {
-                        2 => (0, 1, Body::Fetch(CheckpointId::default())),
-                        _ => (far, far, create_far_vote(far)),
+                    let (slot, body) = match choice {
+                        2 => (SlotId::default(), Body::Fetch(Request::default())),
+                        _ => (SlotId { epoch: far, previous_period: far }, create_far_vote(far)),
                     };
                     let loop_id = outgoing.random.u32(outgoing.shard.loops.clone());
-                    outgoing.push_message(&Message { loop_id, voters: ReplicaSet::EMPTY, epoch, slot, body });
+                    outgoing.push_message(&Message { loop_id, slot, body });
                 }
             }
         }
@@ -84,11 +84,11 @@ fn push_foreign_input(outgoing: &mut Outgoing) {
     }
 }
 
-/// A `COMMIT` or a short vote, selected by `number`, which is also its ballot and period.
+/// An observation or a `COMMIT`, selected by `number`, which is also its ballot and period.
 fn create_far_vote(number: i64) -> Body<'static> {
     match number % 4 {
-        0 => Body::ShortObservation(ShortValue { period: number, ..ShortValue::default() }),
-        1 => Body::ShortCommit,
+        0 => Body::Prepare(0, Value::create_empty(number)),
+        1 => Body::CommitObserved,
         _ => Body::Commit(number, Value::create_empty(number)),
     }
 }

@@ -75,25 +75,14 @@ impl Forger {
         }
         let mut bytes = Vec::new();
         Certificate::encode(&checkpoint, proofs.each_ref().map(Vec::as_slice), &state, &mut bytes);
-        let voters = quorumloop_wire::ReplicaSet::ALL;
         for (index, part) in bytes.chunks(CHECKPOINT_PART_SIZE).enumerate() {
-            let body =
-                Body::Checkpoint(CheckpointPart { index: index as u8, total_size: bytes.len() as u16, bytes: part });
-            outgoing.push_message(&Message {
-                epoch: checkpoint.id.epoch,
-                slot: checkpoint.id.slot,
-                voters,
-                body,
-                ..*fetch
-            });
+            let part =
+                CheckpointPart { id: checkpoint.id, index: index as u8, total_size: bytes.len() as u16, bytes: part };
+            outgoing.push_message(&Message { body: Body::Checkpoint(part), ..*fetch });
         }
         let readings = vec![0; 4 * outgoing.node.cluster.program.get_description().sources[0].channel_indexes.len()];
         let mut input = Input { period: outgoing.period, ..Input::default() };
         input.frames[0] = &readings;
-        outgoing.push_message(&Message {
-            voters,
-            body: Body::Logged(alter_input(input, 1, &mut Vec::new())),
-            ..*fetch
-        });
+        outgoing.push_message(&Message { body: Body::Logged(alter_input(input, 1, &mut Vec::new())), ..*fetch });
     }
 }

@@ -8,8 +8,8 @@ use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
 use quorumloop_wire::{
-    DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId, SignedBatch,
-    Time, parse_datagram,
+    DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, MerkleTree, NodeId, NonceSequence, ShardId,
+    SignedBatch, Time, parse_datagram,
 };
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -151,6 +151,7 @@ pub fn draw_lost_faults<'a>(
 /// Takes some loops' parts out of datagrams, and seals them anew.
 pub struct Splitter {
     buffer: DatagramBuffer,
+    groups: GroupWriter,
     nonces: NonceSequence,
 }
 
@@ -158,7 +159,7 @@ impl Splitter {
     pub fn new(node: &Node, worker_index: usize) -> Self {
         // The engine's workers use the nonce streams from 0, and their transports those from 128.
         let nonces = NonceSequence::new(node.nonce_seed.wrapping_add((256 + worker_index as u128) << 64));
-        Self { buffer: DatagramBuffer::new(32 + 2 * node.get_shard_size_max()), nonces }
+        Self { buffer: DatagramBuffer::new(32 + 2 * node.get_shard_size_max()), groups: GroupWriter::default(), nonces }
     }
 
     pub fn select_loops(&mut self, route: Route, datagrams: &[u8], is_selected: impl Fn(LoopId) -> bool) -> &[u8] {
@@ -166,7 +167,7 @@ impl Splitter {
         for (_, kind, payload) in
             datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok())
         {
-            split_payload(kind, payload, &is_selected, &mut self.buffer);
+            split_payload(kind, payload, &is_selected, &mut self.groups, &mut self.buffer);
         }
         let key = route.injector.node.keyring.get_outgoing_key(route.peer);
         self.buffer.seal_datagrams(&route.header, key, &mut self.nonces)
@@ -174,12 +175,21 @@ impl Splitter {
 }
 
 /// Copies the parts of `payload` whose loop `is_selected`. Signed statements keep their signature, with a new proof.
-fn split_payload(kind: Kind, payload: &[u8], is_selected: impl Fn(LoopId) -> bool, output: &mut DatagramBuffer) {
+fn split_payload(
+    kind: Kind,
+    payload: &[u8],
+    is_selected: impl Fn(LoopId) -> bool,
+    groups: &mut GroupWriter,
+    output: &mut DatagramBuffer,
+) {
     let mut bytes = Vec::with_capacity(payload.len());
     match kind {
-        Kind::Messages => decode_messages(payload)
-            .filter(|message| is_selected(message.loop_id))
-            .for_each(|message| message.encode(&mut bytes)),
+        Kind::Messages => {
+            for message in decode_messages(payload).filter(|message| is_selected(message.loop_id)) {
+                groups.push_message(&message, |group| output.push_message(kind, group));
+            }
+            groups.finish_group(|group| output.push_message(kind, group));
+        }
         Kind::Frames | Kind::Feedback | Kind::Simulated => decode_samples(payload)
             .filter(|sample| is_selected(sample.loop_id))
             .for_each(|sample| sample.encode(&mut bytes)),

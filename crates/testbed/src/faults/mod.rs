@@ -1,6 +1,7 @@
 //! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
 //! and the same wrapper serves real processes and the simulator.
 
+mod claims;
 mod collusion;
 mod corruption;
 mod equivocation;
@@ -18,15 +19,16 @@ pub use links::{DelayQueue, Delayed};
 
 use crate::orchestration::{Origin, get_scenario_time};
 use crate::scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
+use claims::ClaimStore;
 use collusion::Colluder;
 use corruption::Corrupter;
 use extra_traffic::ExtraTraffic;
 use links::Route;
 use quorumloop_controller::StepError;
-use quorumloop_engine::{Clock, Host, LinkSet, Node, Poll, Reception, Step, Work, Worker};
+use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Step, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use replay::Replayer;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use transport::Transport;
 use vote_flood::VoteFlooder;
 
@@ -40,7 +42,11 @@ pub struct Injector {
     forges_checkpoints: bool,
     /// It keeps other replicas' lies in the whole run, to support them during the fault.
     is_accomplice: bool,
+    /// It follows its decisions in the whole run, to name future slots during the fault.
+    signs_future_checkpoints: bool,
     colluder: Colluder,
+    /// By shard, if the node equivocates at any time.
+    claims: Vec<Option<Mutex<ClaimStore>>>,
     /// A simulator takes the delayed datagrams and charges the extra step time itself.
     is_simulated: bool,
     has_common_step_failures: bool,
@@ -64,6 +70,13 @@ impl Injector {
         let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
         let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
         let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
+        let signs_future_checkpoints =
+            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FutureCheckpoint { .. }));
+        let equivocates = faults.iter().any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. }));
+        let create_claims = |shard: &Shard| {
+            (equivocates && shard.replicas.contains(&node.get_id())).then(|| ClaimStore::new(node, shard).into())
+        };
+        let claims = node.cluster.shards.iter().map(create_claims).collect();
         let has_common_step_failures =
             faults.iter().any(|fault| matches!(fault.kind, FaultKind::FailStep(_)) && fault.node.is_none());
         let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
@@ -74,7 +87,9 @@ impl Injector {
             faults,
             forges_checkpoints,
             is_accomplice,
+            signs_future_checkpoints,
             colluder: Colluder::default(),
+            claims,
             is_simulated,
             has_common_step_failures,
             corrupter,
@@ -93,13 +108,23 @@ impl Injector {
         workers.into_iter().enumerate().map(wrap_worker).collect()
     }
 
-    /// Returns the node for the engine. An equivocating replica always sends readings, so that they can be falsified.
-    pub fn adapt_node(&self) -> Node {
-        let mut node = self.node.clone();
-        if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. })) {
-            Arc::make_mut(&mut node.cluster).settings.readings_periods = u32::MAX;
+    fn lock_claims(&self, shard: ShardId) -> Option<MutexGuard<'_, ClaimStore>> {
+        Some(self.claims[usize::from(shard)].as_ref()?.lock().expect("a panic aborts the node"))
+    }
+
+    /// Keeps what the lies need and no datagram shows.
+    fn note_records(&self, shard: ShardId, block: &[u8]) {
+        let alters_commands = !self.scenario.commands.is_empty() && self.claims[usize::from(shard)].is_some();
+        if !alters_commands && !self.signs_future_checkpoints {
+            return;
         }
-        node
+        for record in Block::parse(block).expect("the engine records valid blocks").flatten() {
+            match record {
+                Record::Command(frame) => _ = self.lock_claims(shard).map(|mut store| store.store_frame(&frame)),
+                Record::Decision(decision) if self.signs_future_checkpoints => self.colluder.note_decision(&decision),
+                _ => {}
+            }
+        }
     }
 
     /// Runs `action` with the host as this node sees it now.
@@ -228,6 +253,11 @@ impl Host for FaultyHost<'_> {
         let reception = self.host.receive_datagrams(shard, peer, buffer)?;
         let WorkerState { injector, active, transport, .. } = self.state;
         let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
+        if injector.scenario.find_device(peer).is_some()
+            && let Some(mut store) = injector.lock_claims(shard)
+        {
+            store.store_datagrams(datagrams.clone());
+        }
         if injector.is_accomplice {
             let node = &injector.node;
             injector.colluder.keep_lies(node, &node.cluster.shards[usize::from(shard)], peer, datagrams.clone());
@@ -251,6 +281,7 @@ impl Host for FaultyHost<'_> {
         if self.state.active.has_kind_anywhere(|kind| matches!(kind, FaultKind::CorruptState { .. })) {
             self.state.injector.corrupter.note_repairs(block);
         }
+        self.state.injector.note_records(shard, block);
         self.host.record_block(shard, block);
     }
 

@@ -3,7 +3,7 @@
 use super::transport::{Outgoing, decode_messages};
 use arrayvec::ArrayVec;
 use fastrand::Rng;
-use quorumloop_wire::{Body, Kind, Message, NodeId, PAYLOAD_SIZE_MAX, ShardId};
+use quorumloop_wire::{Body, Kind, Message, MessageGroup, NodeId, PAYLOAD_SIZE_MAX, ShardId, SlotId};
 use std::collections::HashMap;
 use std::sync::Mutex;
 
@@ -39,10 +39,8 @@ impl Replayer {
         outgoing.buffer.push_datagram(old_kind, &old_payload);
         match (old_kind, current) {
             (Kind::Messages, Some(current)) => {
-                for old in decode_messages(&old_payload) {
-                    let relabelled = relabel_message(old, &current, outgoing);
-                    outgoing.push_message(&relabelled);
-                }
+                MessageGroup::decode_all(&old_payload)
+                    .for_each(|old| push_relabelled_group(old, current.slot, outgoing));
             }
             (Kind::Outputs | Kind::EarlyOutputs, _) => {
                 // The period of the first statement, which its signature then no longer covers.
@@ -54,21 +52,18 @@ impl Replayer {
     }
 }
 
-/// Moves `old` to a random loop, to the current or the next slot, and to the current period.
-fn relabel_message<'a>(old: Message<'a>, current: &Message, outgoing: &mut Outgoing) -> Message<'a> {
-    let mut body = old.body;
-    match &mut body {
-        Body::Observation(input) | Body::Logged(input) => input.period = outgoing.period,
-        Body::Prepare(_, value) | Body::Commit(_, value) | Body::Decided(value) => value.period = outgoing.period,
-        Body::ShortObservation(value) => value.period = outgoing.period,
-        _ => {}
-    }
-    let loop_id = outgoing.random.u32(outgoing.shard.loops.clone());
-    Message {
-        loop_id,
-        voters: current.voters,
-        epoch: current.epoch,
-        slot: current.slot + outgoing.random.i64(0..2),
-        body,
+/// Moves `old` to random loops, to the current or the next slot, and to the current period.
+fn push_relabelled_group(old: MessageGroup, current: SlotId, outgoing: &mut Outgoing) {
+    let loops = outgoing.shard.loops.clone();
+    let loop_offset = outgoing.random.u32(0..loops.end - loops.start);
+    let slot = SlotId { previous_period: current.previous_period + outgoing.random.i64(0..2), ..current };
+    for Message { loop_id, mut body, .. } in old.get_messages() {
+        match &mut body {
+            Body::Readings(input) | Body::Logged(input) => input.period = outgoing.period,
+            Body::Prepare(_, value) | Body::Commit(_, value) | Body::Decided(value) => value.period = outgoing.period,
+            _ => {}
+        }
+        let loop_id = loops.start + (loop_id + loop_offset) % (loops.end - loops.start);
+        outgoing.push_message(&Message { loop_id, slot, body });
     }
 }

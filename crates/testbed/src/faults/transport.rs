@@ -7,10 +7,11 @@ use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
 use super::{ActiveFaults, Injector};
 use crate::scenario::{Fault, FaultKind};
 use fastrand::Rng;
-use quorumloop_engine::{BlockWriter, Host, LoopSet, Node, Record, Role};
+use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{
-    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, Header, Kind, LoopId, Message, NodeId, NonceSequence, Period, Reader,
-    ReplicaSet, Sample, ShardId, Time, parse_datagram,
+    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, Message, MessageGroup, NodeId,
+    NonceSequence, Period, Reader, ReplicaSet, Sample, ShardId, Time, parse_datagram,
 };
 
 const BUFFER_DATAGRAM_COUNT: usize = 256;
@@ -25,14 +26,14 @@ pub struct Outgoing<'a> {
     pub peer: NodeId,
     pub period: Period,
     scratch: &'a mut Vec<u8>,
+    /// Its last group is added to `buffer` when that is sealed.
+    groups: &'a mut GroupWriter,
 }
 
 impl Outgoing<'_> {
     #[inline]
     pub fn push_message(&mut self, message: &Message) {
-        self.scratch.clear();
-        message.encode(self.scratch);
-        self.buffer.push_message(Kind::Messages, self.scratch);
+        self.groups.push_message(message, |group| self.buffer.push_message(Kind::Messages, group));
     }
 
     /// The replica index of a node in this shard.
@@ -64,8 +65,7 @@ impl Outgoing<'_> {
 }
 
 pub fn decode_messages(payload: &[u8]) -> impl Iterator<Item = Message<'_>> {
-    let mut reader = Reader::new(payload);
-    std::iter::from_fn(move || Message::decode(&mut reader).ok())
+    MessageGroup::decode_all(payload).flat_map(MessageGroup::get_messages)
 }
 
 pub fn decode_samples(payload: &[u8]) -> impl Iterator<Item = Sample<'_>> {
@@ -79,6 +79,7 @@ pub struct Transport {
     nonces: NonceSequence,
     buffer: DatagramBuffer,
     scratch: Vec<u8>,
+    groups: GroupWriter,
     block: BlockWriter,
     equivocator: Equivocator,
     pub forger: Forger,
@@ -94,6 +95,7 @@ impl Transport {
             nonces: NonceSequence::new(node.nonce_seed.wrapping_add((128 + worker_index as u128) << 64)),
             buffer: DatagramBuffer::new(BUFFER_DATAGRAM_COUNT.min(32 + 8 * node.get_shard_size_max())),
             scratch: Vec::new(),
+            groups: GroupWriter::default(),
             block: BlockWriter::new(0),
             equivocator: Equivocator::default(),
             forger: Forger::default(),
@@ -142,14 +144,14 @@ impl Transport {
 
     /// Empties the buffer, and borrows it separately from the [`Parts`] that write to it.
     fn start_buffer<'a>(&'a mut self, route: Route<'a>, host: &mut dyn Host) -> (Outgoing<'a>, Parts<'a>) {
-        let Self { random, buffer, scratch, block, equivocator, forger, flooder, .. } = self;
+        let Self { random, buffer, scratch, groups, block, equivocator, forger, flooder, .. } = self;
         let node = &route.injector.node;
         buffer.clear();
         let shard = &node.cluster.shards[usize::from(route.header.shard)];
         let shift = node.timelines[usize::from(shard.id)].get_shift();
         let period = node.cluster.settings.timing.get_period(host.read_clock().now + shift);
         let outgoing =
-            Outgoing { node, active: route.active, random, buffer, shard, peer: route.peer, period, scratch };
+            Outgoing { node, active: route.active, random, buffer, shard, peer: route.peer, period, scratch, groups };
         (outgoing, Parts { block, equivocator, forger, flooder })
     }
 
@@ -160,7 +162,10 @@ impl Transport {
         let payloads = datagrams.map(|(_, _, payload)| payload);
         match kind {
             Kind::Frames => rewrite_frames(payloads.clone(), &mut outgoing, parts.block),
-            Kind::Messages => parts.equivocator.rewrite_messages(payloads.clone(), &mut outgoing),
+            Kind::Messages => {
+                let mut store = route.injector.lock_claims(route.header.shard);
+                parts.equivocator.rewrite_messages(payloads.clone(), store.as_deref_mut(), &mut outgoing);
+            }
             _ => parts.forger.rewrite_batch(kind, payloads.clone(), &mut outgoing),
         }
         if route.active.has_kind_anywhere(|fault| *fault == FaultKind::Replay) {
@@ -210,6 +215,7 @@ impl Transport {
             let route = Route::new(injector, active, shard.id, peer, clock.now);
             let (mut outgoing, parts) = self.start_buffer(route, host);
             parts.flooder.push_datagram(&mut outgoing);
+            self.finish_group();
             let mut datagram = self
                 .buffer
                 .seal_datagrams(&route.header, node.keyring.get_outgoing_key(peer), &mut self.nonces)
@@ -220,7 +226,12 @@ impl Transport {
         self.flooder.get_due_time()
     }
 
+    fn finish_group(&mut self) {
+        self.groups.finish_group(|group| self.buffer.push_message(Kind::Messages, group));
+    }
+
     fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
+        self.finish_group();
         if !self.buffer.is_empty() {
             let key = route.injector.node.keyring.get_outgoing_key(route.peer);
             let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);

@@ -46,7 +46,9 @@ struct ScenarioTable {
     execution: Execution,
     candidate_limit: usize,
     early_votes: bool,
-    short_votes: bool,
+    /// Has no effect. Stored scenarios contain it.
+    #[serde(rename = "short_votes")]
+    _short_votes: bool,
     step_timeout_us: Option<i64>,
     replica_node_count: usize,
     device_count: usize,
@@ -80,7 +82,7 @@ impl Default for ScenarioTable {
             execution: Execution::Eager,
             candidate_limit: 8,
             early_votes: false,
-            short_votes: true,
+            _short_votes: false,
             step_timeout_us: None,
             replica_node_count: 4,
             device_count: 1,
@@ -218,7 +220,6 @@ impl Scenario {
             mode,
             candidate_limit: check_range("candidate_limit", table.candidate_limit, 1..=64)?,
             early_votes: table.early_votes,
-            short_votes: table.short_votes,
             step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
                 .map(|value| value * 1000),
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },

@@ -12,8 +12,9 @@ pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_controller::{Registration, RideThrough, Trace};
-use quorumloop_engine::{ExecutionMode, LoopSet, Shard, StepFailure, Timing};
+use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
 use std::ops::Range;
@@ -37,7 +38,6 @@ pub struct Scenario {
     pub mode: ExecutionMode,
     pub candidate_limit: usize,
     pub early_votes: bool,
-    pub short_votes: bool,
     pub step_timeout: Option<Time>,
     pub replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.

@@ -23,7 +23,8 @@ use crate::manifest::Setup;
 use crate::scenario::{Fault, FaultKind};
 use anyhow::{Context as _, Result, bail, ensure};
 use nodes::NodeState;
-use quorumloop_engine::{Block, Clock, LoopSet, Record, Shard, Timing};
+use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -297,7 +298,7 @@ impl ShardChecker {
             for (shard, liveness) in &mut self.liveness {
                 liveness.check_period(setup, shard, period, &facts, context);
             }
-            let applied_count = u64::from(facts.applied.get_member_count());
+            let applied_count = facts.applied.into_iter().count() as u64;
             context.statistics.applied_count += applied_count;
             if let missed_count @ 1.. = self.shard.loops.len() as u64 - applied_count {
                 context.statistics.count_missed_period(period - context.periods.start, &setup.scenario, missed_count);

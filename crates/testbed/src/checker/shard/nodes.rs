@@ -8,9 +8,9 @@ use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, RoleIndex, SENSOR_ROLE, Stati
 use crate::manifest::Driver;
 use crate::report::Check;
 use crate::scenario::{Fault, FaultKind, Scenario};
-use quorumloop_engine::{Clock, DropReason, LoopSet, Role, Shard};
+use quorumloop_engine::{Clock, DropReason, Role, Shard};
 use quorumloop_files::entry::ProcessChange;
-use quorumloop_protocol::get_lag_tolerance;
+use quorumloop_protocol::{LoopSet, get_lag_tolerance};
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::ops::RangeInclusive;
 

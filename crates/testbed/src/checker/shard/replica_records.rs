@@ -10,7 +10,8 @@ use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use anyhow::{Result, bail};
-use quorumloop_engine::{Decision, LoopSet, Record, RestartCause, StepFailure};
+use quorumloop_engine::{Decision, Record, RestartCause, StepFailure};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{Certificate, LoopId, Period};
 
 impl ShardChecker {
@@ -226,7 +227,7 @@ impl ShardChecker {
     }
 
     pub(super) fn note_corruption(&mut self, replica: usize, loops: LoopSet, period: Period) {
-        loops.for_each(|index| self.loops[index].replicas[replica].note_corruption(period));
+        loops.into_iter().for_each(|index| self.loops[index].replicas[replica].note_corruption(period));
     }
 
     /// A replica records that it has rejoined after the first output that it may sign, in the same block.
