@@ -29,7 +29,7 @@ mod transfer;
 mod vouchers;
 
 pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
-pub use agreement::{Agreement, Context, Priority};
+pub use agreement::{Agreement, CarryContext, Context, Priority};
 pub use bit_set::{BitSet, LoopSet, SlotSet};
 pub use certificate::OpenedCertificate;
 pub use constants::*;

@@ -6,7 +6,7 @@ use quorumloop_verification::fuzzing::{ReplicaFuzzer, exercise_decoders};
 
 /// Mostly small bytes, which pass the checks on types, sizes and the high bits of numbers.
 fn generate_bytes(size_max: usize) -> impl Strategy<Value = Vec<u8>> {
-    vec(prop_oneof![4 => Just(0), 4 => 1..13_u8, 1 => any::<u8>()], 0..size_max)
+    vec(prop_oneof![4 => Just(0), 3 => 1..13_u8, 1 => 16..29_u8, 1 => any::<u8>()], 0..size_max)
 }
 
 proptest! {

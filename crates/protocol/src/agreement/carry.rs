@@ -29,7 +29,7 @@ impl CarryContext<'_> {
 
 impl Agreement {
     /// Returns the highest commit that is this replica's own or is credible, if there is one.
-    pub(crate) fn choose_carried_value(&self, slot: usize, context: &CarryContext) -> Option<Value> {
+    pub fn choose_carried_value(&self, slot: usize, context: &CarryContext) -> Option<Value> {
         let find_decided = |replica: usize| {
             let vote = self.commits.find_vote(replica, slot).filter(|vote| vote.ballot == DECIDED_BALLOT)?;
             Some(self.get_value(slot, vote.value_id))

@@ -15,7 +15,7 @@ mod storage;
 mod tally;
 
 pub use candidates::Priority;
-pub(crate) use carry::CarryContext;
+pub use carry::CarryContext;
 
 use crate::memory::Column;
 use crate::{Evidence, FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};

@@ -1,11 +1,11 @@
 //! Rule N on the votes of a state: what each replica can be brought to carry into a new epoch.
 
-use super::participant::{Envelope, Participant, Votes};
+use super::participant::{Envelope, Participant, SLOT, TIMING, Votes};
 use super::rounds::{BYZANTINE, FIRST_BALLOT, State};
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;
-use quorumloop_protocol::{CarryContext, RecoveryPool};
+use quorumloop_protocol::CarryContext;
 use quorumloop_wire::{Ballot, Body, History, ReplicaSet};
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ fn list_false_histories(values: &[Proposal], ballot: Ballot) -> Vec<Option<Histo
     let histories = commits.chain([None]).flat_map(|commit| {
         [&[], values].map(|supported| {
             let mut history = History { commit, ..History::default() };
-            assert!(supported.iter().all(|value| history.prepared.record_prepare(ballot + 1, &value.to_value())));
+            supported.iter().for_each(|value| history.prepared.record_prepare(ballot + 1, &value.to_value()));
             Some(history)
         })
     });
@@ -34,27 +34,27 @@ fn find_choices(
     values: &[Proposal],
     ballot: Ballot,
 ) -> Choices {
-    let true_histories = state.each_ref().map(|participant| participant.slot.get_history(participant.index));
+    let true_histories = state.each_ref().map(|participant| participant.agreement.get_history(SLOT));
     let (lies, local_values) = (list_false_histories(values, ballot), [signer.votes.observation.to_value()]);
     let mut choices = Choices::new();
     for false_decision in values.iter().map(Some).chain([None]) {
-        let mut signer = signer.clone();
         let decision =
             false_decision.map(|value| Envelope::new(BYZANTINE, ReplicaSet::ALL, Body::Decided(value.to_value())));
-        signer.store_messages(&decision, &mut RecoveryPool::default());
+        let signer = signer.receive_messages(TIMING.get_tick(ballot + 1), &decision);
         let subsets = (0..1 << BYZANTINE).map(ReplicaSet::from_bits).filter(|heard| heard.contains(signer.index));
         for (heard, lie) in subsets.flat_map(|heard| lies.iter().map(move |lie| (heard, lie))) {
             let heard = heard.remove_replicas(restarted);
             let find_history =
-                |i| if i == BYZANTINE { lie.as_ref() } else { heard.contains(i).then(|| &true_histories[i]) };
-            let choice = signer.slot.choose_carried_value(&CarryContext {
-                index: signer.index,
-                period: ballot + 1,
-                histories: std::array::from_fn(find_history),
-                restarted: if lie.is_none() { restarted.add_replica(BYZANTINE) } else { restarted },
-                claimants: ReplicaSet::ALL.remove_replica(signer.index),
-                local_values: &local_values,
-            });
+                |i| if i == BYZANTINE { lie.clone() } else { heard.contains(i).then(|| true_histories[i].clone()) };
+            let choice = signer.agreement.choose_carried_value(
+                SLOT,
+                &CarryContext {
+                    histories: std::array::from_fn(find_history),
+                    restarted: if lie.is_none() { restarted.add_replica(BYZANTINE) } else { restarted },
+                    claimants: ReplicaSet::ALL.remove_replica(signer.index),
+                    local_values: &local_values,
+                },
+            );
             choices.insert(choice.as_ref().map(Proposal::from_value));
         }
     }

@@ -21,7 +21,6 @@ pub fn can_apply(votes: &[Votes; BYZANTINE], value: Proposal) -> bool {
         mode: ExecutionMode::Eager,
         candidate_limit: 1,
         early_votes: true,
-        readings_periods: u32::MAX,
         frame_layout: FrameLayout::new(&[FRAME_SIZE], 1),
         state_size: 0,
         setpoint_count: 1,

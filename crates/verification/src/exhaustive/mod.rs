@@ -1,5 +1,5 @@
-//! A bounded exhaustive search of one slot: 3 production [`Slot`](quorumloop_protocol::Slot)s, one Byzantine replica
-//! and a network that may lose any message. It checks agreement and validity, also of what early votes let an
+//! A bounded exhaustive search of one slot: 3 production [`Agreement`](quorumloop_protocol::Agreement)s, one Byzantine
+//! replica and a network that may lose any message. It checks agreement and validity, also of what early votes let an
 //! actuator apply and of what a new epoch can carry forward.
 //!
 //! Four reductions keep it small. `docs/verification.md` gives the argument for each.
@@ -58,7 +58,8 @@ struct Search {
 pub fn explore_slot(bound: Bound, thread_count: usize) -> Result<Coverage, Violation> {
     let inputs = [(1, 1), (1, 2), (2, 1), (1, ABSENT)].into_iter().take(bound.input_count.into());
     let inputs = Vec::from_iter(inputs.map(|(distance, variant)| create_proposal(PREVIOUS_PERIOD + distance, variant)));
-    let starts = [0, 1, 2].map(|index| Vec::from_iter(inputs.iter().map(|&input| Participant::new(index, input))));
+    let starts =
+        [0, 1, 2].map(|index| Vec::from_iter(inputs.iter().map(|&input| Participant::new(index, input).into())));
     let (rounds, coverage) = (Rounds::new(&inputs), Coverage::default());
     let mut search = Search { rounds, thread_count, states: StateSet::new(), coverage };
     combine_choices(starts.each_ref().map(Vec::as_slice)).for_each(|state| insert_state(&mut search.states, state));
@@ -85,7 +86,7 @@ impl Search {
         };
         self.states = std::thread::scope(|scope| {
             let threads = Vec::from_iter((0..self.thread_count).map(|index| scope.spawn(move || expand_share(index))));
-            threads.into_iter().flat_map(|thread| thread.join().expect("the slot does not panic")).collect()
+            threads.into_iter().flat_map(|thread| thread.join().expect("the rules do not panic")).collect()
         });
     }
 

@@ -1,13 +1,17 @@
-//! One correct replica's production [`Slot`], and the votes that it has cast.
+//! One correct replica's production [`Agreement`], and the votes that it has cast.
 
+use super::rounds::BYZANTINE;
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
-use quorumloop_protocol::{Context, FrameLayout, LocalFrames, RecoveryPool, Slot, Timing};
-use quorumloop_wire::{Ballot, Body, Digest, Message, Period, Reader, ReplicaSet, Time};
+use quorumloop_protocol::{Agreement, Context, FrameLayout, LoopSet, Timing};
+use quorumloop_wire::{Ballot, Body, Message, MessageGroup, Period, ReplicaSet, SlotId, Time};
 use std::sync::Arc;
 
 pub const TIMING: Timing = Timing::new(8, 1);
 /// The period of the slot before the one under test.
 pub const PREVIOUS_PERIOD: Period = 99;
+/// The slot under test, which belongs to the only loop.
+pub const SLOT: usize = 0;
+const SLOT_ID: SlotId = SlotId { epoch: 0, previous_period: PREVIOUS_PERIOD };
 
 /// An encoded message.
 #[derive(Clone)]
@@ -21,13 +25,14 @@ pub struct Envelope {
 impl Envelope {
     pub fn new(sender: usize, recipients: ReplicaSet, body: Body) -> Self {
         let mut bytes = Vec::with_capacity(256);
-        Message { loop_id: 0, voters: ReplicaSet::ALL, epoch: 0, slot: 0, body }.encode(&mut bytes);
+        Message { loop_id: 0, slot: SLOT_ID, body }.encode(&mut bytes);
         let fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, sender as u64);
         Self { sender, recipients, fingerprint, bytes: bytes.into() }
     }
 
     pub fn decode_body(&self) -> Body<'_> {
-        Message::decode(&mut Reader::new(&self.bytes)).expect("an encoded message decodes").body
+        let mut messages = MessageGroup::decode_all(&self.bytes).flat_map(MessageGroup::get_messages);
+        messages.next().expect("an encoded message decodes").body
     }
 }
 
@@ -44,73 +49,76 @@ pub struct Votes {
 #[derive(Clone)]
 pub struct Participant {
     pub index: usize,
-    pub slot: Slot,
-    frames: Arc<LocalFrames>,
+    pub agreement: Agreement,
+    now: Time,
     pub votes: Votes,
-}
-
-fn create_context(index: usize, now: Time, local_frames: &LocalFrames) -> Context<'_> {
-    let (period, voters) = (TIMING.get_period(now), ReplicaSet::ALL);
-    Context {
-        timing: TIMING,
-        index,
-        now,
-        period,
-        fence: 0,
-        voters,
-        readings_recipients: ReplicaSet::ALL,
-        sends_short_votes: false,
-        may_retry: true,
-        suspects: ReplicaSet::EMPTY,
-        can_propose: true,
-        local_frames,
-    }
 }
 
 impl Participant {
     /// Returns a replica that has observed `input`.
     pub fn new(index: usize, input: Proposal) -> Self {
-        let layout = FrameLayout::new(&[FRAME_SIZE], 1);
-        let mut frames = LocalFrames::new(layout);
-        let readings = get_readings(input.variants[0]);
-        frames.store_hashed_frame(input.period, 0, readings, &Digest::compute_for_frame(input.period, 0, readings));
-        let mut participant = Self { index, slot: Slot::new(layout), frames: frames.into(), votes: Votes::default() };
-        participant.slot.open(PREVIOUS_PERIOD, 0);
-        participant.apply_rules(TIMING.get_hop_time(input.period, 1), &mut RecoveryPool::default());
+        let mut agreement = Agreement::new(TIMING, FrameLayout::new(&[FRAME_SIZE], 1), index, 0..1, input.period);
+        agreement.open_slot(SLOT, SLOT_ID, 0, 0);
+        agreement.store_frame(0, input.period, 0, get_readings(input.variants[0])).expect("the frame fits the layout");
+        let now = TIMING.get_hop_time(input.period, 1);
+        let mut participant = Self { index, agreement, now, votes: Votes::default() };
+        participant.apply_rules();
         assert_eq!(participant.votes.observation, input, "a replica observes its local value");
         participant
     }
 
-    pub fn store_messages<'a>(&mut self, envelopes: impl IntoIterator<Item = &'a Envelope>, pool: &mut RecoveryPool) {
-        for envelope in envelopes {
-            self.slot.store_message(envelope.sender, &envelope.decode_body(), pool);
+    /// Returns a copy whose clock has reached `now`, and which has then stored `envelopes`.
+    pub fn receive_messages<'a>(&self, now: Time, envelopes: impl IntoIterator<Item = &'a Envelope>) -> Self {
+        let mut successor = Self { now: now.max(self.now), ..self.clone() };
+        if TIMING.get_period(now) > TIMING.get_period(self.now) {
+            successor.agreement.enter_period(TIMING.get_period(now));
         }
+        envelopes.into_iter().for_each(|envelope| successor.store_message(envelope.sender, &envelope.decode_body()));
+        successor
     }
 
-    /// Applies every rule but D, and returns what the replica sent.
-    pub fn apply_rules(&mut self, now: Time, pool: &mut RecoveryPool) -> Vec<Envelope> {
-        let (context, votes) = (create_context(self.index, now, &self.frames), &mut self.votes);
+    fn store_message(&mut self, sender: usize, body: &Body) {
+        self.agreement.store_message(sender, SLOT, body).expect("the message fits the layout");
+    }
+
+    /// Applies every rule but D, and returns what the replica sent. The Byzantine replica supplies any readings that a
+    /// rule waits for.
+    pub fn apply_rules(&mut self) -> Vec<Envelope> {
         let mut sent = Vec::new();
-        let mut send = |recipients, body: Body| {
-            match &body {
-                Body::Observation(input) => votes.observation = Proposal::from_input(input),
-                Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
-                Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
-                _ => {}
-            }
-            sent.push(Envelope::new(context.index, recipients, body));
-        };
-        let mut early_vote = None;
-        while self.slot.apply_next_rule(&context, pool, &mut send) {
-            early_vote = early_vote.or(self.slot.find_initial_commit(self.index).copied());
+        self.apply_enabled_rules(&mut sent);
+        if let Some(value) = self.agreement.find_missing_value(SLOT, None) {
+            self.store_message(BYZANTINE, &Body::Readings(Proposal::from_value(&value).to_input()));
+            self.apply_enabled_rules(&mut sent);
         }
-        votes.early_vote = votes.early_vote.or_else(|| early_vote.as_ref().map(Proposal::from_value));
         sent
     }
 
+    fn apply_enabled_rules(&mut self, sent: &mut Vec<Envelope>) {
+        let (index, votes) = (self.index, &mut self.votes);
+        let awaited_peers = ReplicaSet::ALL.remove_replica(index);
+        let context = Context { now: self.now, awaited_peers, lagging_loops: LoopSet::EMPTY };
+        loop {
+            let voted = self.agreement.apply_rules(&context, &mut |recipients, message: &Message| {
+                match &message.body {
+                    Body::Prepare(0, value) => votes.observation = Proposal::from_value(value),
+                    Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
+                    Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
+                    Body::CommitObserved => votes.commits.push((0, votes.observation)),
+                    _ => {}
+                }
+                sent.push(Envelope::new(index, recipients, message.body));
+            });
+            if voted.is_empty() {
+                return;
+            }
+            let initial_commit = self.agreement.find_initial_commit(SLOT);
+            votes.early_vote = votes.early_vote.or_else(|| initial_commit.map(Proposal::from_value));
+        }
+    }
+
     /// Rule D.
-    pub fn decide_value(&mut self, now: Time) -> Option<Proposal> {
-        self.slot.decide_value(&create_context(self.index, now, &self.frames));
-        self.slot.find_decision().map(Proposal::from_value)
+    pub fn decide_value(&mut self) -> Option<Proposal> {
+        self.agreement.decide_values(LoopSet::EMPTY);
+        self.agreement.find_decision(SLOT).map(Proposal::from_value)
     }
 }

@@ -2,23 +2,23 @@
 
 use super::participant::{Envelope, PREVIOUS_PERIOD, Participant, TIMING, Votes};
 use crate::proposal::{ABSENT, FORGED, Proposal};
-use quorumloop_protocol::RecoveryPool;
-use quorumloop_wire::{Ballot, Body, History, Period, ReplicaSet, Status, Time};
+use quorumloop_wire::{Ballot, Body, History, Period, ReplicaSet, Status, Time, get_relayed_origins};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 pub const BYZANTINE: usize = 3;
 /// The first recovery ballot. It follows every observed period.
 pub const FIRST_BALLOT: Ballot = PREVIOUS_PERIOD + 2;
 
 /// The 3 correct replicas.
-pub type State = [Participant; 3];
+pub type State = [Arc<Participant>; 3];
 /// States are equal if their replicas cast the same votes, in any order of the replicas.
 pub type StateSet = BTreeMap<[Votes; 3], State>;
 
-pub fn insert_state(states: &mut StateSet, participants: [&Participant; 3]) {
+pub fn insert_state(states: &mut StateSet, participants: [&Arc<Participant>; 3]) {
     let mut key = participants.map(|participant| participant.votes.clone());
     key.sort();
-    states.entry(key).or_insert_with(|| participants.map(Participant::clone));
+    states.entry(key).or_insert_with(|| participants.map(Arc::clone));
 }
 
 /// Returns every way to choose one item from each list.
@@ -46,34 +46,35 @@ fn list_deliveries(recipient: usize, sent: [&[Envelope]; 3]) -> [[Delivery; 2]; 
     })
 }
 
+/// Returns the replica after `batch`, and what it has sent.
+fn advance_participant(participant: &Participant, now: Time, batch: &[&Delivery]) -> (Participant, Delivery) {
+    let mut successor = participant.receive_messages(now, batch.iter().copied().flatten());
+    let sent = successor.apply_rules();
+    (successor, sent)
+}
+
+/// The ways in which `sender` can have committed `value`, in the messages that it really sends.
+fn list_commits(sender: &Participant, value: Proposal) -> Vec<Delivery> {
+    let commits = sender.votes.commits.iter().filter(|commit| commit.1 == value).map(|&(ballot, _)| {
+        let bodies = match ballot == 0 && value == sender.votes.observation {
+            true => vec![Body::CommitObserved, Body::Prepare(0, value.to_value())],
+            false => vec![Body::Commit(ballot, value.to_value())],
+        };
+        bodies.into_iter().map(|body| Envelope::new(sender.index, ReplicaSet::ALL, body)).collect()
+    });
+    commits.chain([Vec::new()]).collect()
+}
+
 pub struct Rounds {
     /// What the Byzantine replica can vote for: the inputs, their merges and a forged frame.
     pub values: Vec<Proposal>,
-    readings: Vec<Envelope>,
 }
 
 impl Rounds {
     pub fn new(inputs: &[Proposal]) -> Self {
         let derived = inputs.iter().map(|input| create_proposal(input.period, ABSENT));
         let values = derived.chain(inputs.iter().copied()).chain([create_proposal(PREVIOUS_PERIOD + 1, FORGED)]);
-        let values = Vec::from_iter(BTreeSet::from_iter(values));
-        let readings = values.iter().map(|value| forge_message(Body::Readings(value.to_input()))).collect();
-        Self { values, readings }
-    }
-
-    /// Delivers `batch`, then any readings that the replica asks for.
-    fn advance_participant(
-        &self,
-        participant: &Participant,
-        now: Time,
-        batch: &[&Delivery],
-    ) -> (Participant, Delivery) {
-        let (mut participant, pool) = (participant.clone(), &mut RecoveryPool::default());
-        participant.store_messages(batch.iter().copied().flatten(), pool);
-        let mut sent = participant.apply_rules(now, pool);
-        participant.store_messages(&self.readings, pool);
-        sent.extend(participant.apply_rules(now, pool));
-        (participant, sent)
+        Self { values: Vec::from_iter(BTreeSet::from_iter(values)) }
     }
 
     /// Rule C. The prepares are those of `prepare_ballot`, which may be older than the replicas' own ballot.
@@ -81,7 +82,8 @@ impl Rounds {
         let create_prepare = |sender, value: Proposal| {
             Envelope::new(sender, ReplicaSet::ALL, Body::Prepare(prepare_ballot, value.to_value()))
         };
-        let sent = state.each_ref().map(|Participant { index, votes, .. }| {
+        let sent = state.each_ref().map(|participant| {
+            let Participant { index, votes, .. } = &**participant;
             let prepares = votes.prepares.iter().copied().chain([(0, votes.observation)]);
             Vec::from_iter(prepares.filter(|x| x.0 == prepare_ballot).map(|(_, value)| create_prepare(*index, value)))
         });
@@ -92,8 +94,8 @@ impl Rounds {
             // The empty batch comes first, so a replica that casts no vote stores nothing.
             let mut outcomes = BTreeMap::new();
             for batch in combine_choices([&first, &second, &lies]) {
-                let (successor, _) = self.advance_participant(participant, now, &batch);
-                outcomes.entry(successor.votes.clone()).or_insert(successor);
+                let (successor, _) = advance_participant(participant, now, &batch);
+                outcomes.entry(successor.votes.clone()).or_insert_with(|| Arc::new(successor));
             }
             Vec::from_iter(outcomes.into_values())
         });
@@ -110,9 +112,9 @@ impl Rounds {
             for &observation in &values {
                 for supported in values.chunks(1).chain([&[][..], &values]) {
                     let (mut history, mut bytes) = (History { observation, commit, ..History::default() }, Vec::new());
-                    assert!(supported.iter().all(|value| history.prepared.record_prepare(ballot, value)));
+                    supported.iter().for_each(|value| history.prepared.record_prepare(ballot, value));
                     history.encode(&mut bytes);
-                    statuses.push(vec![forge_message(Body::Status(ballot, Status::from_trusted_bytes(&bytes)))]);
+                    statuses.push(vec![forge_message(Body::Status(ballot, Status::from_bytes(&bytes)))]);
                 }
             }
         }
@@ -123,20 +125,20 @@ impl Rounds {
     pub fn run_status_rounds(&self, state: &State, ballot: Ballot, successors: &mut StateSet) {
         let mut state = state.clone();
         let statuses = state.each_mut().map(|participant| {
-            let pool = &mut RecoveryPool::new(1);
-            participant.store_messages([&forge_message(Body::Contested)], pool);
-            let mut sent = participant.apply_rules(TIMING.get_hop_time(ballot, 3), pool);
+            let contested = vec![forge_message(Body::Contested)];
+            let (successor, mut sent) = advance_participant(participant, TIMING.get_hop_time(ballot, 3), &[&contested]);
+            *participant = Arc::new(successor);
             sent.retain(|envelope| matches!(envelope.decode_body(), Body::Status(..)));
             sent
         });
         let statuses = statuses.each_ref().map(Vec::as_slice);
-        let mut round = VectorRound::new(self, &state, ballot, statuses);
+        let mut round = VectorRound::new(&state, ballot, statuses);
         for false_status in self.list_false_statuses(ballot) {
             let lies = [Vec::new(), false_status];
             let relayers = state.each_ref().map(|participant| {
                 let [first, second] = list_deliveries(participant.index, statuses);
                 let outcomes = combine_choices([&first, &second, &lies])
-                    .map(|batch| self.advance_participant(participant, TIMING.get_hop_time(ballot, 4), &batch));
+                    .map(|batch| advance_participant(participant, TIMING.get_hop_time(ballot, 4), &batch));
                 // Not relaying has the same effect as a relay that is lost, followed by no prepare.
                 Vec::from_iter(outcomes.filter(|(_, relays)| !relays.is_empty()))
             });
@@ -147,52 +149,54 @@ impl Rounds {
 
     /// Returns every value that some replica would decide on the commits of `state` and on any lie.
     pub fn find_decisions(&self, state: &State, now: Time) -> BTreeSet<Proposal> {
-        let commits =
-            BTreeSet::from_iter(state.iter().flat_map(|participant| participant.votes.commits.iter().copied()));
-        let lies = self.values.iter().map(|&value| (0, value));
-        let probes =
-            commits.into_iter().chain(lies).flat_map(|commit| state.iter().map(move |replica| (commit, replica)));
-        let decisions = probes.filter_map(|((ballot, value), participant)| {
-            let create_commit = |sender| Envelope::new(sender, ReplicaSet::ALL, Body::Commit(ballot, value.to_value()));
-            let senders =
-                state.iter().filter(|x| x.index != participant.index && x.votes.commits.contains(&(ballot, value)));
-            let mut batch = Vec::from_iter(senders.map(|sender| create_commit(sender.index)));
-            batch.extend([create_commit(BYZANTINE), forge_message(Body::Logged(value.to_input()))]);
-            let mut participant = participant.clone();
-            participant.store_messages(&batch, &mut RecoveryPool::default());
-            participant.decide_value(now)
-        });
-        decisions.collect()
+        let commits = state.iter().flat_map(|participant| &participant.votes.commits);
+        let ballots = BTreeSet::from_iter(commits.map(|commit| commit.0).chain([0]));
+        let mut decisions = BTreeSet::new();
+        for &value in &self.values {
+            let readings = forge_message(Body::Readings(value.to_input()));
+            let create_commit = |&ballot| vec![forge_message(Body::Commit(ballot, value.to_value())), readings.clone()];
+            let logged = vec![forge_message(Body::Logged(value.to_input()))];
+            let lies = Vec::from_iter(ballots.iter().map(create_commit).chain([logged]));
+            let commits = state.each_ref().map(|sender| list_commits(sender, value));
+            for participant in state {
+                let [first, second] = [1, 2].map(|distance| &commits[(participant.index + distance) % 3][..]);
+                decisions.extend(
+                    combine_choices([first, second, &lies]).filter_map(|batch| {
+                        participant.receive_messages(now, batch.into_iter().flatten()).decide_value()
+                    }),
+                );
+            }
+        }
+        decisions
     }
 }
 
 /// Collects what the replicas can prepare after one exchange of statuses.
-struct VectorRound<'a> {
-    rounds: &'a Rounds,
+struct VectorRound {
     now: Time,
     /// By recipient. Only a true copy of a correct replica's status can match another copy.
     false_relays: [Vec<Delivery>; 3],
     /// By replica: its distinct outcomes. The first is to prepare nothing.
-    outcomes: [Vec<Participant>; 3],
+    outcomes: [Vec<Arc<Participant>>; 3],
     /// From the fingerprint of a replica's own and received relays to an index in `outcomes`.
     cache: HashMap<u64, usize>,
     /// Bit masks of the outcomes that the replicas can reach independently of each other.
     combinations: BTreeSet<[u32; 3]>,
 }
 
-impl<'a> VectorRound<'a> {
-    fn new(rounds: &'a Rounds, state: &State, ballot: Ballot, statuses: [&[Envelope]; 3]) -> Self {
+impl VectorRound {
+    fn new(state: &State, ballot: Ballot, statuses: [&[Envelope]; 3]) -> Self {
         let false_relays = std::array::from_fn(|recipient| {
-            let [first, second] = [1, 2].map(|distance| {
-                let origin = (recipient + distance) % 3;
+            let [first, second] = get_relayed_origins(BYZANTINE, recipient).map(|origin| {
                 let Body::Status(_, status) = statuses[origin][0].decode_body() else { unreachable!() };
-                [None, Some(status)].map(|status| forge_message(Body::Relay { ballot, origin, status }))
+                [None, Some(status)]
             });
-            let pairs = first.iter().flat_map(|a| second.iter().map(move |b| vec![a.clone(), b.clone()]));
+            let pairs =
+                first.into_iter().flat_map(|a| second.map(|b| vec![forge_message(Body::Relay(ballot, [a, b]))]));
             std::iter::once(Vec::new()).chain(pairs).collect()
         });
         let (now, outcomes) = (TIMING.get_hop_time(ballot, 5), state.each_ref().map(|replica| vec![replica.clone()]));
-        Self { rounds, now, false_relays, outcomes, cache: HashMap::new(), combinations: [[1; 3]].into() }
+        Self { now, false_relays, outcomes, cache: HashMap::new(), combinations: [[1; 3]].into() }
     }
 
     fn add_relays(&mut self, relayers: [&(Participant, Delivery); 3]) {
@@ -204,10 +208,10 @@ impl<'a> VectorRound<'a> {
                 let key = envelopes.fold(0, |key: u64, envelope| key.rotate_left(7) ^ envelope.fingerprint);
                 mask |= 1
                     << *self.cache.entry(key).or_insert_with(|| {
-                        let (successor, _) = self.rounds.advance_participant(participant, self.now, &batch);
+                        let (successor, _) = advance_participant(participant, self.now, &batch);
                         let outcomes = &mut self.outcomes[index];
                         outcomes.iter().position(|known| known.votes == successor.votes).unwrap_or_else(|| {
-                            outcomes.push(successor);
+                            outcomes.push(Arc::new(successor));
                             outcomes.len() - 1
                         })
                     });
@@ -219,7 +223,7 @@ impl<'a> VectorRound<'a> {
 
     fn insert_successors(&self, successors: &mut StateSet) {
         for masks in &self.combinations {
-            let choices: [Vec<&Participant>; 3] = std::array::from_fn(|index| {
+            let choices: [Vec<&Arc<Participant>>; 3] = std::array::from_fn(|index| {
                 let outcomes = self.outcomes[index].iter().enumerate();
                 outcomes.filter(|(bit, _)| masks[index] >> bit & 1 == 1).map(|(_, outcome)| outcome).collect()
             });
