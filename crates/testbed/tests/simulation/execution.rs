@@ -5,7 +5,7 @@ use quorumloop_engine::Record;
 use quorumloop_testbed::report::MissCause;
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_testbed::simulator::ExecutedStep;
-use quorumloop_wire::{Body, LoopId, Time};
+use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeSet;
 
 const DIVERGENT_SOURCES: &str = "kind = 'divergent_sensor', loops = [0]";
@@ -75,11 +75,8 @@ fn eager_execution_hides_agreement_behind_a_slow_step() {
 #[test]
 fn sixty_four_variants_add_no_candidate_while_the_sources_are_consistent() {
     let run = Run::simulate_with_probe("duration_ms = 100; loop_count = 4", &[EQUIVOCATION]).expect_no_miss();
-    let variants = run.get_messages(3).filter_map(|(_, message)| match message.body {
-        Body::Observation(input) if (message.loop_id, input.period) == (0, run.first_period) => {
-            Some(input.frames[0].to_vec())
-        }
-        _ => None,
+    let variants = run.get_observed_inputs(3).into_iter().filter_map(|(loop_id, input)| {
+        ((loop_id, input.period) == (0, run.first_period)).then(|| input.frames[0].to_vec())
     });
     assert_eq!(BTreeSet::from_iter(variants).len(), 64);
     assert_eq!((run.report.candidate_count_max, run.report.eager_hit_ratio), (1, 1.0));

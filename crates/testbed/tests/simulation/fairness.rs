@@ -13,7 +13,7 @@ fn find_excessive_peers(fault: &str) -> Vec<NodeId> {
         Run::simulate(keys, &["kind = 'divergent_sensor'", &format!("node = 'replica3', {fault}")]).expect_no_miss();
     let records = (0..3).flat_map(|replica| run.get_records(get_replica_node(replica)));
     let peers = records.filter_map(|(_, record)| match record {
-        Record::Dropped { peer, reason: DropReason::Excessive, .. } => Some(peer),
+        Record::Dropped { peer, reason: DropReason::OverBudget, .. } => Some(peer),
         _ => None,
     });
     Vec::from_iter(peers.collect::<BTreeSet<_>>())

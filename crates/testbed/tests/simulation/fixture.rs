@@ -7,10 +7,10 @@ use quorumloop_testbed::report::{MissCause, Report};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
 use quorumloop_testbed::simulator::{Delivery, Probe, Simulator};
 use quorumloop_wire::{
-    Certificate, DATAGRAM_SIZE_MAX, Header, Kind, LoopId, Message, NodeId, Period, Reader, Time, decode_floats,
-    parse_datagram,
+    Body, Certificate, DATAGRAM_SIZE_MAX, Header, Input, Kind, LoopId, Message, MessageGroup, NodeId, Period, Time,
+    decode_floats, parse_datagram,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -192,9 +192,26 @@ impl Run {
     pub fn get_messages(&self, replica: usize) -> impl Iterator<Item = (&Delivery, Message<'_>)> {
         let datagrams = self.get_datagrams(get_replica_node(replica)).filter(|&(_, _, kind, _)| kind == Kind::Messages);
         datagrams.flat_map(|(delivery, _, _, payload)| {
-            let mut reader = Reader::new(payload);
-            std::iter::from_fn(move || Some((delivery, Message::decode(&mut reader).ok()?)))
+            let messages = MessageGroup::decode_all(payload).flat_map(MessageGroup::get_messages);
+            messages.map(move |message| (delivery, message))
         })
+    }
+
+    /// The observations of `replica` whose readings reached the same peer.
+    pub fn get_observed_inputs(&self, replica: usize) -> Vec<(LoopId, Input<'_>)> {
+        let (mut observations, mut inputs) = (BTreeSet::new(), Vec::new());
+        for (delivery, Message { loop_id, slot, body }) in self.get_messages(replica) {
+            match body {
+                Body::Prepare(0, value) => _ = observations.insert((delivery.recipient, loop_id, slot, value)),
+                Body::Readings(input)
+                    if observations.contains(&(delivery.recipient, loop_id, slot, input.compute_value())) =>
+                {
+                    inputs.push((loop_id, input))
+                }
+                _ => {}
+            }
+        }
+        inputs
     }
 
     /// The time from each datagram's cause to its arrival.

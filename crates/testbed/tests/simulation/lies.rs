@@ -22,11 +22,9 @@ fn simulate_lies(faults: &[&str]) -> Run {
 /// The loops for which `replica` sent its peers different observations in the first period.
 fn get_equivocated_loops(run: &Run, replica: usize) -> Vec<LoopId> {
     let mut frames: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-    for (_, message) in run.get_messages(replica) {
-        if let Body::Observation(input) = message.body
-            && input.period == run.first_period
-        {
-            frames.entry(message.loop_id).or_default().insert(input.frames[0]);
+    for (loop_id, input) in run.get_observed_inputs(replica) {
+        if input.period == run.first_period {
+            frames.entry(loop_id).or_default().insert(input.frames[0]);
         }
     }
     frames.into_iter().filter(|(_, frames)| frames.len() > 1).map(|(loop_id, _)| loop_id).collect()
@@ -60,8 +58,27 @@ fn equivocation_without_commits_contests_every_slot_and_is_masked() {
         messages.filter(|(_, message)| is_match(message.body)).count()
     };
     assert_eq!(count_messages(0, |body| matches!(body, Body::Commit(..) | Body::Decided(_) | Body::Logged(_))), 0);
+    assert_eq!(count_messages(0, |body| matches!(body, Body::CommitObserved | Body::DecidedObserved)), 0);
     // 99 periods, 4 loops, 3 peers.
     assert!(count_messages(1, |body| body == Body::Contested) >= 99 * 4 * 3, "{run}");
+}
+
+#[test]
+fn a_liar_echoes_the_divergent_frames_of_each_peer_in_every_other_period() {
+    let faults = ["kind = 'equivocate', node = 'replica0'", "kind = 'divergent_sensor'"];
+    let run = Run::simulate_with_probe(KEYS, &faults).expect_no_miss();
+    for peer in 1..4 {
+        let get_observations = |sender, recipient| -> BTreeSet<_> {
+            let messages = run.get_messages(sender);
+            let messages = messages.filter(|(delivery, _)| delivery.recipient == get_replica_node(recipient));
+            let observations = messages.filter_map(|(_, message)| match message.body {
+                Body::Prepare(0, value) if value.period - run.first_period < 100 => Some((message.loop_id, value)),
+                _ => None,
+            });
+            observations.collect()
+        };
+        assert_eq!(get_observations(0, peer).intersection(&get_observations(peer, 0)).count(), 4 * 50, "{run}");
+    }
 }
 
 #[test]
@@ -149,7 +166,8 @@ fn false_checkpoints_do_not_mislead_a_replica_that_catches_up() {
     let run = simulate_lies(&faults);
     assert!(run.count_drops("invalid_signature") > 0, "{run}");
     assert!(
-        run.get_messages(0).any(|(_, message)| matches!(message.body, Body::Checkpoint(_)) && message.slot > 1 << 60)
+        run.get_messages(0)
+            .any(|(_, message)| matches!(message.body, Body::Checkpoint(part) if part.id.slot > 1 << 60))
     );
     run.expect_rejoin(1, 35..35);
 }

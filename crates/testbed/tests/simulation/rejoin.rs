@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use quorumloop_engine::{Record, RestartCause};
 use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::{Body, LoopId, Period};
+use quorumloop_wire::{Body, LoopId, Period, SlotId};
 
 fn get_self_restarts(run: &Run, replica: usize) -> Vec<(Period, LoopId, RestartCause)> {
     let restarts = run.get_records(get_replica_node(replica)).filter_map(|(period, record)| match record {
@@ -49,10 +49,13 @@ fn a_restarted_replica_sends_no_vote_before_it_has_caught_up() {
     let fence = first_delivery.arrived_at / PERIOD_NS + 2;
     let (_, last_fenced) =
         run.get_decisions(0).find(|(_, decision)| decision.period == run.first_period + fence).unwrap();
-    let is_vote = |body: &Body| matches!(body, Body::Observation(_)) || body.get_ballot().is_some();
+    let is_vote = |body: &Body| body.get_ballot().is_some();
     let first_voted_slot =
         messages().filter(|(_, message)| is_vote(&message.body)).map(|(_, message)| message.slot).min();
-    assert_eq!(first_voted_slot, Some(last_fenced.position.slot + 1));
+    assert_eq!(
+        first_voted_slot,
+        Some(SlotId { epoch: last_fenced.position.epoch, previous_period: last_fenced.period })
+    );
 }
 
 fn check_pause(duration_ms: i64, keys: &str) {

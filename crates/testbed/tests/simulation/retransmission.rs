@@ -1,4 +1,4 @@
-//! Within the period, a shard fetches votes that were lost, but not those that are merely late.
+//! Within the period, a shard recovers from votes that were late or lost.
 
 use crate::fixture::*;
 use quorumloop_wire::Body;
@@ -17,8 +17,8 @@ fn find_fetching_loops(link_keys: &str) -> Vec<u32> {
 }
 
 #[test]
-fn only_the_last_loops_fetch_late_votes() {
-    assert_eq!(find_fetching_loops("duration_ms = 1, delay_us = 600"), [36, 37, 38, 39]);
+fn requests_for_votes_that_are_merely_late_cost_no_deadline() {
+    assert_eq!(find_fetching_loops("duration_ms = 1, delay_us = 600"), Vec::from_iter(0..40));
 }
 
 #[test]
