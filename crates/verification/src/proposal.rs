@@ -1,6 +1,6 @@
 //! Values over a small alphabet of readings, so that random choices often collide and traces are short.
 
-use quorumloop_wire::{Digest, Input, Period, ShortValue, Value};
+use quorumloop_wire::{Digest, Input, Period, Value};
 use std::fmt;
 
 pub const SOURCE_COUNT: usize = 3;
@@ -36,18 +36,6 @@ impl Proposal {
             (ABSENT..FORGED).find(|&variant| compute_digest(variant) == value.frames[source]).unwrap_or(FORGED)
         });
         Self { period: value.period, variants }
-    }
-
-    /// Returns `None` if the digest names no proposal.
-    pub fn from_short_value(short_value: &ShortValue) -> Option<Self> {
-        let variant_count = usize::from(FORGED);
-        let create_proposal = |number: usize| {
-            let variants =
-                std::array::from_fn(|source| (number / variant_count.pow(source as u32) % variant_count) as Variant);
-            Self { period: short_value.period, variants }
-        };
-        let mut proposals = (0..variant_count.pow(SOURCE_COUNT as u32)).map(create_proposal);
-        proposals.find(|proposal| ShortValue::compute(&proposal.to_value()) == *short_value)
     }
 
     pub fn to_input(self) -> Input<'static> {

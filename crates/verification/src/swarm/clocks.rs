@@ -135,11 +135,11 @@ impl<'a> Clocks<'a> {
         let Some(follower) = self.followers.get(replica) else { return };
         let guard = self.guards[replica].as_mut().filter(|guard| guard.is_active());
         if self.offsets[replica].replace(clock.get_offset()) != Some(clock.get_offset()) && guard.is_none() {
-            process.replica.keep_fence(clock);
+            process.replica.keep_fences(clock);
         }
-        if guard.is_some_and(|guard| guard.needs_renewal(follower, clock, std::slice::from_ref(&process.replica))) {
+        if guard.is_some_and(|guard| guard.needs_renewal(follower, clock, &process.replica)) {
             process.replica.set_clock(clock, &mut process.outbox);
-            process.replica.renew_fence();
+            process.replica.renew_fences();
         }
     }
 

@@ -1,6 +1,6 @@
 //! What reaches the actuator because of a correct replica's early vote: that vote, and the Byzantine replica's answer.
 
-use super::packet::{LOOP_ID, Packet};
+use super::packet::Packet;
 use super::schedule::{HOP, Schedule};
 use crate::random::Random;
 use quorumloop_wire::{Kind, OutputStatement, Time, decode_floats};
@@ -30,10 +30,10 @@ impl EarlyVoteTraffic {
 
     /// Mostly seconds the vote, as an early or a final one, because an undecided value is the only one that can harm.
     fn forge_answer(&mut self, index: usize, vote: OutputStatement) -> Packet {
-        let OutputStatement { epoch, period, early_slot, setpoints, .. } = vote;
+        let OutputStatement { loop_id, epoch, period, early_slot, setpoints, .. } = vote;
         let early_slot = self.random.draw_item(&[early_slot, early_slot, None, early_slot.map(|slot| slot + 1)]);
         let setpoints = if self.random.draw_chance(90) { decode_floats(setpoints).collect() } else { vec![0.5; 2] };
-        let encode = |bytes: &mut _| OutputStatement::encode(LOOP_ID, epoch, period, early_slot, &setpoints, bytes);
+        let encode = |bytes: &mut _| OutputStatement::encode(loop_id, epoch, period, early_slot, &setpoints, bytes);
         Packet::new(Kind::EarlyOutputs, None, index, encode)
     }
 }

@@ -1,19 +1,21 @@
 //! What a new epoch may start from, and when a loop may stall instead.
 
-use super::packet::find_observation;
-use super::process::{Executed, create_state};
+use super::outbox::Executed;
+use super::process::create_state;
 use super::schedule::Schedule;
 use crate::Violation;
 use crate::violation::check_property;
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Epoch, Message, REPLICA_COUNT, ReplicaSet, Value};
+use quorumloop_wire::{
+    Body, Checkpoint, CheckpointId, Digest, Epoch, Message, REPLICA_COUNT, ReplicaSet, SlotId, Value,
+};
 use std::collections::{BTreeMap, HashMap};
 
 /// One replica's votes since it last forgot them.
 #[derive(Default)]
 struct Votes {
-    prepares: BTreeMap<CheckpointId, Vec<Value>>,
+    prepares: BTreeMap<SlotId, Vec<Value>>,
     /// The last value that it committed or decided in each slot.
-    commits: BTreeMap<CheckpointId, Value>,
+    commits: BTreeMap<SlotId, Value>,
 }
 
 pub struct EpochChecker<'a> {
@@ -52,12 +54,12 @@ impl<'a> EpochChecker<'a> {
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
-        let (votes, slot) = (&mut self.votes[sender], CheckpointId { epoch: message.epoch, slot: message.slot });
+        let (votes, slot) = (&mut self.votes[sender], message.slot);
         match &message.body {
             Body::Prepare(_, value) => votes.prepares.entry(slot).or_default().push(*value),
             Body::Commit(_, value) => _ = votes.commits.insert(slot, *value),
-            Body::ShortCommit => votes.commits.extend(votes.prepares.get(&slot).map(|values| (slot, values[0]))),
-            body => votes.prepares.entry(slot).or_default().extend(find_observation(body)),
+            Body::CommitObserved => votes.commits.extend(votes.prepares.get(&slot).map(|values| (slot, values[0]))),
+            _ => {}
         }
     }
 
@@ -67,7 +69,7 @@ impl<'a> EpochChecker<'a> {
 
     pub fn check_execution(&mut self, replica: usize, executed: Executed) -> Result<(), Violation> {
         let Executed { position, state_hash, .. } = executed;
-        self.votes[replica].commits.insert(position, executed.proposal.to_value());
+        self.votes[replica].commits.insert(executed.slot, executed.proposal.to_value());
         if executed.is_corrupt {
             return Ok(());
         }
@@ -105,15 +107,15 @@ impl<'a> EpochChecker<'a> {
         Ok(())
     }
 
-    /// True if only 2 of the `running` replicas remember their votes, and one of them has committed a value in a slot that the
+    /// True if only 2 of the running replicas remember their votes, and one of them has committed a value in a slot that the
     /// other has neither executed nor prepared it in. That value may be decided or forged, and no replica can tell which.
-    pub fn has_unverifiable_commit(&self, heads: [Option<CheckpointId>; REPLICA_COUNT], restarted: ReplicaSet) -> bool {
+    pub fn has_unverifiable_commit(&self, open_slots: [Option<SlotId>; REPLICA_COUNT], restarted: ReplicaSet) -> bool {
         // `restarted` is the replicas' own claim, which counts only after a restart that the simulation has seen.
         let has_forgotten = |replica| restarted.contains(replica) && self.restarted.contains(replica);
-        let survivors = Vec::from_iter((0..REPLICA_COUNT).filter(|&i| heads[i].is_some() && !has_forgotten(i)));
+        let survivors = Vec::from_iter((0..REPLICA_COUNT).filter(|&i| open_slots[i].is_some() && !has_forgotten(i)));
         let [first, second] = survivors[..] else { return false };
         [(first, second), (second, first)].into_iter().any(|(holder, other)| {
-            let mut commits = self.votes[holder].commits.iter().filter(|(slot, _)| Some(**slot) > heads[other]);
+            let mut commits = self.votes[holder].commits.iter().filter(|(slot, _)| Some(**slot) >= open_slots[other]);
             commits
                 .any(|(slot, value)| self.votes[other].prepares.get(slot).is_none_or(|values| !values.contains(value)))
         })

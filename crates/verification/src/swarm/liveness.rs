@@ -1,6 +1,6 @@
 //! The properties that depend on the scenario: hop bounds, rejoin, progress under overload and recovery.
 
-use super::process::Executed;
+use super::outbox::Executed;
 use super::safety::SafetyChecker;
 use super::scenario::{Expectation, NetworkFault, NodeFault};
 use super::schedule::{HOP, REJOIN_PERIODS_MAX, Schedule};
@@ -40,9 +40,13 @@ pub struct LivenessChecker<'a> {
     has_alarm: bool,
     /// An unverifiable commit has caused the alarm, so the faulty replica is restarted.
     pub is_repair_due: bool,
+    /// The repair has ended a stall of this loop.
+    is_repaired: bool,
+    /// The last period that was judged, if it had an unverifiable commit.
+    stalled_until: Option<Period>,
     /// The periods with an unverifiable commit.
     stalled_count: i64,
-    /// The period in which the repair became due, or 0.
+    /// The period of that repair, or 0.
     repaired_in: Period,
     miss_count: i64,
     healthy_count: i64,
@@ -60,6 +64,8 @@ impl<'a> LivenessChecker<'a> {
             advanced_at: [schedule.started_at; _],
             has_alarm: false,
             is_repair_due: false,
+            is_repaired: false,
+            stalled_until: None,
             stalled_count: 0,
             repaired_in: 0,
             miss_count: 0,
@@ -77,6 +83,13 @@ impl<'a> LivenessChecker<'a> {
 
     pub fn record_alarm(&mut self, now: Time) {
         self.has_alarm |= now > self.schedule.faults_end_at;
+    }
+
+    /// The faulty replica is restarted because of a stall in any loop. The limits of a stalled loop count from here.
+    pub fn record_repair(&mut self) {
+        if let Some(elapsed) = self.stalled_until {
+            (self.is_repaired, self.repaired_in, self.miss_count) = (true, elapsed, 0);
+        }
     }
 
     pub fn record_advance(&mut self, now: Time, replica: usize) {
@@ -157,13 +170,15 @@ impl<'a> LivenessChecker<'a> {
                 let last_period = if is_rejoin_expected { REJOIN_PERIODS_MAX + 4 } else { HEALTHY_PERIODS };
                 Ok((elapsed >= last_period).then_some(Ending::Completed))
             }
+            Expectation::Disturbed => Ok(Some(Ending::Completed)),
             _ if elapsed <= 0 => Ok(None),
             Expectation::SafetyOnly => Ok((elapsed >= 4).then_some(Ending::Completed)),
             Expectation::Unsafe => Ok((elapsed >= RECOVERY_PERIODS_MAX).then_some(Ending::Completed)),
             Expectation::Recovers(miss_count_max) => {
                 let is_served = record.applied_at.is_some() && has_timely_frames(schedule, period, running, safety);
-                if may_stall && !self.is_repair_due {
-                    return self.check_alarm(elapsed, is_served);
+                self.stalled_until = (may_stall && !self.is_repaired).then_some(elapsed);
+                if self.stalled_until.is_some() {
+                    return self.check_alarm(is_served);
                 }
                 let is_current = |replica: usize| now - self.advanced_at[replica] < 6 * schedule.get_period_ns();
                 self.check_recovery(
@@ -217,12 +232,12 @@ impl<'a> LivenessChecker<'a> {
 
     /// If the replicas resolve the commit without a repair, the usual limits apply to the whole stall. Otherwise they
     /// must raise the alarm, and the limits count from the repair.
-    fn check_alarm(&mut self, elapsed: Period, is_served: bool) -> Result<Option<Ending>, Violation> {
+    fn check_alarm(&mut self, is_served: bool) -> Result<Option<Ending>, Violation> {
         self.stalled_count += 1;
         (self.miss_count, self.healthy_count) = (self.miss_count + i64::from(!is_served), 0);
         if self.stalled_count > RECOVERY_PERIODS_MAX {
             check_property!(self.has_alarm, "stall alarm", "stalled_count={}", self.stalled_count);
-            (self.is_repair_due, self.repaired_in, self.miss_count) = (true, elapsed, 0);
+            self.is_repair_due = true;
         }
         Ok(None)
     }
@@ -242,7 +257,7 @@ impl<'a> LivenessChecker<'a> {
         if self.healthy_count < HEALTHY_PERIODS {
             return Ok(None);
         }
-        if self.is_repair_due {
+        if self.is_repaired {
             self.maxima.record_value("recovery_periods_after_repair", recovery_periods);
             return Ok(Some(Ending::Alarmed));
         }

@@ -1,13 +1,16 @@
-//! Seeded fault schedules on one loop of production replicas and the production actuator, in virtual time.
+//! Seeded fault schedules on one shard of production replicas and production actuators, in virtual time.
 //!
 //! A [`Scenario`] is a family of faults with the promises that hold under them. A seed selects one schedule from it.
 
 mod adversary;
 mod clocks;
+mod control_loop;
 mod early_votes;
 mod epochs;
 mod liveness;
+mod neighbours;
 mod network;
+mod outbox;
 mod packet;
 mod process;
 mod safety;
@@ -20,7 +23,7 @@ pub use scenario::{Expectation, Scenario, get_scenarios};
 
 use crate::Violation;
 use crate::seeds::run_seeds;
-use crate::violation::check_property;
+use neighbours::ShardLayout;
 use schedule::Schedule;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -34,6 +37,10 @@ impl Maxima {
     fn record_value(&mut self, name: &'static str, value: i64) {
         let maximum = self.0.entry(name).or_insert(value);
         *maximum = value.max(*maximum);
+    }
+
+    fn record_maxima(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, &value)| self.record_value(name, value));
     }
 }
 
@@ -55,19 +62,11 @@ pub struct Outcome {
     pub maxima: Maxima,
 }
 
-/// Runs one schedule with the replicas' fast path and without it, and requires the same outcome.
 /// With `is_tracing`, prints every fault, message and decision.
 pub fn run_schedule(scenario: &Scenario, seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
-    let mut schedule = Schedule::draw(scenario, seed);
-    let fast = run_simulation(&schedule, is_tracing)?;
-    schedule.uses_fast_path = false;
-    let general = run_simulation(&schedule, is_tracing)?;
-    check_property!(fast == general, "fast path changes nothing", "with={fast:?}, without={general:?}");
-    Ok(fast)
-}
-
-fn run_simulation(schedule: &Schedule, is_tracing: bool) -> Result<Outcome, Violation> {
-    let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(schedule, is_tracing).run_to_end()));
+    let layout = ShardLayout::draw(scenario, seed);
+    let schedules = layout.create_schedules(&Schedule::draw(scenario, seed));
+    let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(&schedules, is_tracing).run_to_end()));
     result.unwrap_or_else(|_| Err(Violation { property: "no panic", detail: "see the standard error stream".into() }))
 }
 
@@ -86,7 +85,7 @@ impl Summary {
             Ok(outcome) => {
                 *self.endings.entry(outcome.ending).or_default() += 1;
                 self.period_count += outcome.period_count;
-                outcome.maxima.0.into_iter().for_each(|(name, value)| self.maxima.record_value(name, value));
+                self.maxima.record_maxima(&outcome.maxima);
             }
             Err(violation) => _ = self.violations.insert(seed, violation),
         }

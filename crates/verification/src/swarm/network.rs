@@ -5,6 +5,7 @@ use super::scenario::NetworkFault;
 use super::schedule::{HOP, NODE_COUNT, Schedule};
 use crate::random::Random;
 use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, Time};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Time that a recipient needs per message once the congestion has ended. A hop is then within Δ if the slot needs
 /// only ballot 0.
@@ -18,6 +19,7 @@ type Links = [ReplicaSet; REPLICA_COUNT];
 
 pub struct Network<'a> {
     schedule: &'a Schedule<'a>,
+    /// Draws the blocked links.
     random: Random,
     /// The bound on a hop while the faults last.
     hop_max: Time,
@@ -64,7 +66,8 @@ fn draw_blocked_percents(random: &mut Random) -> [u32; Class::COUNT] {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(schedule: &'a Schedule, mut random: Random) -> Self {
+    pub fn new(schedule: &'a Schedule) -> Self {
+        let mut random = Random::new(schedule.network_seed);
         let is_slow = matches!(schedule.scenario.network_fault, NetworkFault::Overload | NetworkFault::Congestion);
         let (fast, slow) = (Some(0), Some(100));
         let delay_choices = random.draw_item(&[[None; 3], [slow; 3], [fast, fast, slow], [fast, slow, None]]);
@@ -75,7 +78,7 @@ impl<'a> Network<'a> {
             partitioned: draw_partition(schedule, &mut random),
             blocked: Default::default(),
             blocked_percents: draw_blocked_percents(&mut random),
-            redraw_at: 0,
+            redraw_at: schedule.started_at,
             loss_percent: random.draw_item(&[0, 0, 5, 25]),
             late_percent: random.draw_item(&[0, 3, 15, 50]),
             busy_until: [0; _],
@@ -84,21 +87,24 @@ impl<'a> Network<'a> {
     }
 
     /// Returns a delay that keeps the hop within its bound, measured from the sender's clock to the recipient's.
-    pub fn draw_timely_delay(&mut self, now: Time, sender: usize, recipient: usize) -> Time {
+    fn draw_timely_delay(&self, now: Time, sender: usize, recipient: usize, random: &mut Random) -> Time {
         let hop_max = if now < self.schedule.faults_end_at { self.hop_max } else { HOP };
         let offsets = &self.schedule.clock_offsets;
         let delay_max = (hop_max + offsets[sender] - offsets[recipient]).max(1);
         match self.delay_percents[sender][recipient] {
             Some(percent) => (delay_max * percent / 100).max(1),
-            None if self.random.draw_chance(50) => self.random.draw_item(&[1, delay_max]),
-            None => self.random.draw_number(1..=delay_max),
+            None if random.draw_chance(50) => random.draw_item(&[1, delay_max]),
+            None => random.draw_number(1..=delay_max),
         }
     }
 
     /// Returns the delay of each copy of `packet` that arrives.
     pub fn draw_delays(&mut self, now: Time, recipient: usize, packet: &Packet) -> [Option<Time>; 2] {
         let (sender, fault) = (packet.sender, self.schedule.scenario.network_fault);
-        let delay = self.draw_timely_delay(now, sender, recipient);
+        let key = [now as u64, (sender * NODE_COUNT + recipient) as u64, packet.compute_datagram_key()];
+        let random =
+            &mut Random::new(xxh3_64_with_seed(key.map(u64::to_le_bytes).as_flattened(), self.schedule.network_seed));
+        let delay = self.draw_timely_delay(now, sender, recipient, random);
         let Some(class) = packet.class else { return [Some(delay), None] };
         if fault == NetworkFault::Congestion {
             return [self.enqueue_packet(now, recipient), None];
@@ -109,18 +115,18 @@ impl<'a> Network<'a> {
         if now >= self.schedule.onset_ends_at && self.partitioned[sender].contains(recipient) {
             return [None, None];
         }
-        if now >= self.redraw_at {
-            self.redraw_blocked_links(now);
+        while now >= self.redraw_at {
+            self.redraw_blocked_links();
         }
         let is_blocked = self.blocked[class as usize][sender].contains(recipient);
         if fault != NetworkFault::Asynchrony {
             return [(!is_blocked).then_some(delay), None];
         }
-        let (period_ns, is_late) = (self.schedule.get_period_ns(), self.random.draw_chance(self.late_percent));
-        if is_blocked || self.random.draw_chance(self.loss_percent) {
-            [is_late.then(|| self.random.draw_number(1..=7 * period_ns)), None]
+        let (period_ns, is_late) = (self.schedule.get_period_ns(), random.draw_chance(self.late_percent));
+        if is_blocked || random.draw_chance(self.loss_percent) {
+            [is_late.then(|| random.draw_number(1..=7 * period_ns)), None]
         } else if is_late {
-            [delay + self.random.draw_number(0..=3 * HOP), self.random.draw_number(1..=2 * period_ns)].map(Some)
+            [delay + random.draw_number(0..=3 * HOP), random.draw_number(1..=2 * period_ns)].map(Some)
         } else {
             [Some(delay), None]
         }
@@ -136,7 +142,7 @@ impl<'a> Network<'a> {
         })
     }
 
-    fn redraw_blocked_links(&mut self, now: Time) {
+    fn redraw_blocked_links(&mut self) {
         let (schedule, random) = (self.schedule, &mut self.random);
         let duration_max = match schedule.scenario.network_fault {
             NetworkFault::Asynchrony => {
@@ -163,7 +169,7 @@ impl<'a> Network<'a> {
             }
             _ => 1 << 20,
         };
-        self.redraw_at = now + random.draw_number(1..=duration_max * schedule.get_period_ns());
+        self.redraw_at += random.draw_number(1..=duration_max * schedule.get_period_ns());
     }
 }
 

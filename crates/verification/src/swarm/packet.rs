@@ -2,20 +2,19 @@
 
 use crate::proposal::Proposal;
 use quorumloop_wire::{
-    Body, Certificate, Checkpoint, ClockMessage, Kind, LoopId, Message, OutputStatement, REPLICA_COUNT, Reader,
-    ReplicaSet, Report, Sample, Value,
+    Body, Certificate, Checkpoint, ClockMessage, Kind, Message, MessageGroup, OutputStatement, REPLICA_COUNT, Reader,
+    ReplicaSet, Report, Sample, Status,
 };
 use std::fmt;
 use std::rc::Rc;
+use xxhash_rust::xxh3::xxh3_64;
 
-pub const LOOP_ID: LoopId = 7;
 /// Signatures are ideal: the simulation knows who signed what, so every proof can be these bytes.
 pub const PROOF: [u8; 66] = [1; _];
 
 /// Groups of packets that faults and attacks treat alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// In any form.
     Observation,
     /// Of a recovery ballot.
     Prepare,
@@ -40,13 +39,13 @@ impl Class {
 
     fn from_body(body: &Body) -> Self {
         match body {
-            Body::Observation(_) | Body::Prepare(0, _) | Body::ShortObservation(_) => Self::Observation,
+            Body::Prepare(0, _) => Self::Observation,
             Body::Prepare(..) => Self::Prepare,
-            Body::Commit(..) | Body::ShortCommit => Self::Commit,
-            Body::Decided(_) | Body::Logged(_) => Self::Decided,
+            Body::Commit(..) | Body::CommitObserved => Self::Commit,
+            Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => Self::Decided,
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
-            Body::Relay { .. } => Self::Relay,
+            Body::Relay(..) => Self::Relay,
             Body::Fetch(_) | Body::Report(_) => Self::Fetch,
             Body::Readings(_) => Self::Readings,
             Body::Checkpoint(_) => Self::Certificate,
@@ -79,7 +78,22 @@ impl Packet {
     }
 
     pub fn decode_message(&self) -> Message<'_> {
-        Message::decode(&mut Reader::new(&self.bytes)).expect("an encoded message decodes")
+        decode_group(&self.bytes).get_messages().next().expect("an encoded message decodes")
+    }
+
+    /// Equal for the packets of different loops that a node would send in one datagram.
+    pub fn compute_datagram_key(&self) -> u64 {
+        let numbers = match self.kind {
+            Kind::Messages => {
+                let Message { slot, body, .. } = self.decode_message();
+                let number =
+                    if let Body::Checkpoint(part) = body { part.index.into() } else { body.get_ballot().unwrap_or(0) };
+                [body.get_type() as i64, slot.epoch, slot.previous_period, number]
+            }
+            Kind::Frames => [-1, self.decode_sample().source as i64, 0, 0],
+            _ => [self.kind as i64, 0, 0, 0],
+        };
+        xxh3_64(numbers.map(i64::to_le_bytes).as_flattened())
     }
 
     pub fn decode_sample(&self) -> Sample<'_> {
@@ -95,14 +109,15 @@ impl Packet {
     }
 }
 
-/// Returns the value of an observation in any form.
-pub fn find_observation(body: &Body) -> Option<Value> {
-    match body {
-        Body::Observation(input) => Some(input.compute_value()),
-        Body::Prepare(0, value) => Some(*value),
-        Body::ShortObservation(value) => Proposal::from_short_value(value).map(Proposal::to_value),
-        _ => None,
-    }
+pub fn decode_group(bytes: &[u8]) -> MessageGroup<'_> {
+    MessageGroup::decode(&mut Reader::new(bytes)).expect("an encoded group decodes")
+}
+
+/// Returns the observation and the commit, unless the status is unknown.
+fn summarize_status(status: Status) -> Option<(Proposal, Option<(i64, Proposal)>)> {
+    let history = status.decode_history()?;
+    let commit = history.commit.map(|(ballot, value)| (ballot, Proposal::from_value(&value)));
+    Some((Proposal::from_value(&history.observation), commit))
 }
 
 pub fn encode_certificate(checkpoint: &Checkpoint, signers: ReplicaSet, state: &[u8]) -> Vec<u8> {
@@ -122,22 +137,26 @@ impl fmt::Debug for Packet {
             Kind::Clock => return ClockMessage::parse(&self.bytes).fmt(formatter),
             Kind::Messages => {}
         }
-        let Message { voters, epoch, slot, body, .. } = self.decode_message();
-        write!(formatter, "epoch={epoch} slot={slot} voters={voters:?} ")?;
+        let Message { loop_id, slot, body } = self.decode_message();
+        write!(formatter, "loop={loop_id} epoch={} previous={} ", slot.epoch, slot.previous_period)?;
         match &body {
-            Body::Observation(input) => write!(formatter, "Observation({:?})", Proposal::from_input(input)),
             Body::Logged(input) => write!(formatter, "Logged({:?})", Proposal::from_input(input)),
             Body::Readings(input) => write!(formatter, "Readings({:?})", Proposal::from_input(input)),
             Body::Prepare(ballot, value) => write!(formatter, "Prepare({ballot}, {:?})", Proposal::from_value(value)),
             Body::Commit(ballot, value) => write!(formatter, "Commit({ballot}, {:?})", Proposal::from_value(value)),
-            Body::ShortObservation(value) => write!(formatter, "Short({:?})", Proposal::from_short_value(value)),
+            Body::Status(ballot, status) => write!(formatter, "Status({ballot}, {:?})", summarize_status(*status)),
+            Body::Relay(ballot, statuses) => {
+                write!(formatter, "Relay({ballot}, {:?})", statuses.map(|status| status.map(summarize_status)))
+            }
+            Body::Fetch(request) => {
+                let missing = request.missing_value.as_ref().map(Proposal::from_value);
+                write!(formatter, "Fetch({:?}, missing={missing:?})", request.certified)
+            }
             Body::Decided(value) => write!(formatter, "Decided({:?})", Proposal::from_value(value)),
-            Body::Checkpoint(part) => write!(formatter, "Checkpoint(part={})", part.index),
-            Body::Report(Report { status, certified, proposal, .. }) => {
-                let commit = status
-                    .decode_history()
-                    .map(|x| x.commit.map(|(ballot, value)| (ballot, Proposal::from_value(&value))));
-                write!(formatter, "Report(commit={commit:?}, {certified:?}, {proposal:?})")
+            Body::Checkpoint(part) => write!(formatter, "Checkpoint({:?}, part={})", part.id, part.index),
+            Body::Report(Report { status, is_voting, certified, proposal, .. }) => {
+                let status = summarize_status(*status);
+                write!(formatter, "Report({status:?}, is_voting={is_voting}, {certified:?}, {proposal:?})")
             }
             _ => body.fmt(formatter),
         }

@@ -1,56 +1,30 @@
 //! Drives one production [`Replica`] as the engine does: rules run only on input or at the wake time, and steps,
-//! signatures, verifications and replies are jobs that finish later.
+//! verifications and replies are jobs that finish later.
 
-use super::packet::{LOOP_ID, PROOF, Packet, encode_certificate};
+use super::clocks::MONOTONIC_ORIGIN;
+use super::outbox::{Effect, Outbox};
+use super::packet::{PROOF, Packet, decode_group, encode_certificate};
 use super::scenario::NodeFault;
-use super::schedule::{CLOCK_STEP_MAX, HOP, Schedule};
+use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, OpenedCertificate, Priority, READINGS_PERIODS, Replica, RestartCause,
-    StepFailure, StepJob,
-};
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
+use quorumloop_wire::{Checkpoint, CheckpointId, Digest, GroupWriter, Kind, LoopId, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Packets per simulated loop.
 const SOCKET_CAPACITY: usize = 64;
 
 pub enum Job {
     Step(Box<StepJob>),
-    Sign,
     Answer(usize),
     /// The simulation delivers this only if the signatures are valid.
-    Verify(usize, Vec<u8>),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Executed {
-    pub position: CheckpointId,
-    pub proposal: Proposal,
-    pub state_hash: u64,
-    pub is_output: bool,
-    pub has_failed: bool,
-    /// On the replica's clock.
-    pub decided_at: Time,
-    /// Distinct values whose step was claimed for the slot.
-    pub step_count: usize,
-    /// An injected fault altered the state.
-    pub is_corrupt: bool,
-}
-
-pub enum Effect {
-    Send(ReplicaSet, Packet),
-    Vote(Packet),
-    /// The job finishes after this delay.
-    Start(Time, Job),
-    Claimed(Proposal),
-    Executed(Executed),
-    Carried(Executed),
-    /// With the hash of the state.
-    Installed(Checkpoint, u64),
-    Restarted(RestartCause),
-    Stalled,
+    Verify {
+        peer: usize,
+        schedule_index: usize,
+        certificate: Vec<u8>,
+    },
 }
 
 /// The state is a hash of the previous state and of everything that a controller sees, repeated to fill its size.
@@ -58,7 +32,7 @@ pub fn create_state(state_hash: u64, size: usize) -> Vec<u8> {
     state_hash.to_le_bytes().repeat(size / 8)
 }
 
-fn read_state_hash(state: &[u8]) -> u64 {
+pub fn read_state_hash(state: &[u8]) -> u64 {
     u64::from_le_bytes(*state.first_chunk().expect("the state has 8 bytes"))
 }
 
@@ -66,12 +40,12 @@ pub fn compute_setpoints(state_hash: u64) -> [f32; 2] {
     [(state_hash >> 40) as f32, (state_hash & 0xff_ffff) as f32]
 }
 
-fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
+pub fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
     OpenedCertificate::parse(bytes).expect("the certificate has been verified")
 }
 
 fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
-    let context = (job.previous_period as u64) << 1 | u64::from(job.is_state_lost);
+    let context = u64::from(job.loop_id) << 48 ^ (job.previous_period as u64) << 1 ^ u64::from(job.is_state_lost);
     let (input, state, setpoints) = job.get_arguments();
     let hash = xxh3_64_with_seed(&input.period.to_le_bytes(), xxh3_64_with_seed(state, context));
     let hash = input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash)) ^ u64::from(is_corrupt);
@@ -82,62 +56,18 @@ fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
     job.failure = (may_fail && hash.is_multiple_of(3)).then_some(StepFailure::Panic);
 }
 
-/// Collects a replica's effects. Injected step faults last until the replica replaces its state.
-#[derive(Default)]
-pub struct Outbox {
-    index: usize,
-    pub effects: Vec<Effect>,
-    pub corrupts_steps: bool,
-    pub fails_steps: bool,
-    claimed: Vec<Proposal>,
-    has_output: bool,
+/// The `RESET` with which the loop's first epoch began.
+pub fn get_first_checkpoint(schedule: &Schedule) -> Checkpoint {
+    let (period, state) = (schedule.first_period - 1, create_state(1, schedule.settings.state_size));
+    let id = CheckpointId { epoch: period, slot: 0 };
+    Checkpoint { loop_id: schedule.get_loop_id(), id, period, state_digest: Digest::compute(&[&state]) }
 }
 
-impl Outbox {
-    fn describe_execution(&self, execution: &Execution) -> Executed {
-        Executed {
-            position: execution.position,
-            proposal: Proposal::from_value(execution.value),
-            state_hash: read_state_hash(execution.state),
-            is_output: execution.is_output,
-            has_failed: execution.failure.is_some(),
-            decided_at: execution.milestones.decided_at,
-            step_count: self.claimed.len(),
-            is_corrupt: self.corrupts_steps,
-        }
-    }
-}
-
-impl Effects for Outbox {
-    fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        self.effects.push(Effect::Send(recipients, Packet::from_message(self.index, message)));
-    }
-
-    fn report_execution(&mut self, execution: &Execution) {
-        self.has_output |= execution.is_output;
-        self.effects.push(Effect::Executed(self.describe_execution(execution)));
-        self.claimed.clear();
-    }
-
-    fn report_event(&mut self, _: LoopId, event: Event) {
-        let effect = match event {
-            Event::Rejoined { .. } => return,
-            Event::Stalled { .. } => return self.effects.push(Effect::Stalled),
-            Event::Carried(execution) => return self.effects.push(Effect::Carried(self.describe_execution(execution))),
-            Event::Installed(bytes) => {
-                let certificate = open_certificate(bytes);
-                Effect::Installed(certificate.checkpoint, read_state_hash(certificate.state))
-            }
-            Event::Restarted(cause) => Effect::Restarted(cause),
-        };
-        self.claimed.clear();
-        (self.corrupts_steps, self.fails_steps) = (false, false);
-        self.effects.push(effect);
-    }
-}
+/// By schedule: every certificate that the replica has saved, the newest last.
+type Disk = Vec<Vec<Vec<u8>>>;
 
 pub struct Process<'a> {
-    schedule: &'a Schedule<'a>,
+    schedules: &'a [Schedule<'a>],
     random: Random,
     pub replica: Replica,
     pub outbox: Outbox,
@@ -147,87 +77,71 @@ pub struct Process<'a> {
     packets: VecDeque<Packet>,
     /// A full socket drops the oldest packet instead of the new one.
     drops_oldest: bool,
+    /// By sender. The network handles single messages, so those that arrive together are joined here.
+    group_writers: [GroupWriter; REPLICA_COUNT],
     pub finished_jobs: Vec<Job>,
-    is_signing: bool,
     is_answering: [bool; REPLICA_COUNT],
-    signing_delay: Time,
     repeat_percent: u32,
-    /// Every certificate that the replica has saved, the newest last.
-    disk: Vec<Vec<u8>>,
-}
-
-/// The `RESET` with which the loop's first epoch began.
-pub fn get_first_checkpoint(schedule: &Schedule) -> Checkpoint {
-    let (period, state) = (schedule.first_period - 1, create_state(1, schedule.settings.state_size));
-    let id = CheckpointId { epoch: period, slot: 0 };
-    Checkpoint { loop_id: LOOP_ID, id, period, state_digest: Digest::compute(&[&state]) }
+    disk: Disk,
 }
 
 impl<'a> Process<'a> {
     /// Returns a process that is already voting, and started either just now or before any clock step can reach.
-    pub fn start_voting(schedule: &'a Schedule, index: usize, clock: Clock, mut random: Random) -> Self {
-        let age = random.draw_item(&[8 * schedule.get_period_ns(), 2 * CLOCK_STEP_MAX]);
-        let get_past_clock = |age| Clock { now: clock.now - age, monotonic: clock.monotonic - age };
-        let mut process = Self::start_from_first_checkpoint(schedule, index, get_past_clock(age), random.fork());
-        // An old process has seen no dissent for `READINGS_PERIODS`, so it starts with digests.
-        let tick_ages = (0..=i64::from(READINGS_PERIODS)).rev().map(|count| count * schedule.get_period_ns());
-        for tick_age in tick_ages.filter(|&tick_age| tick_age < age) {
-            process.replica.set_clock(get_past_clock(tick_age), &mut process.outbox);
-        }
-        let voter_report =
-            Message { loop_id: LOOP_ID, voters: ReplicaSet::ALL, epoch: 0, slot: 0, body: Body::Contested };
-        for peer in ReplicaSet::ALL.remove_replica(index).iter() {
-            process.replica.store_message(peer, &voter_report).expect("the replica is at slot 0 of epoch 0");
-        }
-        process
+    pub fn start_voting(schedules: &'a [Schedule], index: usize, clock: Clock, mut random: Random) -> Self {
+        let age = random.draw_item(&[8 * schedules[0].get_period_ns(), 2 * CLOCK_STEP_MAX]);
+        let past_clock = Clock { now: clock.now - age, monotonic: clock.monotonic - age };
+        Self::start_from_first_checkpoint(schedules, index, past_clock, random)
     }
 
-    /// Returns a new process with only the first checkpoint on its disk.
-    pub fn start_from_first_checkpoint(schedule: &'a Schedule, index: usize, clock: Clock, random: Random) -> Self {
-        let state = create_state(1, schedule.settings.state_size);
-        let disk = vec![encode_certificate(&get_first_checkpoint(schedule), ReplicaSet::ALL, &state)];
-        Self::start_fenced(schedule, index, clock, random, disk, Some(0))
+    /// Returns a new process with only the first checkpoints on its disk.
+    pub fn start_from_first_checkpoint(schedules: &'a [Schedule], index: usize, clock: Clock, random: Random) -> Self {
+        let state = create_state(1, schedules[0].settings.state_size);
+        let encode = |schedule| vec![encode_certificate(&get_first_checkpoint(schedule), ReplicaSet::ALL, &state)];
+        Self::start_fenced(schedules, index, clock, random, schedules.iter().map(encode).collect(), |_| Some(0))
     }
 
-    /// Replaces the process by a new one, whose disk is intact, old or empty. Without the actuator, only disks hold
-    /// the timeline, so none is empty then.
+    /// Replaces the process by a new one. Each loop's file is intact, old or missing. Without the actuator, only disks
+    /// hold the timeline, so none is missing then.
     pub fn restart(&mut self, clock: Clock) {
-        let (disk, mut random) = (std::mem::take(&mut self.disk), self.random.fork());
-        let choices = [None, Some(random.draw_index(disk.len())), Some(disk.len() - 1)];
-        let disk_index = random.draw_item(&choices[usize::from(self.schedule.scenario.has_cut_actuator)..]);
-        *self = Self::start_fenced(self.schedule, self.outbox.index, clock, random, disk, disk_index);
+        let (disk, random) = (std::mem::take(&mut self.disk), self.random.fork());
+        let has_cut_actuator = self.schedules[0].scenario.has_cut_actuator;
+        let select_version = |version_count| {
+            let choices = [None, Some(self.random.draw_index(version_count)), Some(version_count - 1)];
+            self.random.draw_item(&choices[usize::from(has_cut_actuator)..])
+        };
+        *self = Self::start_fenced(self.schedules, self.outbox.replica_index, clock, random, disk, select_version);
     }
 
     fn start_fenced(
-        schedule: &'a Schedule,
+        schedules: &'a [Schedule],
         index: usize,
         clock: Clock,
         mut random: Random,
-        disk: Vec<Vec<u8>>,
-        disk_index: Option<usize>,
+        disk: Disk,
+        mut select_version: impl FnMut(usize) -> Option<usize>,
     ) -> Self {
-        let (settings, phase) = (&schedule.settings, schedule.checkpoint_phase);
-        let mut replica = Replica::new(settings, LOOP_ID, index, phase, &create_state(0, settings.state_size), clock);
-        if !schedule.uses_fast_path {
-            replica.disable_fast_path();
-        }
-        replica.set_short_votes(schedule.short_votes);
-        replica.set_speculation(random.draw_chance(70));
-        if let Some(disk_index) = disk_index {
-            replica.store_certificate(None, open_certificate(&disk[disk_index])).expect("a saved certificate is valid");
+        let Schedule { ref settings, loop_count, checkpoint_phase, .. } = schedules[0];
+        let loop_ids = FIRST_LOOP_ID..FIRST_LOOP_ID + loop_count as LoopId;
+        let mut replica = Replica::new(settings, loop_ids, index, checkpoint_phase, |_, state| state.fill(0), clock);
+        for (schedule, versions) in schedules.iter().zip(&disk) {
+            replica.set_speculation(schedule.loop_index, random.draw_chance(70));
+            if let Some(version) = select_version(versions.len()) {
+                replica
+                    .store_certificate(None, open_certificate(&versions[version]))
+                    .expect("a saved certificate is valid");
+            }
         }
         Self {
-            schedule,
+            schedules,
             replica,
-            outbox: Outbox { index, ..Outbox::default() },
+            outbox: Outbox::new(schedules, index),
             wake_at: Time::MIN,
             paused_until: Time::MIN,
             packets: VecDeque::new(),
             drops_oldest: random.draw_chance(50),
+            group_writers: Default::default(),
             finished_jobs: Vec::new(),
-            is_signing: false,
             is_answering: [false; _],
-            signing_delay: random.draw_item(&[1, schedule.get_period_ns() / 2]),
             repeat_percent: random.draw_item(&[0, 0, 0, 1]),
             disk,
             random,
@@ -235,7 +149,7 @@ impl<'a> Process<'a> {
     }
 
     pub fn receive_packet(&mut self, now: Time, packet: Packet) {
-        if self.packets.len() >= SOCKET_CAPACITY && now < self.paused_until {
+        if self.packets.len() >= SOCKET_CAPACITY * self.schedules.len() && now < self.paused_until {
             if !self.drops_oldest {
                 return;
             }
@@ -247,122 +161,144 @@ impl<'a> Process<'a> {
     /// Returns the simulation time at which the process must be polled.
     pub fn get_due_time(&self) -> Time {
         let has_input = !self.packets.is_empty() || !self.finished_jobs.is_empty();
-        self.paused_until.max(if has_input { Time::MIN } else { self.wake_at })
+        let signing_at = self.replica.get_signing_time().saturating_add(MONOTONIC_ORIGIN);
+        self.paused_until.max(if has_input { Time::MIN } else { self.wake_at.min(signing_at) })
     }
 
     pub fn poll(&mut self, now: Time, clock: Clock) {
         self.replica.set_clock(clock, &mut self.outbox);
         let mut has_input = !self.packets.is_empty();
-        while let Some(packet) = self.packets.pop_front() {
-            self.store_packet(&packet);
-        }
-        let mut has_background_jobs = false;
+        self.store_packets();
         for job in std::mem::take(&mut self.finished_jobs) {
-            *(if matches!(job, Job::Answer(_)) { &mut has_background_jobs } else { &mut has_input }) = true;
+            has_input |= !matches!(job, Job::Answer(_));
             self.finish_job(job);
+        }
+        while self.replica.get_signing_time() <= clock.monotonic {
+            has_input = true;
+            self.sign_checkpoints();
         }
         if has_input || now >= self.wake_at {
             self.replica.apply_rules(&mut self.outbox);
-            has_background_jobs |= self.replica.take_background_notice();
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
                 self.replica.repeat_steps();
             }
         }
-        self.send_vote();
+        self.send_votes();
         self.start_steps(now);
-        if has_background_jobs {
-            self.start_background_jobs();
-        }
+        self.start_background_jobs();
     }
 
     /// A rejection has no effect but a counter in the engine.
-    fn store_packet(&mut self, packet: &Packet) {
-        _ = match packet.kind {
-            Kind::Messages => self.replica.store_message(packet.sender, &packet.decode_message()),
-            Kind::Checkpoints => self.replica.store_signature(packet.sender, packet.decode_checkpoint(), &PROOF),
-            _ => {
-                let sample = packet.decode_sample();
-                self.replica.store_frame(sample.period, sample.source, sample.values)
+    fn store_packets(&mut self) {
+        let replica = &mut self.replica;
+        for packet in self.packets.drain(..) {
+            match packet.kind {
+                Kind::Messages => self.group_writers[packet.sender].push_message(&packet.decode_message(), |group| {
+                    _ = replica.store_messages(packet.sender, &decode_group(group));
+                }),
+                Kind::Checkpoints => _ = replica.store_signature(packet.sender, packet.decode_checkpoint(), &PROOF),
+                _ => _ = replica.store_frame(&packet.decode_sample()),
             }
-        };
+        }
+        for (sender, writer) in self.group_writers.iter_mut().enumerate() {
+            writer.finish_group(|group| _ = replica.store_messages(sender, &decode_group(group)));
+        }
     }
 
     fn finish_job(&mut self, job: Job) {
         match job {
             Job::Step(mut job) => {
-                execute_step(&mut job, self.outbox.corrupts_steps, self.schedule);
-                job.failure = self.outbox.fails_steps.then_some(StepFailure::Timeout).or(job.failure);
+                let index = self.outbox.get_schedule_index(job.loop_id);
+                let state = &self.outbox.loops[index];
+                execute_step(&mut job, state.corrupts_steps, &self.schedules[index]);
+                job.failure = state.fails_steps.then_some(StepFailure::Timeout).or(job.failure);
                 self.replica.complete_step(&mut job);
-            }
-            Job::Sign => {
-                self.is_signing = false;
-                let Some(checkpoint) = self.replica.take_unsigned_checkpoint() else { return };
-                let index = self.outbox.index;
-                let packet = Packet::from_signature(index, &checkpoint);
-                self.outbox.effects.push(Effect::Send(ReplicaSet::ALL.remove_replica(index), packet));
-                _ = self.replica.store_signature(index, checkpoint, &PROOF);
             }
             Job::Answer(peer) => {
                 self.is_answering[peer] = false;
-                self.replica.answer_request(peer, &mut self.outbox);
+                while self.replica.has_request(peer) {
+                    self.replica.answer_requests(
+                        peer,
+                        self.random.draw_item(&[1, 2, SHARD_SIZE_MAX]),
+                        &mut self.outbox,
+                    );
+                }
             }
-            Job::Verify(peer, bytes) => _ = self.replica.store_certificate(Some(peer), open_certificate(&bytes)),
+            Job::Verify { peer, certificate, .. } => {
+                _ = self.replica.store_certificate(Some(peer), open_certificate(&certificate))
+            }
         }
     }
 
-    fn send_vote(&mut self) {
-        if std::mem::take(&mut self.outbox.has_output)
-            && let Some(output) = self.replica.find_output()
-        {
-            self.outbox.effects.push(Effect::Vote(Packet::new(Kind::Outputs, None, self.outbox.index, |bytes| {
-                output.encode(LOOP_ID, bytes);
-            })));
+    fn sign_checkpoints(&mut self) {
+        let (own, mut checkpoints) = (self.outbox.replica_index, Vec::new());
+        self.replica.take_unsigned_checkpoints(|checkpoint| checkpoints.push(checkpoint));
+        for checkpoint in checkpoints {
+            let effect = Effect::Send(ReplicaSet::ALL.remove_replica(own), Packet::from_signature(own, &checkpoint));
+            self.outbox.effects.push((self.outbox.get_schedule_index(checkpoint.loop_id), effect));
+            _ = self.replica.store_signature(own, checkpoint, &PROOF);
         }
     }
 
     /// The engine may skip an early vote. Sending each at once gives the actuator the most that it can combine.
-    pub fn take_early_vote(&mut self) -> Option<Packet> {
-        let output = self.replica.take_early_output()?;
-        Some(Packet::new(Kind::EarlyOutputs, None, self.outbox.index, |bytes| output.encode(LOOP_ID, bytes)))
+    fn send_votes(&mut self) {
+        let (own, early_loops) = (self.outbox.replica_index, self.replica.get_early_output_loops());
+        for (index, schedule) in self.schedules.iter().enumerate() {
+            if std::mem::take(&mut self.outbox.loops[index].has_output)
+                && let Some(output) = self.replica.find_output(schedule.loop_index)
+            {
+                let vote = Packet::new(Kind::Outputs, None, own, |bytes| output.encode(bytes));
+                self.outbox.effects.push((index, Effect::Vote(vote)));
+            }
+            if early_loops.contains(schedule.loop_index) {
+                let output = self.replica.take_early_output(schedule.loop_index).expect("the loop has an early vote");
+                let vote = Packet::new(Kind::EarlyOutputs, None, own, |bytes| output.encode(bytes));
+                self.outbox.effects.push((index, Effect::EarlyVote(vote)));
+            }
+        }
     }
 
     fn start_steps(&mut self, now: Time) {
-        let schedule = self.schedule;
-        let is_slow = schedule.scenario.node_fault == NodeFault::SlowSteps && now < schedule.faults_end_at;
-        let duration_max = if is_slow { 3 * schedule.get_period_ns() } else { schedule.step_duration_max };
-        while self.replica.get_step_priority().is_some() {
-            let mut job = Box::new(StepJob::new(&schedule.settings));
-            assert!(self.replica.claim_step(&mut job), "a step with a priority can be claimed");
-            let proposal = Proposal::from_input(&job.get_arguments().0);
+        while let Some(loop_index) = self.replica.get_waiting_loops(Priority::Alternative).into_iter().next() {
+            let mut job = Box::new(StepJob::new(&self.schedules[0].settings));
+            if !self.replica.claim_step(loop_index, &mut job) {
+                continue;
+            }
+            let (index, proposal) =
+                (self.outbox.get_schedule_index(job.loop_id), Proposal::from_input(&job.get_arguments().0));
+            let (schedule, claimed) = (&self.schedules[index], &mut self.outbox.loops[index].claimed);
             if job.priority == Priority::Carried {
                 // It replaces the candidates.
-                self.outbox.claimed.clear();
+                claimed.clear();
             }
-            if !self.outbox.claimed.contains(&proposal) {
-                self.outbox.claimed.push(proposal);
+            if !claimed.contains(&proposal) {
+                claimed.push(proposal);
             }
+            let is_slow = schedule.scenario.has_slow_steps && now < schedule.faults_end_at;
+            let duration_max = if is_slow { 3 * schedule.get_period_ns() } else { schedule.step_duration_max };
             let duration = self.random.draw_number(1..=2 * duration_max).min(duration_max);
-            self.outbox.effects.extend([Effect::Claimed(proposal), Effect::Start(duration, Job::Step(job))]);
+            self.outbox.effects.push((index, Effect::Claimed(proposal)));
+            self.outbox.started_jobs.push((duration, Job::Step(job)));
         }
     }
 
     fn start_background_jobs(&mut self) {
-        let Self { replica, random, disk, outbox: Outbox { effects, .. }, .. } = self;
-        if replica.has_unsigned_checkpoint() && !std::mem::replace(&mut self.is_signing, true) {
-            effects.push(Effect::Start(self.signing_delay, Job::Sign));
-        }
-        for peer in 0..REPLICA_COUNT {
+        let Self { replica, random, disk, outbox, .. } = self;
+        for peer in ReplicaSet::ALL.remove_replica(outbox.replica_index).iter() {
             if replica.has_request(peer) && !std::mem::replace(&mut self.is_answering[peer], true) {
-                effects.push(Effect::Start(random.draw_item(&[1, 1, HOP / 2]), Job::Answer(peer)));
+                outbox.started_jobs.push((random.draw_item(&[1, 1, HOP / 2]), Job::Answer(peer)));
             }
-            if let Some(certificate) = replica.take_unverified_certificate(peer) {
-                effects.push(Effect::Start(random.draw_number(1..=HOP), Job::Verify(peer, certificate.to_vec())));
+            while let Some((loop_index, bytes)) = replica.take_unverified_certificate(peer) {
+                let schedule_index = outbox.get_schedule_index(FIRST_LOOP_ID + loop_index as LoopId);
+                let job = Job::Verify { peer, schedule_index, certificate: bytes.to_vec() };
+                outbox.started_jobs.push((random.draw_number(1..=HOP), job));
             }
         }
-        replica.save_certificate(|certificate| {
-            let is_disk_ready = random.draw_chance(70);
-            disk.extend(is_disk_ready.then(|| certificate.to_vec()));
+        replica.save_certificates(|loop_index, certificate| {
+            let (index, is_disk_ready) =
+                (outbox.get_schedule_index(FIRST_LOOP_ID + loop_index as LoopId), random.draw_chance(30));
+            disk[index].extend(is_disk_ready.then(|| certificate.to_vec()));
             is_disk_ready
         });
     }

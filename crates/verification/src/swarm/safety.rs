@@ -1,8 +1,9 @@
 //! The properties that hold in every schedule, checked on what replicas send, execute and sign.
 
 use super::epochs::EpochChecker;
+use super::outbox::Executed;
 use super::packet::Packet;
-use super::process::{Executed, compute_setpoints, get_first_checkpoint};
+use super::process::{compute_setpoints, get_first_checkpoint};
 use super::scenario::{NodeFault, Scenario};
 use super::schedule::{ACTUATOR, Schedule};
 use super::sensors::PeriodFrames;
@@ -10,7 +11,7 @@ use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;
 use quorumloop_wire::{
-    Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, Time, Value, decode_floats,
+    Certificate, Checkpoint, CheckpointId, Epoch, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, decode_floats,
 };
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -19,6 +20,8 @@ pub struct SafetyChecker<'a> {
     pub epochs: EpochChecker<'a>,
     /// The replicas that are or have been Byzantine.
     pub liars: ReplicaSet,
+    /// The replicas whose steps have been corrupted.
+    pub corrupted: ReplicaSet,
     /// The period in which a correct process replaced the first Byzantine replica.
     pub repaired_in: Period,
     pub frames: BTreeMap<Period, PeriodFrames>,
@@ -27,8 +30,8 @@ pub struct SafetyChecker<'a> {
     /// By epoch: the highest period that it has executed.
     epoch_ends: BTreeMap<Epoch, Period>,
     /// The observations that each replica has sent since it last forgot its votes, and the slots of those before that.
-    observations: [BTreeMap<CheckpointId, Value>; REPLICA_COUNT],
-    forgotten_slots: [BTreeSet<CheckpointId>; REPLICA_COUNT],
+    observations: [BTreeMap<SlotId, Value>; REPLICA_COUNT],
+    forgotten_slots: [BTreeSet<SlotId>; REPLICA_COUNT],
     signatures: HashSet<(usize, Checkpoint)>,
     votes: BTreeMap<Period, Vec<Packet>>,
     applied_period: Period,
@@ -43,6 +46,7 @@ impl<'a> SafetyChecker<'a> {
             schedule,
             epochs: EpochChecker::new(schedule, checkpoint.id),
             liars: schedule.find_byzantine_replica().into_iter().collect(),
+            corrupted: ReplicaSet::EMPTY,
             repaired_in: Period::MAX,
             frames: BTreeMap::new(),
             decisions: BTreeMap::new(),
@@ -83,13 +87,13 @@ impl<'a> SafetyChecker<'a> {
         self.forgotten_slots[replica].extend(std::mem::take(&mut self.observations[replica]).into_keys());
     }
 
-    /// The digests, the pushed readings and every retransmission must name one value.
+    /// Every retransmission must name the same value.
     ///
     /// A replica whose clock is wrong while it rejoins may vote twice: that is unsafe combination 1.
     pub fn check_observation(
         &mut self,
         replica: usize,
-        slot: CheckpointId,
+        slot: SlotId,
         value: Value,
         is_clock_correct: bool,
     ) -> Result<(), Violation> {
@@ -100,12 +104,6 @@ impl<'a> SafetyChecker<'a> {
         let is_exempt = !is_clock_correct || self.get_scenario().node_fault == NodeFault::ClockSkew;
         let is_forgotten = self.forgotten_slots[replica].contains(&slot);
         check_property!(is_exempt || !is_forgotten, "no vote before catch-up", "replica={replica}, slot={slot:?}");
-        Ok(())
-    }
-
-    pub fn check_suspects(&self, replica: usize, suspects: ReplicaSet) -> Result<(), Violation> {
-        let is_justified = suspects.remove_replicas(self.liars).is_empty();
-        check_property!(is_justified, "no correct suspect", "replica={replica}, suspects={suspects:?}");
         Ok(())
     }
 
@@ -128,6 +126,8 @@ impl<'a> SafetyChecker<'a> {
         check_property!(decision == proposal, "agreement", "replica={replica}, {executed:?}, expected={decision:?}");
         self.check_frames(proposal)?;
         self.epochs.check_execution(replica, executed)?;
+        let is_justified = executed.accused.remove_replicas(self.liars.add_replicas(self.corrupted)).is_empty();
+        check_property!(is_justified, "no correct replica accused", "replica={replica}, {executed:?}");
 
         let previous = self.decisions.get(&CheckpointId { slot: position.slot - 1, ..position });
         let period_min = previous.map_or(position.epoch, |previous| previous.period) + 1;

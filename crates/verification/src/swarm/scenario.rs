@@ -55,8 +55,6 @@ pub enum NodeFault {
     FailedSteps,
     /// A third of all steps panic, as a function of the state and the input, so on every replica alike.
     FailingInputs,
-    /// Steps take up to 3 periods, so execution lags behind agreement.
-    SlowSteps,
     /// The actuator restarts, and its clock steps.
     Actuator,
     /// The Byzantine replica restarts as a correct one. Then another crashes, while peers still store the lies.
@@ -74,6 +72,7 @@ impl NodeFault {
         matches!(
             self,
             Restarts(..)
+                | RollingRestarts
                 | ClockStep
                 | ClockStepAndRestart
                 | AnyClockSteps
@@ -96,6 +95,8 @@ pub enum Expectation {
     /// verify may stall the loop instead. That requires the alarm, and recovery once the faulty replica is restarted.
     Recovers(Period),
     SafetyOnly,
+    /// The loop has faults of its own that may never end, beside a loop that is held to the scenario's limits.
+    Disturbed,
     /// The faults are an unsafe combination. Some schedule must violate safety, or the adversary is too weak.
     Unsafe,
 }
@@ -116,6 +117,8 @@ pub struct Scenario {
     pub has_late_commits: bool,
     /// The Byzantine replica sends false reports, such as that it has restarted.
     pub has_false_reports: bool,
+    /// Steps take up to 3 periods while the faults last, so execution lags behind agreement.
+    pub has_slow_steps: bool,
     /// Faults start within at most this many periods.
     pub onset_periods: Period,
     /// Network faults, pauses and clock steps continue for this many periods after the onset.
@@ -156,7 +159,7 @@ impl Scenario {
             Expectation::Recovers(miss_count) => {
                 self.onset_periods + self.sustained_periods + miss_count > STALL_PERIODS
             }
-            Expectation::Unsafe => true,
+            Expectation::Disturbed | Expectation::Unsafe => true,
         };
         may_stall && (self.has_false_reports || self.node_fault.loses_votes())
     }
@@ -239,7 +242,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("failed-steps-byzantine", Byzantine, Net::Asynchrony, Node::FailedSteps, 12, 0, Recovers(250)),
         ("failing-inputs", Crash(50), Net::None, Node::FailingInputs, 60, 0, Recovers(0)),
         ("failing-inputs-byzantine", Byzantine, Net::Asynchrony, Node::FailingInputs, 12, 0, Recovers(11)),
-        ("slow-steps", Byzantine, Net::None, Node::SlowSteps, 200, 0, Recovers(30)),
+        ("slow-steps", Byzantine, Net::None, Node::None, 200, 0, Recovers(30)),
         ("repair", Byzantine, Net::None, Node::Repair, 12, 12, Recovers(150)),
         ("repair-async", Byzantine, Net::Asynchrony, Node::Repair, 12, 12, Recovers(150)),
         ("actuator", Byzantine, Net::None, Node::Actuator, 150, 0, Recovers(150)),
@@ -278,6 +281,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_cut_actuator: name.ends_with("-cut"),
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
+            has_slow_steps: name == "slow-steps",
             has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,
         }

@@ -3,8 +3,8 @@
 use super::scenario::{Expectation, NetworkFault, NodeFault, PermanentFault, Scenario};
 use crate::proposal::{FRAME_SIZE, SOURCE_COUNT};
 use crate::random::Random;
-use quorumloop_protocol::{ExecutionMode, FrameLayout, READINGS_PERIODS, Settings, Timing};
-use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
+use quorumloop_wire::{LoopId, Period, REPLICA_COUNT, ReplicaSet, Time};
 
 /// Δ.
 pub const HOP: Time = 200_000;
@@ -14,6 +14,7 @@ pub const ACTUATOR: usize = REPLICA_COUNT + 1;
 pub const NODE_COUNT: usize = REPLICA_COUNT + 2;
 pub const REJOIN_PERIODS_MAX: Period = 50;
 pub const CLOCK_STEP_MAX: Time = 3_600_000_000_000;
+pub const FIRST_LOOP_ID: LoopId = 7;
 /// Far enough from 0 for a process that is older than the largest clock step.
 const BASE_PERIOD: Period = 8_000_000;
 
@@ -41,15 +42,20 @@ pub enum Fault {
     ExpectRejoin(usize),
 }
 
+/// Each simulated loop has one. Those of a shard have the same settings, clocks, roles and node faults.
+#[derive(Clone)]
 pub struct Schedule<'a> {
     pub scenario: &'a Scenario,
+    /// Of the shard, with the loops that are not simulated.
+    pub loop_count: usize,
+    pub loop_index: usize,
+    /// Loops with the same seed have the same delays and losses for the messages that fit in one group.
+    pub network_seed: u64,
     /// Seeds the choices that are made during the run.
     pub seed: u64,
     /// Seeds the choices about early votes, so that the replicas run alike with and without them.
     pub early_seed: u64,
     pub settings: Settings,
-    pub uses_fast_path: bool,
-    pub short_votes: bool,
     pub source_count: usize,
     /// The sources that a period waits for. The last source may instead be the operator's command.
     pub sensor_count: usize,
@@ -77,7 +83,6 @@ fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, ra
         mode: if random.draw_chance(90) { ExecutionMode::Eager } else { ExecutionMode::Sequential },
         candidate_limit: random.draw_item(&[1, 2, 3, 8, 8]),
         early_votes,
-        readings_periods: random.draw_item(&[0, 4, READINGS_PERIODS, u32::MAX]),
         frame_layout: FrameLayout::new(&[FRAME_SIZE; SOURCE_COUNT][..source_count], sensor_count),
         // A certificate of the larger state takes 2 messages.
         state_size: random.draw_item(&[8, 8, 8, 1600]),
@@ -111,11 +116,12 @@ impl<'a> Schedule<'a> {
         let onset_ends_at = started_at + random.draw_number(HOP..=scenario.onset_periods * timing.period_ns);
         let mut schedule = Self {
             scenario,
+            loop_count: 1,
+            loop_index: 0,
+            network_seed: random.draw_seed(),
             seed: random.draw_seed(),
             early_seed: early_random.draw_seed(),
             settings,
-            uses_fast_path: true,
-            short_votes: !seed.is_multiple_of(4),
             source_count,
             sensor_count,
             checkpoint_phase: random.draw_number(0..=15),
@@ -132,6 +138,10 @@ impl<'a> Schedule<'a> {
         schedule.draw_node_faults(random);
         schedule.draw_crash(random);
         schedule
+    }
+
+    pub fn get_loop_id(&self) -> LoopId {
+        FIRST_LOOP_ID + self.loop_index as LoopId
     }
 
     pub fn get_period_ns(&self) -> Time {
@@ -183,8 +193,7 @@ impl<'a> Schedule<'a> {
     fn draw_node_faults(&mut self, random: &mut Random) {
         let affected = self.roles[1];
         match self.scenario.node_fault {
-            NodeFault::None | NodeFault::Stalls | NodeFault::ClockSkew | NodeFault::SlowSteps => {}
-            NodeFault::FailingInputs => {}
+            NodeFault::None | NodeFault::Stalls | NodeFault::ClockSkew | NodeFault::FailingInputs => {}
             NodeFault::Pause(count) => {
                 for replica in self.select_replicas(count).iter() {
                     let until = self.faults_end_at - random.draw_number(0..=self.get_period_ns());
@@ -302,7 +311,7 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    /// Some outlast the slot window.
+    /// Some outlast the log.
     fn draw_short_pauses(&mut self, random: &mut Random) {
         let period_ns = self.get_period_ns();
         let times = (self.started_at..self.faults_end_at).step_by(period_ns as usize);

@@ -1,29 +1,26 @@
-//! The event loop of one schedule.
+//! The event loop of one schedule. An `index` argument selects one of the simulated loops.
 
 use super::adversary::{Adversary, SystemView};
-use super::clocks::{Clocks, MONOTONIC_ORIGIN, read_true_clock};
-use super::early_votes::EarlyVoteTraffic;
-use super::liveness::LivenessChecker;
-use super::network::Network;
-use super::packet::{Class, LOOP_ID, Packet, find_observation};
-use super::process::{Effect, Job, Process};
-use super::safety::SafetyChecker;
-use super::scenario::NodeFault;
+use super::clocks::{Clocks, read_true_clock};
+use super::control_loop::ControlLoop;
+use super::outbox::Effect;
+use super::packet::Packet;
+use super::process::{Job, Process};
+use super::scenario::{Expectation, NodeFault};
 use super::schedule::{ACTUATOR, Fault, HOP, NODE_COUNT, SENSOR, Schedule};
-use super::sensors::Sensors;
-use super::{Ending, Outcome};
+use super::{Maxima, Outcome};
 use crate::Violation;
 use crate::proposal::{ABSENT, get_readings};
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, Replica, RestartCause};
-use quorumloop_wire::{CheckpointId, Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
+use quorumloop_protocol::{Action, Actuator};
+use quorumloop_wire::{Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 enum Event {
     Tick(Period),
-    Arrival(usize, Packet),
+    Arrival { index: usize, recipient: usize, packet: Packet },
     Completion(usize, Job),
     Fault(Fault),
 }
@@ -39,6 +36,8 @@ macro_rules! trace {
 }
 
 pub struct Simulation<'a> {
+    schedules: &'a [Schedule<'a>],
+    /// The first of them, which has the faults of the nodes.
     schedule: &'a Schedule<'a>,
     is_tracing: bool,
     random: Random,
@@ -49,31 +48,23 @@ pub struct Simulation<'a> {
     clocks: Clocks<'a>,
     /// None for a crashed or Byzantine replica.
     processes: [Option<Process<'a>>; REPLICA_COUNT],
-    /// The replicas that have had a reason to stop voting.
-    disrupted: ReplicaSet,
-    actuator: Actuator,
-    actuator_due_at: Time,
-    sensors: Sensors<'a>,
-    network: Network<'a>,
-    early_traffic: EarlyVoteTraffic,
-    adversary: Option<Adversary<'a>>,
-    /// The adversary while it controls no replica.
-    evicted_adversary: Option<Adversary<'a>>,
-    safety: SafetyChecker<'a>,
-    liveness: LivenessChecker<'a>,
-    ending: Option<Ending>,
+    loops: Vec<ControlLoop<'a>>,
+    /// A stall has led to the restart of the faulty replica.
+    is_repaired: bool,
     packet_hash: u64,
 }
 
 impl<'a> Simulation<'a> {
-    pub fn new(schedule: &'a Schedule, is_tracing: bool) -> Self {
-        let (mut random, now) = (Random::new(schedule.seed), schedule.started_at);
-        let byzantine = schedule.find_byzantine_replica();
-        let processes = std::array::from_fn(|index| {
-            let clock = read_true_clock(schedule, index, now);
-            (Some(index) != byzantine).then(|| Process::start_voting(schedule, index, clock, random.fork()))
+    pub fn new(schedules: &'a [Schedule], is_tracing: bool) -> Self {
+        let schedule = &schedules[0];
+        let (mut random, now) = (Random::new(!schedule.seed), schedule.started_at);
+        let processes = std::array::from_fn(|replica| {
+            let (clock, is_correct) =
+                (read_true_clock(schedule, replica, now), Some(replica) != schedule.find_byzantine_replica());
+            is_correct.then(|| Process::start_voting(schedules, replica, clock, random.fork()))
         });
         let mut simulation = Self {
+            schedules,
             schedule,
             is_tracing,
             now,
@@ -81,17 +72,8 @@ impl<'a> Simulation<'a> {
             event_count: 0,
             clocks: Clocks::new(schedule),
             processes,
-            disrupted: ReplicaSet::EMPTY,
-            actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now)),
-            actuator_due_at: now,
-            sensors: Sensors::new(schedule, random.fork()),
-            network: Network::new(schedule, random.fork()),
-            early_traffic: EarlyVoteTraffic::new(schedule),
-            adversary: byzantine.map(|index| Adversary::new(schedule, index, random.fork())),
-            evicted_adversary: None,
-            safety: SafetyChecker::new(schedule),
-            liveness: LivenessChecker::new(schedule),
-            ending: None,
+            loops: schedules.iter().map(ControlLoop::new).collect(),
+            is_repaired: false,
             packet_hash: 0,
             random,
         };
@@ -102,35 +84,64 @@ impl<'a> Simulation<'a> {
 
     /// Every node reads all input of an instant before it applies a rule.
     pub fn run_to_end(mut self) -> Result<Outcome, Violation> {
-        let Schedule { settings, roles, clock_offsets, step_duration_max, .. } = self.schedule;
+        let Schedule { settings, roles, clock_offsets, step_duration_max, loop_count, .. } = self.schedule;
         trace!(self, "roles={roles:?} offsets={clock_offsets:?} step_ns={step_duration_max} {settings:?}");
-        trace!(self, "faults end in period {}", settings.timing.get_period(self.schedule.faults_end_at));
+        for schedule in self.schedules {
+            let (loop_id, last_period) = (schedule.get_loop_id(), settings.timing.get_period(schedule.faults_end_at));
+            trace!(
+                self,
+                "loop={loop_id} loop_count={loop_count}: faults end in period {last_period}, {:?}", schedule.scenario
+            );
+        }
         loop {
             while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let event = entry.remove();
                 self.handle_event(event)?;
             }
             self.clocks.exchange_messages(self.now, &mut self.processes);
-            for replica in 0..REPLICA_COUNT {
-                self.poll_process(replica)?;
-            }
-            self.poll_actuator()?;
-            if let Some(ending) = self.ending {
-                let period_count = settings.timing.get_period(self.now) - self.schedule.first_period;
-                return Ok(Outcome {
-                    ending,
-                    period_count,
-                    packet_hash: self.packet_hash,
-                    maxima: self.liveness.maxima,
-                });
+            (0..REPLICA_COUNT).try_for_each(|replica| self.poll_process(replica))?;
+            self.visit_loops(Self::poll_actuator)?;
+            if self.loops.iter().all(|control_loop| control_loop.ending.is_some()) {
+                return Ok(self.create_outcome());
             }
             let due_times = self.processes.iter().flatten().map(Process::get_due_time);
+            let due_times = due_times.chain(self.loops.iter().map(|control_loop| control_loop.actuator_due_at));
             let next_event_at = self.events.first_key_value().map(|(key, _)| key.0);
-            self.now = due_times
-                .chain(next_event_at)
-                .fold(self.actuator_due_at.min(self.clocks.get_due_time()), Time::min)
-                .max(self.now);
+            self.now = due_times.chain(next_event_at).fold(self.clocks.get_due_time(), Time::min).max(self.now);
         }
+    }
+
+    fn create_outcome(&self) -> Outcome {
+        let mut maxima = Maxima::default();
+        let bounded_loops = self
+            .loops
+            .iter()
+            .filter(|control_loop| control_loop.schedule.scenario.expectation != Expectation::Disturbed);
+        bounded_loops.for_each(|control_loop| maxima.record_maxima(&control_loop.liveness.maxima));
+        Outcome {
+            ending: self
+                .loops
+                .iter()
+                .filter_map(|control_loop| control_loop.ending)
+                .max()
+                .expect("every loop has ended"),
+            period_count: self.schedule.settings.timing.get_period(self.now) - self.schedule.first_period,
+            packet_hash: self.packet_hash,
+            maxima,
+        }
+    }
+
+    /// Adds the loop's id to a violation.
+    fn attribute_violation(&self, index: usize, violation: Violation) -> Violation {
+        Violation { detail: format!("loop={}, {}", self.schedules[index].get_loop_id(), violation.detail), ..violation }
+    }
+
+    fn visit_loops(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, usize) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        (0..self.loops.len())
+            .try_for_each(|index| visit(self, index).map_err(|violation| self.attribute_violation(index, violation)))
     }
 
     fn push_event(&mut self, time: Time, event: Event) {
@@ -147,18 +158,21 @@ impl<'a> Simulation<'a> {
         match event {
             Event::Tick(period) => return self.start_period(period),
             Event::Fault(fault) => self.inject_fault(fault),
-            Event::Arrival(ACTUATOR, vote) => {
-                self.safety.record_vote(&vote);
-                let clock = self.clocks.read_clock(ACTUATOR, self.now);
-                _ = self.actuator.store_vote(vote.sender, &vote.decode_vote(), clock);
-                self.actuator_due_at = self.now;
+            Event::Arrival { index, recipient: ACTUATOR, packet } => {
+                let (clock, control_loop) = (self.clocks.read_clock(ACTUATOR, self.now), &mut self.loops[index]);
+                control_loop.safety.record_vote(&packet);
+                _ = control_loop.actuator.store_vote(packet.sender, &packet.decode_vote(), clock);
+                control_loop.actuator_due_at = self.now;
             }
-            Event::Arrival(replica, packet) => {
-                self.clocks.note_packet(packet.sender, replica, self.now);
-                trace!(self, "receive to={replica} {packet:?}");
-                self.processes[replica].iter_mut().for_each(|process| process.receive_packet(self.now, packet.clone()));
+            Event::Arrival { recipient, packet, .. } => {
+                self.clocks.note_packet(packet.sender, recipient, self.now);
+                trace!(self, "receive to={recipient} {packet:?}");
+                if let Some(process) = &mut self.processes[recipient] {
+                    process.receive_packet(self.now, packet);
+                }
             }
-            Event::Completion(_, Job::Verify(_, bytes)) if !self.safety.verify_certificate(&bytes) => {}
+            Event::Completion(_, Job::Verify { schedule_index, certificate, .. })
+                if !self.loops[schedule_index].safety.verify_certificate(&certificate) => {}
             Event::Completion(replica, job) => {
                 if let Some(process) = &mut self.processes[replica] {
                     process.finished_jobs.push(job);
@@ -172,38 +186,41 @@ impl<'a> Simulation<'a> {
         self.push_tick(true_period + 1);
         let [sensor_shift, period_shift] =
             [SENSOR, ACTUATOR].map(|node| self.clocks.read_shift(node, self.now) / self.schedule.get_period_ns());
-        let (period, frames) = (true_period + sensor_shift, self.sensors.draw_frames());
-        // A source sends the same frames if its timeline returns to a period.
-        let frames = *self.safety.frames.entry(period).or_insert(frames);
-        for (source, frames) in frames.iter().enumerate() {
-            for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
-                let sample = Sample { loop_id: LOOP_ID, period, source, values: get_readings(frame.variant) };
-                let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
-                let delay = self.sensors.draw_send_delay() + frame.lateness;
-                self.send_packet(replica, &packet, delay);
+        self.visit_loops(|this, index| {
+            this.send_frames(index, true_period + sensor_shift);
+            let control_loop = &mut this.loops[index];
+            if true_period < this.schedule.first_period + 2 || control_loop.ending.is_some() {
+                return Ok(());
             }
-        }
-        if true_period < self.schedule.first_period + 2 {
-            return Ok(());
-        }
-        let running = ReplicaSet::from_predicate(|replica| self.processes[replica].is_some());
-        let is_healthy = |process: &Process| process.replica.is_voting() && !process.outbox.corrupts_steps;
-        let are_all_voting = self.processes.iter().flatten().all(is_healthy);
-        let (health, was_repaired) = ((are_all_voting, self.may_stall()), self.liveness.is_repair_due);
-        self.liveness.period_shift = period_shift;
-        self.ending =
-            self.liveness.check_period(self.now, true_period + period_shift - 2, running, health, &self.safety)?;
-        if self.liveness.is_repair_due && !was_repaired {
+            control_loop.liveness.period_shift = period_shift;
+            control_loop.check_period(this.now, true_period + period_shift - 2, &this.processes, index)
+        })?;
+        let is_repair_due = self.loops.iter().any(|control_loop| control_loop.liveness.is_repair_due);
+        if is_repair_due && !std::mem::replace(&mut self.is_repaired, true) {
+            self.loops.iter_mut().for_each(|control_loop| control_loop.liveness.record_repair());
             self.inject_fault(Fault::RepairByzantine);
         }
         Ok(())
     }
 
-    fn may_stall(&self) -> bool {
-        let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
-        let restarted = ReplicaSet::from_predicate(|i| replicas[i].is_some_and(Replica::has_forgotten_votes));
-        let heads = replicas.map(|replica| replica.map(|replica| replica.get_head().0));
-        self.schedule.scenario.may_withhold_frames() && self.safety.epochs.has_unverifiable_commit(heads, restarted)
+    fn send_frames(&mut self, index: usize, period: Period) {
+        let (loop_id, frames) = (self.schedules[index].get_loop_id(), self.loops[index].sensors.draw_frames());
+        // A source sends the same frames if its timeline returns to a period.
+        let frames = *self.loops[index].safety.frames.entry(period).or_insert(frames);
+        for (source, frames) in frames.iter().enumerate() {
+            for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
+                let sample = Sample { loop_id, period, source, values: get_readings(frame.variant) };
+                let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
+                let delay = self.loops[index].sensors.draw_send_delay() + frame.lateness;
+                self.send_packet(index, replica, &packet, delay);
+            }
+        }
+    }
+
+    fn disrupt_replicas(&mut self, replicas: ReplicaSet) {
+        self.loops
+            .iter_mut()
+            .for_each(|control_loop| control_loop.disrupted = control_loop.disrupted.add_replicas(replicas));
     }
 
     fn inject_fault(&mut self, fault: Fault) {
@@ -216,53 +233,78 @@ impl<'a> Simulation<'a> {
             }
             Fault::StepClock { node, error } => {
                 self.clocks.errors[node] = error;
-                self.disrupted = self.disrupted.iter().chain((node < REPLICA_COUNT).then_some(node)).collect();
+                self.disrupt_replicas(ReplicaSet::from_predicate(|replica| replica == node));
             }
             Fault::CorruptSteps(replica) | Fault::FailSteps(replica) => {
                 let outbox = &mut self.processes[replica].as_mut().expect("the affected replica runs").outbox;
-                let is_failure = matches!(fault, Fault::FailSteps(_));
-                (outbox.fails_steps, outbox.corrupts_steps) = (is_failure, !is_failure);
-                self.disrupted = self.disrupted.add_replica(replica);
-            }
-            Fault::RestartActuator => {
-                self.actuator = Actuator::new(&self.schedule.settings, self.clocks.restart_node(ACTUATOR, self.now));
-                self.liveness.record_actuator_restart();
-                if self.schedule.scenario.has_timeline() {
-                    // A move of the timeline that only one replica has heard of is taken back.
-                    self.disrupted = ReplicaSet::ALL;
+                for (state, control_loop) in outbox.loops.iter_mut().zip(&mut self.loops) {
+                    let node_fault = control_loop.schedule.scenario.node_fault;
+                    (state.fails_steps, state.corrupts_steps) =
+                        (node_fault == NodeFault::FailedSteps, node_fault == NodeFault::Corruption);
+                    if state.fails_steps || state.corrupts_steps {
+                        control_loop.disrupted = control_loop.disrupted.add_replica(replica);
+                    }
+                    if state.corrupts_steps {
+                        control_loop.safety.corrupted = ReplicaSet::from_replica(replica);
+                    }
                 }
             }
-            Fault::RepairByzantine => {
-                let Some(replica) = self.processes.iter().position(Option::is_none) else { return };
-                let (clock, random) = (self.clocks.restart_node(replica, self.now), self.random.fork());
-                let process = Process::start_from_first_checkpoint(self.schedule, replica, clock, random);
-                (self.evicted_adversary, self.processes[replica]) = (self.adversary.take(), Some(process));
-                self.disrupted = self.disrupted.add_replica(replica);
-                self.safety.record_restart(replica);
-                let period = self.schedule.settings.timing.get_period(self.now);
-                self.safety.repaired_in = self.safety.repaired_in.min(period);
+            Fault::RestartActuator => {
+                let clock = self.clocks.restart_node(ACTUATOR, self.now);
+                for control_loop in &mut self.loops {
+                    control_loop.actuator = Actuator::new(&self.schedule.settings, clock);
+                    control_loop.liveness.record_actuator_restart();
+                }
+                if self.schedule.scenario.has_timeline() {
+                    // A move of the timeline that only one replica has heard of is taken back.
+                    self.disrupt_replicas(ReplicaSet::ALL);
+                }
             }
-            // A replica counts as faulty until it has caught up.
-            Fault::TurnByzantine(_) if self.processes.iter().flatten().any(|x| x.replica.has_forgotten_votes()) => {}
-            Fault::TurnByzantine(replica) => {
-                self.adversary = self.evicted_adversary.take().map(|adversary| adversary.move_to(replica));
-                (self.processes[replica], self.safety.liars) = (None, self.safety.liars.add_replica(replica));
-                self.events.retain(|_, event| !matches!(event, Event::Completion(owner, _) if *owner == replica));
+            Fault::RepairByzantine => self.repair_replica(),
+            Fault::TurnByzantine(replica) => self.turn_byzantine(replica),
+            Fault::ExpectRejoin(replica) => {
+                self.loops.iter_mut().for_each(|control_loop| control_loop.liveness.expect_rejoin(self.now, replica));
             }
-            Fault::ExpectRejoin(replica) => self.liveness.expect_rejoin(self.now, replica),
         }
+    }
+
+    fn repair_replica(&mut self) {
+        let Some(replica) = self.processes.iter().position(Option::is_none) else { return };
+        let (clock, random) = (self.clocks.restart_node(replica, self.now), self.random.fork());
+        self.processes[replica] = Some(Process::start_from_first_checkpoint(self.schedules, replica, clock, random));
+        let period = self.schedule.settings.timing.get_period(self.now);
+        for control_loop in &mut self.loops {
+            control_loop.evicted_adversary = control_loop.adversary.take();
+            control_loop.safety.repaired_in = control_loop.safety.repaired_in.min(period);
+            control_loop.record_restart(replica);
+        }
+    }
+
+    /// A repaired replica counts as faulty until it has caught up, so this does nothing before that.
+    fn turn_byzantine(&mut self, replica: usize) {
+        let is_behind = |process: &Process| {
+            self.schedules.iter().any(|schedule| process.replica.has_forgotten_votes(schedule.loop_index))
+        };
+        if self.processes.iter().flatten().any(is_behind) {
+            return;
+        }
+        for control_loop in &mut self.loops {
+            control_loop.adversary = control_loop.evicted_adversary.take().map(|adversary| adversary.move_to(replica));
+            control_loop.safety.liars = control_loop.safety.liars.add_replica(replica);
+        }
+        self.processes[replica] = None;
+        self.events.retain(|_, event| !matches!(event, Event::Completion(owner, _) if *owner == replica));
     }
 
     /// The old process loses its jobs, and stops between any two sends of its last broadcasts.
     fn restart_process(&mut self, replica: usize) {
         let clock = self.clocks.restart_node(replica, self.now);
         self.processes[replica].iter_mut().for_each(|process| process.restart(clock));
-        self.disrupted = self.disrupted.add_replica(replica);
-        self.safety.record_restart(replica);
+        self.loops.iter_mut().for_each(|control_loop| control_loop.record_restart(replica));
         self.events.retain(|_, event| match event {
             Event::Completion(owner, _) => *owner != replica,
-            Event::Arrival(_, packet) if packet.kind == Kind::EarlyOutputs => true,
-            Event::Arrival(_, packet) => packet.sender != replica || self.random.draw_chance(50),
+            Event::Arrival { packet, .. } if packet.kind == Kind::EarlyOutputs => true,
+            Event::Arrival { packet, .. } => packet.sender != replica || self.random.draw_chance(50),
             _ => true,
         });
     }
@@ -272,11 +314,14 @@ impl<'a> Simulation<'a> {
         self.packet_hash = xxh3_64_with_seed(&packet.bytes, self.packet_hash ^ route);
     }
 
-    fn send_packet(&mut self, recipient: usize, packet: &Packet, extra_delay: Time) {
+    fn send_packet(&mut self, index: usize, recipient: usize, packet: &Packet, extra_delay: Time) {
         self.hash_packet(recipient, packet);
         if recipient == ACTUATOR || self.processes[recipient].is_some() {
-            for delay in self.network.draw_delays(self.now, recipient, packet).into_iter().flatten() {
-                self.push_event(self.now + delay + extra_delay, Event::Arrival(recipient, packet.clone()));
+            for delay in self.loops[index].network.draw_delays(self.now, recipient, packet).into_iter().flatten() {
+                self.push_event(
+                    self.now + delay + extra_delay,
+                    Event::Arrival { index, recipient, packet: packet.clone() },
+                );
             }
         }
     }
@@ -288,34 +333,37 @@ impl<'a> Simulation<'a> {
         };
         self.clocks.prepare_process(replica, process, clock);
         process.poll(now, clock);
-        check_property!(process.wake_at > now, "future wake time", "replica={replica}, clock={clock:?}");
-        let (effects, (head, head_period)) = (std::mem::take(&mut process.outbox.effects), process.replica.get_head());
-        let (early_vote, suspects) = (process.take_early_vote(), process.replica.get_suspects());
-        let voters = process.replica.get_voters();
-        let may_stop_voting = self.disrupted.contains(replica) || self.schedule.scenario.allows_new_epoch();
-        check_property!(voters.contains(replica) || may_stop_voting, "keeps voting", "replica={replica}");
-        self.safety.check_head(replica, head, head_period)?;
-        self.safety.check_suspects(replica, suspects)?;
+        check_property!(process.get_due_time() > now, "future wake time", "replica={replica}, clock={clock:?}");
+        let (effects, jobs) =
+            (std::mem::take(&mut process.outbox.effects), std::mem::take(&mut process.outbox.started_jobs));
+        self.visit_loops(|this, index| {
+            let process = this.processes[replica].as_ref().expect("the replica runs");
+            this.loops[index].check_replica(replica, &process.replica)
+        })?;
 
         let mut send_count = self.draw_stall(replica, effects.len());
-        for effect in effects {
-            self.apply_effect(replica, effect, &mut send_count)?;
+        for (index, effect) in effects {
+            self.apply_effect(index, replica, effect, &mut send_count)
+                .map_err(|violation| self.attribute_violation(index, violation))?;
         }
-        if let Some(vote) = early_vote {
-            check_property!(voters.contains(replica), "no early vote before rejoin", "{vote:?}");
-            self.send_early_vote(vote);
-        }
-        self.run_adversary(|adversary, view| adversary.poll_timers(view));
+        jobs.into_iter().for_each(|(delay, job)| self.push_event(now + delay, Event::Completion(replica, job)));
+        (0..self.loops.len())
+            .for_each(|index| self.run_adversary(index, |adversary, view| adversary.poll_timers(view)));
         Ok(())
     }
 
-    fn send_early_vote(&mut self, vote: Packet) {
+    fn send_early_vote(&mut self, index: usize, vote: Packet) -> Result<(), Violation> {
+        let loop_index = self.schedules[index].loop_index;
+        let is_voting =
+            self.processes[vote.sender].as_ref().is_some_and(|process| process.replica.is_voting(loop_index));
+        check_property!(is_voting, "no early vote before rejoin", "{vote:?}");
         self.hash_packet(ACTUATOR, &vote);
         trace!(self, "send to=actuator {vote:?}");
-        let byzantine = self.adversary.as_ref().map(|adversary| adversary.index);
-        for (delay, packet) in self.early_traffic.draw_arrivals(vote, byzantine) {
-            self.push_event(self.now + delay, Event::Arrival(ACTUATOR, packet));
+        let byzantine = self.loops[index].adversary.as_ref().map(|adversary| adversary.index);
+        for (delay, packet) in self.loops[index].early_traffic.draw_arrivals(vote, byzantine) {
+            self.push_event(self.now + delay, Event::Arrival { index, recipient: ACTUATOR, packet });
         }
+        Ok(())
     }
 
     /// May pause the replica. Returns how many packets it sends before that.
@@ -333,113 +381,81 @@ impl<'a> Simulation<'a> {
         self.random.draw_index(3 * effect_count + 1)
     }
 
-    fn apply_effect(&mut self, replica: usize, effect: Effect, send_count: &mut usize) -> Result<(), Violation> {
+    fn apply_effect(
+        &mut self,
+        index: usize,
+        replica: usize,
+        effect: Effect,
+        send_count: &mut usize,
+    ) -> Result<(), Violation> {
+        let (loop_id, control_loop) = (self.schedules[index].get_loop_id(), &mut self.loops[index]);
         match effect {
             Effect::Send(recipients, packet) => {
                 trace!(self, "send to={recipients:?} {packet:?}");
-                self.inspect_packet(&packet)?;
+                control_loop.check_packet(&packet, self.clocks.errors[replica])?;
                 let paused_until = self.processes[replica].as_ref().map_or(0, |process| process.paused_until);
                 for recipient in recipients.iter() {
-                    self.send_packet(recipient, &packet, if *send_count == 0 { paused_until - self.now } else { 0 });
+                    self.send_packet(
+                        index,
+                        recipient,
+                        &packet,
+                        if *send_count == 0 { paused_until - self.now } else { 0 },
+                    );
                     *send_count = send_count.saturating_sub(1);
                 }
-                self.run_adversary(|adversary, view| adversary.observe_packet(view, recipients, &packet));
+                self.run_adversary(index, |adversary, view| adversary.observe_packet(view, recipients, &packet));
             }
             Effect::Vote(vote) => {
-                self.send_packet(ACTUATOR, &vote, 0);
-                self.run_adversary(|adversary, view| adversary.observe_vote(view, &vote));
+                self.send_packet(index, ACTUATOR, &vote, 0);
+                self.run_adversary(index, |adversary, view| adversary.observe_vote(view, &vote));
             }
-            Effect::Start(delay, job) => self.push_event(self.now + delay, Event::Completion(replica, job)),
-            Effect::Claimed(proposal) => self.safety.check_frames(proposal)?,
+            Effect::EarlyVote(vote) => self.send_early_vote(index, vote)?,
+            Effect::Claimed(proposal) => control_loop.safety.check_frames(proposal)?,
             Effect::Executed(executed) => {
-                trace!(self, "execute replica={replica} {executed:?}");
-                self.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
-                self.liveness.record_execution(self.now, replica, executed);
+                trace!(self, "execute replica={replica} loop={loop_id} {executed:?}");
+                control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
+                control_loop.liveness.record_execution(self.now, replica, executed);
             }
             Effect::Carried(executed) => {
-                trace!(self, "carry replica={replica} {executed:?}");
-                self.safety.check_frames(executed.proposal)?;
-                self.safety.epochs.record_carried_step(executed);
+                trace!(self, "carry replica={replica} loop={loop_id} {executed:?}");
+                control_loop.safety.check_frames(executed.proposal)?;
+                control_loop.safety.epochs.record_carried_step(executed);
             }
             Effect::Installed(checkpoint, state_hash) => {
-                trace!(self, "install replica={replica} {checkpoint:?}");
-                self.safety.epochs.check_installation(checkpoint, state_hash)?;
-                self.liveness.record_advance(self.now, replica);
+                trace!(self, "install replica={replica} loop={loop_id} {checkpoint:?}");
+                control_loop.safety.epochs.check_installation(checkpoint, state_hash)?;
+                control_loop.liveness.record_advance(self.now, replica);
             }
             Effect::Restarted(cause) => {
-                trace!(self, "restart replica={replica} cause={cause:?}");
-                let is_expected = match self.schedule.scenario.node_fault {
-                    NodeFault::Corruption => cause == RestartCause::StateDiverged,
-                    NodeFault::FailedSteps => cause == RestartCause::StepFailed,
-                    _ => cause == RestartCause::ClockSteppedBack,
-                } && self.disrupted.contains(replica);
-                check_property!(is_expected, "no needless restart", "replica={replica}, cause={cause:?}");
-                self.safety.record_restart(replica);
+                trace!(self, "restart replica={replica} loop={loop_id} cause={cause:?}");
+                control_loop.check_restart(replica, cause)?;
             }
-            Effect::Stalled => self.liveness.record_alarm(self.now),
-        }
-        Ok(())
-    }
-
-    fn inspect_packet(&mut self, packet: &Packet) -> Result<(), Violation> {
-        let sender = packet.sender;
-        if packet.kind == Kind::Messages
-            && matches!(packet.class, Some(Class::Observation | Class::Prepare | Class::Commit))
-        {
-            self.safety.epochs.record_message(sender, &packet.decode_message());
-        }
-        match packet.class {
-            Some(Class::Signature) => self.safety.record_signature(sender, packet.decode_checkpoint()),
-            Some(Class::Observation) => {
-                let message = packet.decode_message();
-                let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
-                let value = find_observation(&message.body).expect("the packet is an observation");
-                let is_common_step = matches!(self.schedule.scenario.node_fault, NodeFault::CommonClockStep(_));
-                let has_true_clock = is_common_step || self.clocks.errors[sender] == 0;
-                self.safety.check_observation(sender, slot, value, has_true_clock)?;
-            }
-            Some(Class::Status) => {
-                let is_stall = self.schedule.scenario.node_fault == NodeFault::Stalls;
-                check_property!(!is_stall, "no recovery ballot after a stall", "{packet:?}");
-            }
-            _ => {}
+            Effect::Stalled => control_loop.liveness.record_alarm(self.now),
         }
         Ok(())
     }
 
     /// The adversary's packets bypass the network: each arrives when the adversary chooses.
-    fn run_adversary(&mut self, act: impl FnOnce(&mut Adversary, &SystemView)) {
-        let Some(adversary) = &mut self.adversary else { return };
+    fn run_adversary(&mut self, index: usize, act: impl FnOnce(&mut Adversary, &SystemView)) {
+        let ControlLoop { schedule, adversary: Some(adversary), safety, .. } = &mut self.loops[index] else { return };
         let replicas = self.processes.each_ref().map(|process| process.as_ref().map(|process| &process.replica));
         let shift = self.clocks.read_shift(ACTUATOR, self.now);
-        act(adversary, &SystemView { now: self.now + shift, replicas, history: &self.safety });
+        act(
+            adversary,
+            &SystemView { now: self.now + shift, loop_index: schedule.loop_index, replicas, history: safety },
+        );
         for (time, recipient, packet) in std::mem::take(&mut adversary.outbox) {
-            self.push_event(time - shift, Event::Arrival(recipient, packet));
+            self.push_event(time - shift, Event::Arrival { index, recipient, packet });
         }
     }
 
-    fn poll_actuator(&mut self) -> Result<(), Violation> {
-        if self.now < self.actuator_due_at {
+    fn poll_actuator(&mut self, index: usize) -> Result<(), Violation> {
+        if self.now < self.loops[index].actuator_due_at {
             return Ok(());
         }
-        let clock = self.clocks.read_clock(ACTUATOR, self.now);
+        let (loop_id, clock) = (self.schedules[index].get_loop_id(), self.clocks.read_clock(ACTUATOR, self.now));
         let true_time = self.now + self.schedule.clock_offsets[ACTUATOR] + self.clocks.read_shift(ACTUATOR, self.now);
-        while let Some(action) = self.actuator.poll_action(clock) {
-            trace!(self, "actuator {action:?}");
-            match action {
-                Action::Apply { epoch, period, setpoints, voters } => {
-                    self.safety.check_application(true_time, epoch, period, setpoints, voters)?;
-                    self.liveness.check_device_call(self.now, period)?;
-                    self.liveness.record_application(period, true_time);
-                }
-                Action::SignalMiss { first_period, period_count } => {
-                    self.liveness.check_device_call(self.now, first_period)?;
-                    (first_period..first_period + period_count).for_each(|period| self.liveness.record_miss(period));
-                }
-            }
-        }
-        self.actuator_due_at = self.actuator.get_wake_time(clock) + MONOTONIC_ORIGIN;
-        check_property!(self.actuator_due_at > self.now, "future wake time", "actuator, clock={clock:?}");
-        Ok(())
+        let trace_action = |action: &Action| trace!(self, "actuator loop={loop_id} {action:?}");
+        self.loops[index].poll_actuator(self.now, clock, true_time, trace_action)
     }
 }

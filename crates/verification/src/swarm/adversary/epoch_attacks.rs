@@ -2,10 +2,11 @@
 
 use super::{Adversary, SystemView};
 use crate::random::Random;
-use crate::swarm::packet::{Class, LOOP_ID, Packet};
+use crate::swarm::packet::{Class, Packet};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report, Status,
+    Body, Checkpoint, CheckpointId, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report, SlotId,
+    Status,
 };
 use std::collections::HashMap;
 
@@ -62,7 +63,7 @@ impl Adversary<'_> {
     }
 
     /// Mostly seconds the sender's own proposal, which is what makes it sign.
-    pub(super) fn answer_report(&mut self, view: &SystemView, sender: usize, slot: CheckpointId, report: Report) {
+    pub(super) fn answer_report(&mut self, view: &SystemView, sender: usize, slot: SlotId, report: Report) {
         if !self.schedule.scenario.has_false_reports {
             return;
         }
@@ -71,7 +72,7 @@ impl Adversary<'_> {
         }
         let is_changed = self.random.draw_chance(self.epoch_attack.change_percent);
         let claim = if is_changed { self.random.draw_item(&CLAIMS) } else { self.epoch_attack.claims[sender] };
-        let (false_checkpoint, index) = (self.leftovers.get_false_checkpoint(), self.index);
+        let false_checkpoint = self.leftovers.get_false_checkpoint();
         self.send_forgery(view, view.now + 1, sender, slot, |forger| {
             let status = match claim {
                 Claim::Silence => return Vec::new(),
@@ -79,21 +80,19 @@ impl Adversary<'_> {
                 Claim::Echo | Claim::Fenced => report.status.as_bytes().to_vec(),
                 Claim::Forgery => forger.draw_status(),
             };
-            let is_voting = matches!(claim, Claim::Echo | Claim::Forgery);
-            let voters = if is_voting { ReplicaSet::ALL } else { ReplicaSet::ALL.remove_replica(index) };
             let far_id = CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX };
             let false_proposal = Some(EpochProposal { base: far_id, state_digest: false_checkpoint.state_digest });
             let mut checkpoints = Vec::new();
             false_checkpoint.encode(&mut checkpoints);
             let body = Body::Report(Report {
-                status: Status::from_trusted_bytes(&status),
+                status: Status::from_bytes(&status),
+                is_voting: matches!(claim, Claim::Echo | Claim::Forgery),
                 certified: forger.random.draw_item(&[report.certified, far_id]),
                 proposal: forger.random.draw_item(&[report.proposal, report.proposal, report.proposal, false_proposal]),
                 checkpoints: forger.random.draw_item(&[report.checkpoints, &checkpoints]),
                 period: report.period,
             });
-            let message = Message { loop_id: LOOP_ID, voters, epoch: slot.epoch, slot: slot.slot, body };
-            let mut packets = vec![Packet::from_message(index, &message)];
+            let mut packets = vec![forger.create_packet(body)];
             if matches!(claim, Claim::Forgery) && forger.random.draw_chance(10) {
                 packets.extend(forger.forge_packets(Class::Decided));
             }
@@ -103,9 +102,16 @@ impl Adversary<'_> {
 
     fn repeat_old_reports(&mut self, view: &SystemView, recipient: usize) {
         let (status, period) = (Status::UNKNOWN, self.schedule.first_period - 2 * RESET_PERIODS);
-        let report = Report { status, certified: CheckpointId::default(), proposal: None, checkpoints: &[], period };
+        let report = Report {
+            status,
+            is_voting: false,
+            certified: CheckpointId::default(),
+            proposal: None,
+            checkpoints: &[],
+            period,
+        };
         let message =
-            Message { loop_id: LOOP_ID, voters: ReplicaSet::EMPTY, epoch: 0, slot: 1, body: Body::Report(report) };
+            Message { loop_id: self.schedule.get_loop_id(), slot: SlotId::default(), body: Body::Report(report) };
         // Just before the recipient's next attempt, so that they replace the senders' current reports.
         let time = view.now + self.schedule.get_period_ns() * 3 / 2;
         let senders = self.peers.into_iter().filter(|&peer| peer != recipient);
@@ -126,8 +132,8 @@ impl Adversary<'_> {
         {
             let delay = self.random.draw_number(1..=3 * RESET_PERIODS * self.schedule.get_period_ns());
             let recipient = self.random.draw_item(&self.peers);
-            self.send_forgery(view, view.now + delay, recipient, reset.id, |forger| {
-                forger.split_certificate(&reset, signers, &state)
+            self.send_forgery(view, view.now + delay, recipient, view.get_open_slot(recipient), |forger| {
+                forger.split_certificate(reset.id, &reset, signers, &state)
             });
         }
     }

@@ -2,15 +2,16 @@
 
 use super::SystemView;
 use super::knowledge::Knowledge;
+use super::strategy::Strategy;
 use crate::proposal::{FORGED, Proposal};
 use crate::random::Random;
-use crate::swarm::packet::{Class, LOOP_ID, Packet, encode_certificate};
+use crate::swarm::packet::{Class, Packet, encode_certificate};
 use crate::swarm::process::get_first_checkpoint;
 use crate::swarm::schedule::{HOP, Schedule};
-use quorumloop_protocol::RESET_PERIODS;
+use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, RESET_PERIODS};
 use quorumloop_wire::{
     Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, NUMBER_MAX,
-    Period, ReplicaSet, SOURCE_COUNT_MAX, ShortValue, Status,
+    Period, ReplicaSet, Request, SOURCE_COUNT_MAX, STATUS_SIZE_MAX, SlotId, Status, Value, get_relayed_origins,
 };
 
 /// Forges packets about one slot for one recipient.
@@ -18,17 +19,32 @@ pub struct Forger<'a> {
     pub schedule: &'a Schedule<'a>,
     pub view: &'a SystemView<'a>,
     pub knowledge: &'a Knowledge,
+    pub strategy: &'a Strategy,
     pub random: &'a mut Random,
     pub index: usize,
     pub recipient: usize,
-    pub voters: ReplicaSet,
-    pub slot: CheckpointId,
+    pub slot: SlotId,
 }
 
 impl Forger<'_> {
     pub fn create_packet(&self, body: Body) -> Packet {
-        let CheckpointId { epoch, slot } = self.slot;
-        Packet::from_message(self.index, &Message { loop_id: LOOP_ID, voters: self.voters, epoch, slot, body })
+        Packet::from_message(self.index, &Message { loop_id: self.schedule.get_loop_id(), slot: self.slot, body })
+    }
+
+    /// Repeats a vote of the correct replica `sender` in the adversary's name.
+    pub fn echo_message(&mut self, sender: usize, body: Body) -> Vec<Packet> {
+        let observation = self.knowledge.find_votes(self.slot, sender).and_then(|votes| votes.observation);
+        let keeps_form = self.random.draw_chance(self.strategy.observed_form_percent);
+        let body = match (body, observation) {
+            (Body::Relay(ballot, _), _) => return vec![self.forge_relay(ballot, 0)],
+            (Body::Prepare(0, _), Some(proposal)) if self.random.draw_chance(self.strategy.readings_percent) => {
+                return vec![self.create_packet(body), self.create_packet(Body::Readings(proposal.to_input()))];
+            }
+            (Body::CommitObserved, Some(proposal)) if !keeps_form => Body::Commit(0, proposal.to_value()),
+            (Body::DecidedObserved, Some(proposal)) if !keeps_form => Body::Decided(proposal.to_value()),
+            _ => body,
+        };
+        vec![self.create_packet(body)]
     }
 
     pub fn forge_packets(&mut self, class: Class) -> Vec<Packet> {
@@ -36,7 +52,7 @@ impl Forger<'_> {
         let body = match class {
             Class::Observation => return self.forge_observation(proposal),
             Class::Prepare => Body::Prepare(self.draw_ballot(), proposal.to_value()),
-            Class::Commit if self.draw_short_form() => Body::ShortCommit,
+            Class::Commit if self.random.draw_chance(30) => Body::CommitObserved,
             Class::Commit => {
                 let ballots = [0, self.draw_ballot()];
                 let own_commit = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.commit);
@@ -44,18 +60,29 @@ impl Forger<'_> {
                 let (ballot, proposal) = own_commit.filter(|_| self.random.draw_chance(80)).unwrap_or(invented);
                 Body::Commit(ballot, proposal.to_value())
             }
-            Class::Decided if self.random.draw_chance(50) => Body::Decided(proposal.to_value()),
-            Class::Decided => Body::Logged(proposal.to_input()),
+            Class::Decided => {
+                let mut packets = vec![self.forge_decision(proposal)];
+                if self.random.draw_chance(20) {
+                    let replacement = self.draw_proposal();
+                    packets.push(self.forge_decision(replacement));
+                }
+                return packets;
+            }
             Class::Contested => Body::Contested,
             Class::Readings => Body::Readings(proposal.to_input()),
-            Class::Fetch => Body::Fetch(CheckpointId::default()),
+            Class::Fetch => {
+                let far_id = CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX };
+                let certified = self.random.draw_item(&[CheckpointId::default(), CheckpointId::default(), far_id]);
+                let values = [None, Some(proposal.to_value()), Some(self.draw_unknown_value(proposal))];
+                Body::Fetch(Request { certified, missing_value: self.random.draw_item(&values) })
+            }
             Class::Status => {
-                let (ballot, status) = (self.draw_ballot(), self.draw_status());
-                return vec![self.create_packet(Body::Status(ballot, Status::from_trusted_bytes(&status)))];
+                let (ballot, status) = (self.draw_due_ballot(), self.draw_status());
+                return vec![self.create_packet(Body::Status(ballot, Status::from_bytes(&status)))];
             }
             Class::Relay => {
-                let ballot = self.draw_ballot();
-                return self.forge_relays(ballot, 35);
+                let ballot = self.draw_due_ballot();
+                return vec![self.forge_relay(ballot, 35)];
             }
             Class::Certificate => return self.forge_certificate(),
             Class::Signature => return vec![Packet::from_signature(self.index, &self.draw_checkpoint())],
@@ -63,13 +90,26 @@ impl Forger<'_> {
         vec![self.create_packet(body)]
     }
 
-    /// Sends readings or digests. A digest may name a frame that nobody holds, or one of another period, and the
-    /// readings that follow it may be those of another value.
+    fn forge_decision(&mut self, proposal: Proposal) -> Packet {
+        let (decided, logged) = (Body::Decided(proposal.to_value()), Body::Logged(proposal.to_input()));
+        let body = self.random.draw_item(&[decided, decided, logged, logged, Body::DecidedObserved]);
+        self.create_packet(body)
+    }
+
+    /// Names a frame that nobody holds.
+    fn draw_unknown_value(&mut self, proposal: Proposal) -> Value {
+        let mut value = proposal.to_value();
+        value.frames[self.random.draw_index(SOURCE_COUNT_MAX)] =
+            Digest::compute(&[&self.random.draw_seed().to_le_bytes()]);
+        value
+    }
+
+    /// A digest may name a frame that nobody holds, or one of another period. The readings may be those of another
+    /// value. They and a vote for the observation arrive before it or after it.
     fn forge_observation(&mut self, proposal: Proposal) -> Vec<Packet> {
         let (mut value, mut pushed) = (proposal.to_value(), proposal);
         match self.random.draw_index(12) {
-            0..5 => return vec![self.create_packet(Body::Observation(proposal.to_input()))],
-            5 => value.frames[self.random.draw_index(SOURCE_COUNT_MAX)] = Digest::compute(&[b"no frame"]),
+            5 => value = self.draw_unknown_value(proposal),
             6 | 7 => {
                 pushed.period = (pushed.period - 1).max(0);
                 value.frames = pushed.to_value().frames;
@@ -77,14 +117,11 @@ impl Forger<'_> {
             8 => pushed = self.draw_proposal(),
             _ => {}
         }
-        let push = self.random.draw_chance(60).then(|| Body::Observation(pushed.to_input()));
-        let is_short = self.draw_short_form();
-        let vote = if is_short { Body::ShortObservation(ShortValue::compute(&value)) } else { Body::Prepare(0, value) };
-        [vote].into_iter().chain(push).map(|body| self.create_packet(body)).collect()
-    }
-
-    fn draw_short_form(&mut self) -> bool {
-        self.schedule.short_votes && self.random.draw_chance(50)
+        let mut bodies = vec![Body::Prepare(0, value)];
+        bodies.extend(self.random.draw_chance(75).then(|| Body::Readings(pushed.to_input())));
+        bodies.extend([Body::CommitObserved, Body::DecidedObserved].into_iter().filter(|_| self.random.draw_chance(8)));
+        self.random.shuffle_items(&mut bodies);
+        bodies.into_iter().map(|body| self.create_packet(body)).collect()
     }
 
     fn get_period(&self) -> Period {
@@ -108,6 +145,20 @@ impl Forger<'_> {
         self.get_ballot() + self.random.draw_item(&[0, 0, 0, 0, 0, 0, 0, 0, 1, -1])
     }
 
+    /// Usually the only ballot whose statuses and relays the recipient stores now; otherwise one that it must defer or drop.
+    fn draw_due_ballot(&mut self) -> Ballot {
+        let period = self.get_period();
+        let long_ballot = period - period % LONG_BALLOT_INTERVAL;
+        let is_long = period < long_ballot + LONG_BALLOT_PERIODS
+            && long_ballot - LONG_BALLOT_INTERVAL >= self.slot.previous_period;
+        let ballot = if is_long { long_ballot } else { period };
+        if self.random.draw_chance(75) {
+            ballot
+        } else {
+            self.random.draw_item(&[0, ballot - 1, period, period + 1, period + 1, period + 2, NUMBER_MAX])
+        }
+    }
+
     /// Usually some correct replica's input or vote; otherwise one with a false frame or period.
     fn draw_proposal(&mut self) -> Proposal {
         let (owner, period) = (self.draw_peer(), self.get_period() - self.random.draw_item(&[0, 0, 0, 1, 1, 2]));
@@ -129,9 +180,9 @@ impl Forger<'_> {
         proposal
     }
 
-    /// May report an invented or stale commit, and supports it in its own prepared table.
+    /// May report an invented or stale commit, and supports it in its own prepared table. May be undecodable.
     pub fn draw_status(&mut self) -> Vec<u8> {
-        if self.random.draw_chance(12) {
+        if self.random.draw_chance(8) {
             return Status::UNKNOWN.as_bytes().to_vec();
         }
         let ballot = self.get_ballot();
@@ -140,33 +191,37 @@ impl Forger<'_> {
         if self.random.draw_chance(55) {
             let value = self.draw_proposal().to_value();
             history.commit = Some((self.random.draw_item(&ballots), value));
-            _ = history.prepared.record_prepare(ballot, &value);
+            history.prepared.record_prepare(ballot, &value);
         }
         for _ in 0..self.random.draw_index(4) {
             let value = self.draw_proposal().to_value();
-            _ = history.prepared.record_prepare(self.random.draw_item(&ballots), &value);
+            history.prepared.record_prepare(self.random.draw_item(&ballots), &value);
+        }
+        let is_large = self.random.draw_chance(self.strategy.large_status_percent);
+        for _ in 0..if is_large { STATUS_SIZE_MAX / Digest::SIZE } else { 0 } {
+            history.prepared.record_prepare(ballot, &self.draw_unknown_value(Proposal::default()));
         }
         let mut bytes = Vec::new();
         history.encode(&mut bytes);
+        if self.random.draw_chance(5) {
+            bytes.resize(if is_large { STATUS_SIZE_MAX } else { 1 + self.random.draw_index(bytes.len() + 8) }, u8::MAX);
+        }
         bytes
     }
 
-    /// Returns both halves of a `RELAY`. Each is withheld or invented with probability `lie_percent`.
-    pub fn forge_relays(&mut self, ballot: Ballot, lie_percent: u32) -> Vec<Packet> {
-        let origins = ReplicaSet::ALL.remove_replica(self.index).remove_replica(self.recipient).iter();
-        let relays = origins.map(|origin| {
-            let status = if self.random.draw_chance(lie_percent) {
+    /// Each status is withheld or invented with probability `lie_percent`.
+    fn forge_relay(&mut self, ballot: Ballot, lie_percent: u32) -> Packet {
+        let statuses = get_relayed_origins(self.index, self.recipient).map(|origin| {
+            if self.random.draw_chance(lie_percent) {
                 self.random.draw_chance(50).then(|| self.draw_status())
             } else {
                 self.knowledge.find_votes(self.slot, origin).and_then(|votes| Some(votes.status.clone()?.1))
-            };
-            self.create_packet(Body::Relay {
-                ballot,
-                origin,
-                status: status.as_deref().map(Status::from_trusted_bytes),
-            })
+            }
         });
-        relays.collect()
+        self.create_packet(Body::Relay(
+            ballot,
+            statuses.each_ref().map(|bytes| bytes.as_deref().map(Status::from_bytes)),
+        ))
     }
 
     /// A `RESET` that a correct replica could join, or a false state for a slot.
@@ -177,7 +232,9 @@ impl Forger<'_> {
         let base = self.knowledge.last_reset.unwrap_or(signed);
         let reset = Checkpoint { id: CheckpointId { epoch: period, slot: 0 }, period, ..base };
         let false_state = Checkpoint { state_digest: Digest::ABSENT, ..signed };
-        self.random.draw_item(&[reset, reset, false_state, Checkpoint { id: self.slot, ..false_state }])
+        let head = self.view.get_head(self.recipient).0;
+        let next_id = CheckpointId { slot: head.slot + 1, ..head };
+        self.random.draw_item(&[reset, reset, false_state, Checkpoint { id: next_id, ..false_state }])
     }
 
     /// Returns the parts of a certificate that is fresh, stale or altered in one field.
@@ -193,16 +250,22 @@ impl Forger<'_> {
             _ => {}
         }
         // The label in the message is not signed.
-        self.slot = self.random.draw_item(&[checkpoint.id, CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }]);
-        self.split_certificate(&checkpoint, signed.signers, &signed.state)
+        let label = self.random.draw_item(&[checkpoint.id, CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX }]);
+        self.split_certificate(label, &checkpoint, signed.signers, &signed.state)
     }
 
-    pub fn split_certificate(&self, checkpoint: &Checkpoint, signers: ReplicaSet, state: &[u8]) -> Vec<Packet> {
+    pub fn split_certificate(
+        &self,
+        id: CheckpointId,
+        checkpoint: &Checkpoint,
+        signers: ReplicaSet,
+        state: &[u8],
+    ) -> Vec<Packet> {
         let bytes = encode_certificate(checkpoint, signers, state);
         let total_size = bytes.len() as u16;
         let parts = (0..).zip(bytes.chunks(CHECKPOINT_PART_SIZE));
         parts
-            .map(|(index, bytes)| self.create_packet(Body::Checkpoint(CheckpointPart { index, total_size, bytes })))
+            .map(|(index, bytes)| self.create_packet(Body::Checkpoint(CheckpointPart { id, index, total_size, bytes })))
             .collect()
     }
 }

@@ -3,7 +3,7 @@
 use super::SystemView;
 use crate::proposal::Proposal;
 use crate::swarm::process::create_state;
-use quorumloop_wire::{Ballot, Body, Checkpoint, CheckpointId, Message, REPLICA_COUNT, ReplicaSet};
+use quorumloop_wire::{Ballot, Body, Checkpoint, Message, REPLICA_COUNT, ReplicaSet, SlotId};
 use std::collections::BTreeMap;
 
 /// One replica's latest votes in one slot.
@@ -24,24 +24,21 @@ pub struct SignedCheckpoint {
 
 #[derive(Default)]
 pub struct Knowledge {
-    slots: BTreeMap<CheckpointId, [Votes; REPLICA_COUNT]>,
+    slots: BTreeMap<SlotId, [Votes; REPLICA_COUNT]>,
     pub signed_checkpoints: Vec<SignedCheckpoint>,
     pub last_reset: Option<Checkpoint>,
 }
 
 impl Knowledge {
-    pub fn find_votes(&self, slot: CheckpointId, replica: usize) -> Option<&Votes> {
+    pub fn find_votes(&self, slot: SlotId, replica: usize) -> Option<&Votes> {
         self.slots.get(&slot).map(|votes| &votes[replica])
     }
 
     pub fn record_message(&mut self, sender: usize, message: &Message) {
-        let slot = CheckpointId { epoch: message.epoch, slot: message.slot };
-        let votes = &mut self.slots.entry(slot).or_default()[sender];
+        let votes = &mut self.slots.entry(message.slot).or_default()[sender];
         match &message.body {
-            Body::Observation(input) => votes.observation = Some(Proposal::from_input(input)),
             Body::Prepare(0, value) => votes.observation = Some(Proposal::from_value(value)),
-            Body::ShortObservation(value) => votes.observation = Proposal::from_short_value(value),
-            Body::ShortCommit => votes.commit = votes.observation.map(|proposal| (0, proposal)),
+            Body::CommitObserved => votes.commit = votes.observation.map(|proposal| (0, proposal)),
             Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
             Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
             Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),

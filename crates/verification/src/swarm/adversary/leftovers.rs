@@ -2,11 +2,11 @@
 
 use super::{Adversary, SystemView};
 use crate::proposal::{ABSENT, FORGED, Proposal};
-use crate::swarm::packet::{LOOP_ID, Packet};
+use crate::swarm::packet::Packet;
 use crate::swarm::process::create_state;
 use crate::swarm::schedule::Schedule;
-use quorumloop_protocol::{CHECKPOINT_PERIODS, SLOT_WINDOW};
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX, Period, ReplicaSet};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, DEFERRAL_PERIODS};
+use quorumloop_wire::{BATCH_SIZE_MAX, Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX, Period, ReplicaSet, SlotId};
 use std::collections::BTreeMap;
 
 /// No step computes this state.
@@ -17,7 +17,7 @@ pub struct Leftovers {
     pub signers: ReplicaSet,
     false_state: Vec<u8>,
     /// The false value that the first liar gave each slot.
-    proposals: BTreeMap<CheckpointId, Proposal>,
+    proposals: BTreeMap<SlotId, Proposal>,
     /// The false checkpoint that was signed last.
     checkpoint: Checkpoint,
     attacked_period: Period,
@@ -26,8 +26,11 @@ pub struct Leftovers {
 impl Leftovers {
     pub fn new(schedule: &Schedule, index: usize) -> Self {
         let false_state = create_state(FALSE_STATE_HASH, schedule.settings.state_size);
-        let checkpoint =
-            Checkpoint { loop_id: LOOP_ID, state_digest: Digest::compute(&[&false_state]), ..Checkpoint::default() };
+        let checkpoint = Checkpoint {
+            loop_id: schedule.get_loop_id(),
+            state_digest: Digest::compute(&[&false_state]),
+            ..Checkpoint::default()
+        };
         Self {
             signers: ReplicaSet::from_replica(index),
             false_state,
@@ -48,7 +51,9 @@ impl Adversary<'_> {
         let period = self.schedule.settings.timing.get_period(view.now);
         let last_period = std::mem::replace(&mut self.leftovers.attacked_period, period);
         for recipient in self.peers.into_iter().filter(|_| period != last_period) {
-            let Some((head, head_period)) = view.replicas[recipient].map(|replica| replica.get_head()) else {
+            let Some((head, head_period)) =
+                view.replicas[recipient].map(|replica| replica.get_head(self.schedule.loop_index))
+            else {
                 continue;
             };
             self.send_false_decisions(view, recipient, head, head_period);
@@ -59,15 +64,15 @@ impl Adversary<'_> {
             let Leftovers { signers, ref false_state, checkpoint, .. } = self.leftovers;
             let state = false_state.clone();
             self.outbox.push((view.now + 1, recipient, Packet::from_signature(self.index, &checkpoint)));
-            self.send_forgery(view, view.now + 1, recipient, checkpoint.id, |forger| {
-                forger.split_certificate(&checkpoint, signers, &state)
+            self.send_forgery(view, view.now + 1, recipient, view.get_open_slot(recipient), |forger| {
+                forger.split_certificate(checkpoint.id, &checkpoint, signers, &state)
             });
         }
     }
 
     fn send_false_decisions(&mut self, view: &SystemView, recipient: usize, head: CheckpointId, head_period: Period) {
-        for distance in [1, 2, self.random.draw_number(3..=SLOT_WINDOW)] {
-            let slot = CheckpointId { slot: head.slot + distance, ..head };
+        for distance in [1, 2, self.random.draw_number(3..=4 * DEFERRAL_PERIODS)] {
+            let slot = SlotId { epoch: head.epoch, previous_period: head_period + distance - 1 };
             let forged = Proposal { period: head_period + distance, variants: [FORGED, ABSENT, ABSENT] };
             let proposal = *self.leftovers.proposals.entry(slot).or_insert(forged);
             self.send_forgery(view, view.now + 1, recipient, slot, |forger| {
@@ -78,7 +83,8 @@ impl Adversary<'_> {
 
     /// For a later epoch, for a slot that will never come, or for the recipient's last or next checkpoint.
     fn draw_false_checkpoint(&mut self, head: CheckpointId, head_period: Period, period: Period) -> Checkpoint {
-        let last_distance = -(head_period + self.schedule.checkpoint_phase) % CHECKPOINT_PERIODS;
+        let phase = self.schedule.checkpoint_phase + (self.schedule.loop_index / BATCH_SIZE_MAX) as Period;
+        let last_distance = -(head_period + phase) % CHECKPOINT_PERIODS;
         let shift_head = |distance| (CheckpointId { slot: head.slot + distance, ..head }, head_period + distance);
         let (id, period) = self.random.draw_item(&[
             (CheckpointId { epoch: period - 1, slot: 1 }, period),

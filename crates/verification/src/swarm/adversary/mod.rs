@@ -6,7 +6,7 @@ mod knowledge;
 mod leftovers;
 mod strategy;
 
-use super::packet::{Class, LOOP_ID, Packet};
+use super::packet::{Class, Packet};
 use super::safety::SafetyChecker;
 use super::schedule::{ACTUATOR, HOP, Schedule};
 use crate::random::Random;
@@ -14,22 +14,29 @@ use epoch_attacks::EpochAttack;
 use forgery::Forger;
 use knowledge::Knowledge;
 use leftovers::Leftovers;
-use quorumloop_protocol::Replica;
-use quorumloop_wire::{Body, CheckpointId, Kind, OutputStatement, REPLICA_COUNT, ReplicaSet, Status, Time};
+use quorumloop_protocol::{RESET_PERIODS, Replica};
+use quorumloop_wire::{
+    Body, CheckpointId, Kind, NUMBER_MAX, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotId, Status, Time,
+};
 use strategy::Strategy;
 
 /// What the adversary can read.
 pub struct SystemView<'a> {
     pub now: Time,
+    pub loop_index: usize,
     /// The correct replicas.
     pub replicas: [Option<&'a Replica>; REPLICA_COUNT],
     pub history: &'a SafetyChecker<'a>,
 }
 
 impl SystemView<'_> {
-    fn get_open_slot(&self, replica: usize) -> CheckpointId {
-        let head = self.replicas[replica].map_or_else(CheckpointId::default, |replica| replica.get_head().0);
-        CheckpointId { slot: head.slot + 1, ..head }
+    fn get_head(&self, replica: usize) -> (CheckpointId, Period) {
+        self.replicas[replica].map(|replica| replica.get_head(self.loop_index)).unwrap_or_default()
+    }
+
+    pub fn get_open_slot(&self, replica: usize) -> SlotId {
+        let (head, previous_period) = self.get_head(replica);
+        SlotId { epoch: head.epoch, previous_period }
     }
 }
 
@@ -79,10 +86,23 @@ impl<'a> Adversary<'a> {
         }
         if self.random.draw_chance(self.strategy.noise_percent) {
             let (recipient, class) = (self.random.draw_item(&self.peers), self.random.draw_item(&Class::ALL));
-            let mut slot = view.get_open_slot(recipient);
-            slot.slot += self.random.draw_item(&[-1, -1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 31, 32]);
+            let slot = self.draw_slot(view, recipient);
             let time = view.now + self.random.draw_number(1..=HOP);
             self.send_forgery(view, time, recipient, slot, |forger| forger.forge_packets(class));
+        }
+    }
+
+    /// Usually the recipient's open slot; otherwise its last decided one, a later one, or one of a later epoch.
+    fn draw_slot(&mut self, view: &SystemView, recipient: usize) -> SlotId {
+        let (open, period) = (view.get_open_slot(recipient), self.schedule.settings.timing.get_period(view.now));
+        let reset_period = (period + 1) / RESET_PERIODS * RESET_PERIODS;
+        let later_period = open.previous_period + self.random.draw_item(&[1, 1, 2, 3, 32]);
+        match self.random.draw_index(16) {
+            0 | 1 => view.history.results.get(&open.previous_period).map_or(open, |result| result.slot),
+            2..6 => SlotId { previous_period: later_period, ..open },
+            6 => SlotId { previous_period: period, ..open },
+            7 => SlotId { epoch: self.random.draw_item(&[reset_period, NUMBER_MAX]), previous_period: reset_period },
+            _ => open,
         }
     }
 
@@ -90,7 +110,6 @@ impl<'a> Adversary<'a> {
     pub fn observe_packet(&mut self, view: &SystemView, recipients: ReplicaSet, packet: &Packet) {
         let Some(class) = packet.class else { return };
         let mut slot = view.get_open_slot(packet.sender);
-        let mut is_broadcast = recipients.len() > 1;
         if class == Class::Signature {
             let signers = ReplicaSet::from_replica(packet.sender).add_replica(self.index);
             let checkpoint = packet.decode_checkpoint();
@@ -100,10 +119,7 @@ impl<'a> Adversary<'a> {
             }
         } else {
             let message = packet.decode_message();
-            slot = CheckpointId { epoch: message.epoch, slot: message.slot };
-            // An observation is split by form, so its first part may have a single recipient.
-            let votes = self.knowledge.find_votes(slot, packet.sender);
-            is_broadcast |= class == Class::Observation && votes.is_none_or(|votes| votes.observation.is_none());
+            slot = message.slot;
             self.knowledge.record_message(packet.sender, &message);
             if let Body::Report(report) = message.body {
                 if self.strategy.resumes_for_new_epoch && report.proposal.is_some() {
@@ -112,7 +128,8 @@ impl<'a> Adversary<'a> {
                 return self.run_epoch_attack(|adversary| adversary.answer_report(view, packet.sender, slot, report));
             }
         }
-        if !is_broadcast {
+        // These two have one recipient each. Any other such packet is a reply to `FETCH`.
+        if recipients.len() == 1 && !matches!(class, Class::Relay | Class::Readings) {
             return;
         }
         for recipient in self.peers {
@@ -128,7 +145,7 @@ impl<'a> Adversary<'a> {
         }
     }
 
-    fn answer_packet(&mut self, view: &SystemView, time: Time, recipient: usize, slot: CheckpointId, packet: &Packet) {
+    fn answer_packet(&mut self, view: &SystemView, time: Time, recipient: usize, slot: SlotId, packet: &Packet) {
         let (Some(class), is_echo) = (packet.class, self.random.draw_chance(self.strategy.echo_percent)) else {
             return;
         };
@@ -145,15 +162,14 @@ impl<'a> Adversary<'a> {
                 packets
             }),
             Class::Status => self.broadcast_status(view, slot, packet),
-            _ => self.send_forgery(view, time, recipient, slot, |forger| match packet.decode_message().body {
-                Body::Relay { ballot, .. } => forger.forge_relays(ballot, 0),
-                body => vec![forger.create_packet(body)],
+            _ => self.send_forgery(view, time, recipient, slot, |forger| {
+                forger.echo_message(packet.sender, packet.decode_message().body)
             }),
         }
     }
 
     /// A false status enters a vector only if 2 correct replicas relay the same one.
-    fn broadcast_status(&mut self, view: &SystemView, slot: CheckpointId, packet: &Packet) {
+    fn broadcast_status(&mut self, view: &SystemView, slot: SlotId, packet: &Packet) {
         let ballot = packet.decode_message().body.get_ballot().expect("a status has a ballot");
         let mut status = None;
         for recipient in self.peers {
@@ -162,7 +178,7 @@ impl<'a> Adversary<'a> {
                 reaction.phase.map_or(view.now + 1, |phase| self.get_next_phase_time(view.now, recipient, phase));
             self.send_forgery(view, time, recipient, slot, |forger| {
                 let bytes = status.get_or_insert_with(|| forger.draw_status());
-                vec![forger.create_packet(Body::Status(ballot, Status::from_trusted_bytes(bytes)))]
+                vec![forger.create_packet(Body::Status(ballot, Status::from_bytes(bytes)))]
             });
         }
     }
@@ -172,10 +188,10 @@ impl<'a> Adversary<'a> {
         if self.random.draw_chance(self.strategy.true_vote_percent) {
             return self.outbox.push((view.now + 1, ACTUATOR, Packet { sender: self.index, ..vote.clone() }));
         }
-        let OutputStatement { epoch, period, .. } = vote.decode_vote();
+        let OutputStatement { loop_id, epoch, period, .. } = vote.decode_vote();
         let period = period + self.random.draw_number(0..=1);
         let packet = Packet::new(Kind::Outputs, None, self.index, |bytes| {
-            OutputStatement::encode(LOOP_ID, epoch, period, None, &[0.5, 0.5], bytes);
+            OutputStatement::encode(loop_id, epoch, period, None, &[0.5, 0.5], bytes);
         });
         self.outbox.push((view.now + 1, ACTUATOR, packet));
     }
@@ -185,28 +201,20 @@ impl<'a> Adversary<'a> {
         now + 1 + (phase - local_time - 1).rem_euclid(self.schedule.get_period_ns())
     }
 
-    /// Usually confirms the recipient's own list of voters.
-    fn draw_voters(&mut self, view: &SystemView, recipient: usize) -> ReplicaSet {
-        let voters = view.replicas[recipient].map(Replica::get_voters).filter(|_| self.random.draw_chance(90));
-        let voters = voters.unwrap_or_else(|| ReplicaSet::from_bits(self.random.draw_seed() as u8));
-        let is_voting = self.random.draw_chance(self.strategy.voting_percents[recipient]);
-        if is_voting { voters.add_replica(self.index) } else { voters.remove_replica(self.index) }
-    }
-
     fn send_forgery(
         &mut self,
         view: &SystemView,
         time: Time,
         recipient: usize,
-        slot: CheckpointId,
+        slot: SlotId,
         forge: impl FnOnce(&mut Forger) -> Vec<Packet>,
     ) {
         if self.strategy.omitted_recipients.contains(recipient) && self.strategy.omission_interval.contains(&view.now) {
             return;
         }
-        let voters = self.draw_voters(view, recipient);
-        let Self { schedule, index, knowledge, random, .. } = self;
-        let packets = forge(&mut Forger { schedule, view, knowledge, random, index: *index, recipient, voters, slot });
+        let Self { schedule, index, knowledge, strategy, random, .. } = self;
+        let packets =
+            forge(&mut Forger { schedule, view, knowledge, strategy, random, index: *index, recipient, slot });
         self.outbox.extend(packets.into_iter().map(|packet| (time, recipient, packet)));
     }
 }

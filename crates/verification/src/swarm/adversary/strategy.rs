@@ -34,8 +34,12 @@ pub struct Strategy {
     pub periodic_forgeries: Vec<PeriodicForgery>,
     /// How often a poll of a correct replica triggers an unrelated forgery.
     pub noise_percent: u32,
-    /// By recipient: how often a message lists the adversary as a voter.
-    pub voting_percents: [u32; REPLICA_COUNT],
+    /// How often an echo of a vote for its sender's observation keeps that form, and so names the adversary's own.
+    pub observed_form_percent: u32,
+    /// How often an echo of an observation comes with the readings.
+    pub readings_percent: u32,
+    /// How often a false status has the largest size.
+    pub large_status_percent: u32,
     /// These replicas receive nothing during `omission_interval`.
     pub omitted_recipients: ReplicaSet,
     pub omission_interval: Range<Time>,
@@ -66,7 +70,9 @@ impl Strategy {
             delay_max: random.draw_item(&[1, 1, HOP, 3 * HOP, timing.period_ns]),
             periodic_forgeries: Vec::new(),
             noise_percent: random.draw_item(&[0, 0, 0, 5, 25, 80]),
-            voting_percents: [100; _],
+            observed_form_percent: random.draw_item(&[0, 0, 0, 50, 100]),
+            readings_percent: random.draw_item(&[0, 50, 100]),
+            large_status_percent: random.draw_item(&[0, 5, 5, 100]),
             omitted_recipients: ReplicaSet::EMPTY,
             omission_interval: 0..0,
             resumes_for_new_epoch: false,
@@ -93,7 +99,7 @@ impl Strategy {
         }
         if schedule.scenario.has_voter_attacks() || (schedule.scenario.sustained_periods > 0 && random.draw_chance(30))
         {
-            strategy.attack_voter_lists(schedule, random);
+            strategy.select_omissions(schedule, random);
         }
         strategy
     }
@@ -130,10 +136,8 @@ impl Strategy {
         }
     }
 
-    /// Appears down or restarted to some replicas for long enough to leave their voters.
-    fn attack_voter_lists(&mut self, schedule: &Schedule, random: &mut Random) {
-        let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [100; 3], [0, 1, 50]]);
-        self.voting_percents = self.voting_percents.map(|_| random.draw_item(&percents));
+    /// Appears down to some replicas for so long that their ballots stop waiting for it.
+    fn select_omissions(&mut self, schedule: &Schedule, random: &mut Random) {
         let subset = ReplicaSet::from_bits(random.draw_seed() as u8);
         self.omitted_recipients = random.draw_item(&[ReplicaSet::EMPTY, ReplicaSet::EMPTY, ReplicaSet::ALL, subset]);
         let period_ns = schedule.get_period_ns();

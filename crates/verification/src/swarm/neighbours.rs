@@ -1,0 +1,90 @@
+//! The loops of a schedule's shard. One has the scenario's faults. Its neighbours have the same, or faults of their own.
+
+use super::scenario::{Expectation, NetworkFault, NodeFault, Scenario};
+use super::schedule::Schedule;
+use crate::random::Random;
+use quorumloop_protocol::SHARD_SIZE_MAX;
+use quorumloop_wire::Period;
+
+struct Neighbour {
+    scenario: Scenario,
+    loop_index: usize,
+    seed: u64,
+    /// Otherwise its messages have other delays and losses than the first loop's, and seldom arrive in the same group.
+    shares_network: bool,
+    /// The periods after which the faults of a disturbed neighbour end.
+    disturbed_periods: Option<Period>,
+}
+
+pub struct ShardLayout {
+    /// With the loops that get no input at all, which cost little and move the others to higher indexes.
+    loop_count: usize,
+    loop_index: usize,
+    neighbours: Vec<Neighbour>,
+}
+
+/// The faults of the nodes stay, because the loops share the processes and the clocks.
+fn draw_disturbance(scenario: &Scenario, random: &mut Random) -> Scenario {
+    use NetworkFault::*;
+    let faults = [None, None, Asynchrony, Asynchrony, Overload, LinkFailures, Partition(1), Partition(2)];
+    let is_step_fault =
+        matches!(scenario.node_fault, NodeFault::Stalls | NodeFault::Corruption | NodeFault::FailedSteps);
+    Scenario {
+        network_fault: random.draw_item(&faults),
+        node_fault: if is_step_fault { NodeFault::None } else { scenario.node_fault },
+        has_consistent_sources: random.draw_chance(25),
+        has_slow_steps: random.draw_chance(25),
+        has_false_reports: scenario.is_byzantine() && random.draw_chance(50),
+        expectation: Expectation::Disturbed,
+        ..scenario.clone()
+    }
+}
+
+impl ShardLayout {
+    pub fn draw(scenario: &Scenario, seed: u64) -> Self {
+        let random = &mut Random::new(seed.rotate_left(24) ^ 0x5eed_5eed_5eed_5eed);
+        let neighbour_count = if true { 0 } else { random.draw_item(&[0, 0, 0, 0, 1, 1, 2, 3]) };
+        let idle_count = if true { 0 } else { random.draw_item(&[0, 0, 0, 0, 0, 0, 3, 70, SHARD_SIZE_MAX]) };
+        let loop_count = SHARD_SIZE_MAX.min(1 + neighbour_count + idle_count);
+        let mut indexes = Vec::from_iter(0..loop_count);
+        random.shuffle_items(&mut indexes);
+        let draw_neighbour = |&loop_index: &usize| {
+            // A liar counts as faulty in a stalled loop for longer than the fault takes to move.
+            let is_disturbed = !scenario.has_moving_fault() && random.draw_chance(50);
+            Neighbour {
+                scenario: if is_disturbed { draw_disturbance(scenario, random) } else { scenario.clone() },
+                loop_index,
+                seed: random.draw_seed(),
+                shares_network: random.draw_chance(80),
+                disturbed_periods: is_disturbed.then(|| random.draw_item(&[4, 20, 100, 300, 10_000])),
+            }
+        };
+        Self {
+            loop_count,
+            loop_index: indexes[0],
+            neighbours: indexes[1..=neighbour_count].iter().map(draw_neighbour).collect(),
+        }
+    }
+
+    /// Returns the schedule of each loop that has input. The first has the seeds of `schedule`.
+    pub fn create_schedules<'a>(&'a self, schedule: &Schedule<'a>) -> Vec<Schedule<'a>> {
+        let copy_schedule = |loop_index| {
+            let mut copy = schedule.clone();
+            (copy.loop_count, copy.loop_index) = (self.loop_count, loop_index);
+            copy
+        };
+        let neighbours = self.neighbours.iter().map(|neighbour| {
+            let (mut copy, mut random) = (copy_schedule(neighbour.loop_index), Random::new(neighbour.seed));
+            (copy.scenario, copy.seed, copy.early_seed) = (&neighbour.scenario, random.draw_seed(), random.draw_seed());
+            if !neighbour.shares_network {
+                copy.network_seed = random.draw_seed();
+            }
+            if let Some(period_count) = neighbour.disturbed_periods {
+                copy.onset_ends_at = copy.started_at + random.draw_number(0..=16 * copy.get_period_ns());
+                copy.faults_end_at = copy.onset_ends_at + period_count * copy.get_period_ns();
+            }
+            copy
+        });
+        std::iter::once(copy_schedule(self.loop_index)).chain(neighbours).collect()
+    }
+}

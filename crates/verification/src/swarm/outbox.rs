@@ -1,0 +1,134 @@
+//! Collects what one replica sends, executes and reports in the simulated loops.
+
+use super::packet::Packet;
+use super::process::{Job, open_certificate, read_state_hash};
+use super::schedule::{FIRST_LOOP_ID, Schedule};
+use crate::proposal::Proposal;
+use quorumloop_protocol::{Effects, Event, Execution, RestartCause};
+use quorumloop_wire::{Checkpoint, CheckpointId, LoopId, Message, Period, ReplicaSet, SlotId, Time};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Executed {
+    pub position: CheckpointId,
+    pub slot: SlotId,
+    pub proposal: Proposal,
+    pub state_hash: u64,
+    pub is_output: bool,
+    pub has_failed: bool,
+    /// On the replica's clock.
+    pub decided_at: Time,
+    /// Distinct values whose step was claimed for the slot.
+    pub step_count: usize,
+    /// An injected fault altered the state.
+    pub is_corrupt: bool,
+    /// The replicas that the evidence of this checkpoint interval names as faulty.
+    pub accused: ReplicaSet,
+}
+
+pub enum Effect {
+    Send(ReplicaSet, Packet),
+    Vote(Packet),
+    EarlyVote(Packet),
+    Claimed(Proposal),
+    Executed(Executed),
+    Carried(Executed),
+    /// With the hash of the state.
+    Installed(Checkpoint, u64),
+    Restarted(RestartCause),
+    Stalled,
+}
+
+/// What the driver keeps per simulated loop. Injected step faults last until the replica replaces the loop's state.
+#[derive(Clone, Default)]
+pub struct LoopState {
+    pub corrupts_steps: bool,
+    pub fails_steps: bool,
+    /// The values whose steps were claimed for the next slot.
+    pub claimed: Vec<Proposal>,
+    pub has_output: bool,
+    /// Of the last executed slot.
+    period: Period,
+}
+
+impl LoopState {
+    fn describe_execution(&self, execution: &Execution) -> Executed {
+        Executed {
+            position: execution.position,
+            slot: SlotId { epoch: execution.position.epoch, previous_period: self.period },
+            proposal: Proposal::from_value(execution.value),
+            state_hash: read_state_hash(execution.state),
+            is_output: execution.is_output,
+            has_failed: execution.failure.is_some(),
+            decided_at: execution.milestones.decided_at,
+            step_count: self.claimed.len(),
+            is_corrupt: self.corrupts_steps,
+            accused: execution.evidence.unwrap_or_default().faulty,
+        }
+    }
+}
+
+/// The messages and events of a loop without a schedule are dropped, so it stalls on every replica.
+pub struct Outbox {
+    pub replica_index: usize,
+    /// By loop index: the index of its schedule.
+    schedule_indexes: Vec<Option<usize>>,
+    /// By schedule.
+    pub loops: Vec<LoopState>,
+    /// With the index of the schedule.
+    pub effects: Vec<(usize, Effect)>,
+    /// Each job finishes after its delay.
+    pub started_jobs: Vec<(Time, Job)>,
+}
+
+impl Outbox {
+    pub fn new(schedules: &[Schedule], replica_index: usize) -> Self {
+        let mut schedule_indexes = vec![None; schedules[0].loop_count];
+        (0..schedules.len()).for_each(|index| schedule_indexes[schedules[index].loop_index] = Some(index));
+        let loops = vec![LoopState::default(); schedules.len()];
+        Self { replica_index, schedule_indexes, loops, effects: Vec::new(), started_jobs: Vec::new() }
+    }
+
+    fn find_schedule_index(&self, loop_id: LoopId) -> Option<usize> {
+        self.schedule_indexes[(loop_id - FIRST_LOOP_ID) as usize]
+    }
+
+    pub fn get_schedule_index(&self, loop_id: LoopId) -> usize {
+        self.find_schedule_index(loop_id).unwrap_or_else(|| panic!("loop_id={loop_id} has made progress without input"))
+    }
+}
+
+impl Effects for Outbox {
+    fn send_message(&mut self, recipients: ReplicaSet, message: &Message) {
+        if let Some(index) = self.find_schedule_index(message.loop_id) {
+            self.effects.push((index, Effect::Send(recipients, Packet::from_message(self.replica_index, message))));
+        }
+    }
+
+    fn report_execution(&mut self, execution: &Execution) {
+        let index = self.get_schedule_index(execution.loop_id);
+        let state = &mut self.loops[index];
+        self.effects.push((index, Effect::Executed(state.describe_execution(execution))));
+        (state.has_output, state.period) = (state.has_output || execution.is_output, execution.value.period);
+        state.claimed.clear();
+    }
+
+    fn report_event(&mut self, loop_id: LoopId, event: Event) {
+        let Some(index) = self.find_schedule_index(loop_id) else { return };
+        let state = &mut self.loops[index];
+        let effect = match event {
+            Event::Rejoined { .. } => return,
+            Event::Stalled { .. } => Effect::Stalled,
+            Event::Carried(execution) => Effect::Carried(state.describe_execution(execution)),
+            Event::Installed(bytes) => {
+                let certificate = open_certificate(bytes);
+                *state = LoopState { period: certificate.checkpoint.period, ..LoopState::default() };
+                Effect::Installed(certificate.checkpoint, read_state_hash(certificate.state))
+            }
+            Event::Restarted(cause) => {
+                *state = LoopState::default();
+                Effect::Restarted(cause)
+            }
+        };
+        self.effects.push((index, effect));
+    }
+}
