@@ -165,6 +165,38 @@ def test_the_rust_devices_pass_readings_in_and_setpoints_out(cluster):
     cluster.wait_until(0, lambda output: (output.outcome, output.valve) == ("applied", 0))
 
 
+def test_a_rust_device_gets_its_settings_and_reports_errors(cluster):
+    cluster.start_replicas(loop_count=1)
+    cluster.start_actuator(STDIO_DEVICES, "actuator", "actuator0")
+    # The nodes read the file before it changes.
+    cluster.wait_until(0, lambda output: output.outcome == "applied", period_count=1)
+    path = cluster.directory / "quorumloop.toml"
+    text = path.read_text()
+
+    def run_program(*command):
+        options = {"cwd": cluster.directory, "env": cluster.environment, "timeout": TIMEOUT_S}
+        return subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, **options)
+
+    path.write_text(text + "[site.sensor.device]\ngian = 0\n")
+    for program, cause in [(STDIO_DEVICES, "unknown field `gian`"), (TANK, "has only the simulated plant")]:
+        result = run_program(program, "sensor", "sensor0")
+        assert result.returncode == 2 and cause in result.stderr, result
+
+    path.write_text(text + "[site.sensor.device]\ngain = 0\n")
+    sensor = cluster.start_process(STDIO_DEVICES, "sensor", "sensor0", stdin=subprocess.PIPE)
+
+    def wait_for_status(line, is_expected):
+        def check_status(output):
+            print(line, file=sensor.stdin, flush=True)
+            return is_expected(output, run_program(TANK, "status").stdout)
+
+        cluster.wait_until(0, check_status, period_count=1)
+
+    wait_for_status("0 full", lambda _, status: 'device failed on loop 0: the reading "full" is not a number' in status)
+    # Without the gain, this level would close the valve. The replicas need no restart for the sensor node's table.
+    wait_for_status("0 4.0", lambda output, status: output.valve == 1 and "Healthy" in status)
+
+
 def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():
     keys = {
         0: "0e700498abc84ad9b24ddacfb3e03943fe3dc6c1f5bcb95a5ac91d76afd9267d",

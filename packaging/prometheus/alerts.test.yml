@@ -108,3 +108,16 @@ tests:
         exp_alerts:
           - exp_labels: { node: actuator0, site: east, peer: sensor0, reason: devices_differ, severity: critical }
             exp_annotations: { summary: "actuator0 refuses sensor0, because only one of them is simulated." }
+  - name: a device error between two scrapes raises a warning
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_device_errors_total{node="actuator0",site="east"}', values: 0 0 1 }
+      - { series: 'quorumloop_alarmed_loops{node="actuator0",site="east",alarm="device_failed"}', values: 0 0 0 }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: QuorumloopDeviceErrors }
+      - { eval_time: 30s, alertname: QuorumloopDeviceFailed }
+      - eval_time: 30s
+        alertname: QuorumloopDeviceErrors
+        exp_alerts:
+          - exp_labels: { node: actuator0, site: east, severity: warning }
+            exp_annotations: { summary: Reads or writes of actuator0 have failed in the last 5 minutes. Its log gives the cause. }

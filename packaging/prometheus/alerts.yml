@@ -59,10 +59,23 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} holds the safe setpoints on {{ $value }} loops of {{ $labels.site }} until it is reset."
+      - alert: QuorumloopDeviceFailed
+        expr: quorumloop_alarmed_loops{alarm="device_failed"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} cannot read or write the equipment of {{ $value }} loops of {{ $labels.site }}. `quorumloop status` gives the cause."
+      # A failure can start and end between two scrapes.
+      - alert: QuorumloopDeviceErrors
+        expr: increase(quorumloop_device_errors_total[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "Reads or writes of {{ $labels.node }} have failed in the last 5 minutes. Its log gives the cause."
       - alert: QuorumloopLoopAlarm
         expr: >
           count by (job, deployment, site, exported_site, alarm, severity)
-          (quorumloop_alarmed_loops{alarm!~"latched|stale_input"} > 0) >= 2
+          (quorumloop_alarmed_loops{alarm!~"device_failed|latched|stale_input"} > 0) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
       - alert: QuorumloopClockUnsynchronized

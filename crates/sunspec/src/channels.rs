@@ -49,10 +49,12 @@ impl Term {
         let (point, condition) = match (point.map(|point| (point, point.kind)), constant, is_one_of, has_any_bit) {
             (None, Some(constant), None, None) if !is_scaled && !has_results => return Ok(Self::Constant(constant)),
             (Some((point, Kind::Enum16)), None, Some(values), None) if !is_scaled => {
+                ensure!(!values.is_empty(), "is_one_of is empty");
                 (point, Condition::IsOneOf(values))
             }
             (Some((point, Kind::Bitfield32)), None, None, Some(bits)) if !is_scaled => {
-                ensure!(bits.iter().all(|&bit| bit < 31), "has_any_bit is {bits:?}, expected bit numbers from 0 to 30");
+                let is_valid = bits.iter().max().is_some_and(|&bit| bit < 31);
+                ensure!(is_valid, "has_any_bit is {bits:?}, expected bit numbers from 0 to 30");
                 (point, Condition::HasAnyBit(bits))
             }
             // A channel is an `f32`, which would lose the low bits.

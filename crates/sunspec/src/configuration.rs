@@ -87,6 +87,12 @@ fn list_endpoints(table: &GroupTable, loop_count: usize) -> Result<Vec<Endpoint>
     for (key, count) in [("addresses", table.addresses.len()), ("unit_ids", unit_ids.len())] {
         ensure!([1, loop_count].contains(&count), "{key} has {count} entries, but loop_count is {loop_count}");
     }
+    // Loops may share equipment that they only read, such as a meter, but a forgotten entry must not look like that.
+    let (address, unit_id) = (&table.addresses[0], unit_ids[0]);
+    ensure!(
+        table.addresses.len().max(unit_ids.len()) == loop_count,
+        "two loops would use {address} unit {unit_id}: give addresses or unit_ids one entry for each loop"
+    );
     let pairs = table.addresses.iter().cycle().zip(unit_ids.iter().cycle()).take(loop_count);
     Ok(pairs.map(|(address, &unit_id)| Endpoint { address: address.clone(), unit_id }).collect())
 }

@@ -3,9 +3,11 @@
 //! `sensor` reads lines `LOOP READING...` from standard input, with the channels in their declared order. `actuator`
 //! prints `applied|missed LOOP PERIOD SETPOINT...`. `LOOP` is the loop's index in its site. A device method must not
 //! block, so each side does its I/O on a thread of its own, behind a bounded queue.
+//!
+//! The sensor node's table `device` can set a `gain` for all readings. An invalid reading raises an alarm.
 
 use quorumloop::anyhow::{Context, Result};
-use quorumloop::operations::Daemon;
+use quorumloop::operations::{Daemon, DeviceReporter};
 use quorumloop::{ActuatorDevice, Devices, SETPOINT_COUNT_MAX, SensorDevice};
 use std::collections::HashMap;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -15,6 +17,12 @@ const QUEUE_CAPACITY: usize = 4096;
 const CHANNEL_COUNT_MAX: usize = 64;
 
 type Readings = [f32; CHANNEL_COUNT_MAX];
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SensorSettings {
+    gain: Option<f32>,
+}
 
 struct InputSensor(Receiver<Readings>);
 
@@ -27,13 +35,19 @@ impl SensorDevice for InputSensor {
     }
 }
 
-fn forward_line(line: &str, senders: &HashMap<u32, SyncSender<Readings>>) -> Result<()> {
+fn forward_line(line: &str, gain: f32, senders: &HashMap<u32, (SyncSender<Readings>, DeviceReporter)>) -> Result<()> {
     let mut words = line.split_whitespace();
-    let sender = senders.get(&words.next().unwrap_or_default().parse()?).context("the node has no such loop")?;
+    let (sender, reporter) =
+        senders.get(&words.next().unwrap_or_default().parse()?).context("the node has no such loop")?;
     let mut readings = [f32::NAN; CHANNEL_COUNT_MAX];
     for (reading, word) in readings.iter_mut().zip(words) {
-        *reading = word.parse()?;
+        let Ok(value) = word.parse::<f32>() else {
+            reporter.report_error(format_args!("the reading {word:?} is not a number"));
+            return Ok(());
+        };
+        *reading = gain * value;
     }
+    reporter.report_success();
     Ok(sender.send(readings)?)
 }
 
@@ -82,16 +96,17 @@ struct StandardStreams;
 
 impl Devices for StandardStreams {
     fn run_sensor(&self, daemon: Daemon) -> Result<()> {
+        let gain = daemon.parse_device_settings::<SensorSettings>()?.gain.unwrap_or(1.0);
         let (mut senders, mut receivers) = (HashMap::new(), HashMap::new());
         for loop_id in daemon.get_loops() {
             let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-            let loop_index = daemon.configuration.cluster.get_loop_name(loop_id).index;
-            senders.insert(loop_index, sender);
-            receivers.insert(loop_index, receiver);
+            let name = daemon.configuration.cluster.get_loop_name(loop_id);
+            senders.insert(name.index, (sender, daemon.device_health.create_reporter(name)));
+            receivers.insert(name.index, receiver);
         }
         std::thread::spawn(move || {
             for line in std::io::stdin().lines().map_while(Result::ok) {
-                forward_line(&line, &senders).unwrap_or_else(|error| eprintln!("ignored {line:?}: {error}"));
+                forward_line(&line, gain, &senders).unwrap_or_else(|error| eprintln!("ignored {line:?}: {error}"));
             }
         });
         daemon.run_named_sensor(|name| Ok(Box::new(InputSensor(receivers.remove(&name.index).context("no queue")?))))

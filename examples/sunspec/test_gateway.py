@@ -1,0 +1,378 @@
+"""The gateway on running nodes, against server.py. Build them first: cargo build"""
+
+import asyncio
+import csv
+import json
+import os
+import re
+import shutil
+import subprocess
+import threading
+import time
+import urllib.request
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pytest
+from pymodbus.constants import ExcCodes
+
+from server import INITIAL_VALUES, Equipment, create_model
+
+EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
+ROOT_DIRECTORY = EXAMPLE_DIRECTORY.parents[1]
+QUORUMLOOP = Path(os.environ.get("CARGO_TARGET_DIR", ROOT_DIRECTORY / "target")).resolve() / "debug/quorumloop"
+# A loopback address of its own keeps the default ports free of other tests.
+HOST = "127.{}.{}.{}".format(*(os.getpid() | 64 << 16).to_bytes(3, "big"))
+FIRST_PORT, ACTUATOR_METRICS_PORT = 5020, 7901
+NODE_NAMES = ["replica0", "replica1", "replica2", "replica3", "sensor0", "actuator0"]
+MODEL_IDS = [701, 703, 704, 802, 803]
+TIMEOUT_S = 60
+COMMAND = ["active_power_kw=100", "reactive_power_kvar=-50", "mode=1"]
+# The controller may lead its reference by 20 kW.
+POWER_MAX_W = 120_000
+
+EVENT_LOOP = asyncio.new_event_loop()
+threading.Thread(target=EVENT_LOOP.run_forever, daemon=True).start()
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, Any]) -> Any:
+    return asyncio.run_coroutine_threadsafe(coroutine, EVENT_LOOP).result(TIMEOUT_S)
+
+
+def call_between_requests(function: Callable[..., Any], *arguments: Any) -> Any:
+    async def call_function() -> Any:
+        return function(*arguments)
+
+    return run_coroutine(call_function())
+
+
+def wait_until(is_met: Callable[[], object], describe_state: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_met():
+        assert time.monotonic() < deadline, describe_state()
+        time.sleep(0.05)
+
+
+class ObservedEquipment(Equipment):
+    """Records the power after each write, and has faults."""
+
+    def __init__(self, port: int, **options: Any) -> None:
+        super().__init__(**options)
+        self.port, self.powers_w = port, list[float]()
+        self.reactive_powers_var = list[float]()
+        # The index in powers_w of the write that follows each refused one.
+        self.refusal_indexes = list[int]()
+        self.repair_faults()
+        self.start_serving()
+
+    def repair_faults(self) -> None:
+        self.refused_point = self.ignored_point = self.frozen_point = ""
+        self.is_silent = False
+        for name in ["701.Hz", "704.WSetRvrtTms"]:
+            self.set_value(name, INITIAL_VALUES[int(name[:3])][name[4:]])
+        self.set_scale_factor(1)
+
+    def start_serving(self) -> None:
+        self.server = run_coroutine(self.start_server(HOST, self.port))
+
+    def stop_serving(self) -> None:
+        run_coroutine(self.server.shutdown())
+
+    def set_scale_factor(self, exponent: int | None) -> None:
+        power_w = self.get_value("704.WSet")
+        self.set_value("704.WSet_SF", exponent)
+        self.get_point("704.WSet").value = int(power_w / 10 ** (exponent or 0))
+
+    def set_value(self, name: str, value: float | str | None) -> None:
+        if name != getattr(self, "frozen_point", ""):
+            super().set_value(name, value)
+
+    def freeze_point(self, name: str) -> None:
+        self.set_value(name, 0)
+        self.frozen_point = name
+
+    def ignore_writes(self, name: str) -> None:
+        self.set_value(name, 0)
+        self.ignored_point = name
+
+    def write_point(self, name: str, data: bytes) -> ExcCodes | None:
+        if name == self.refused_point and any(data):
+            self.refusal_indexes.append(len(self.powers_w))
+            return ExcCodes.ILLEGAL_VALUE
+        if name != self.ignored_point or not any(data):
+            super().write_point(name, data)
+        self.advance_time()
+        self.powers_w.append(self.get_value("701.W"))
+        self.reactive_powers_var.append(self.get_value("701.Var"))
+        return None
+
+    async def handle_request(
+        self, _function: int, start: int, address: int, count: int, registers: list[int], values: Sequence[int] | None
+    ) -> ExcCodes | None:
+        if self.is_silent:
+            await asyncio.sleep(1)
+            return ExcCodes.DEVICE_BUSY
+        return await super().handle_request(_function, start, address, count, registers, values)
+
+    def read_state(self) -> str:
+        return str(call_between_requests(self.describe_state))
+
+    def wait_for_state(self, pattern: str) -> None:
+        wait_until(lambda: re.match(pattern, self.read_state()), self.read_state)
+
+    def wait_for_command(self) -> None:
+        self.wait_for_state("100 kW, -50 kvar, connected, revert timer running")
+
+
+class Deployment:
+    """Follows docs/sunspec.md."""
+
+    def __init__(self, directory: Path, period_ms: int, loop_count: int, settings: str = "") -> None:
+        self.directory, self.processes = directory, dict[str, subprocess.Popen[bytes]]()
+        self.path = directory / "quorumloop.toml"
+        self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
+        hosts = ["--replicas", ",".join([HOST] * 4), "--site", f"{HOST},{HOST}"]
+        self.run_command("init", f"--period-us={period_ms}000", f"--loop-count={loop_count}", *hosts)
+        addresses = json.dumps([f"{HOST}:{FIRST_PORT + index}" for index in range(loop_count)])
+        mapping = (EXAMPLE_DIRECTORY / "inverter.toml").read_text()
+        text = self.path.read_text() + mapping.replace('["127.0.0.1:5020"]', f"{addresses}\n{settings}")
+        self.path.write_text(re.sub(r"(?m)^(address = .*)$", r'\1\npolling = "sleep"', text))
+
+    def run_command(self, *arguments: str, expected_status: int | None = 0) -> str:
+        command: list[str | Path] = [QUORUMLOOP, *arguments]
+        result = subprocess.run(
+            command, cwd=self.directory, env=self.environment, capture_output=True, text=True, timeout=TIMEOUT_S
+        )
+        assert expected_status in [None, result.returncode], result
+        return result.stdout + result.stderr
+
+    def start_node(self, name: str) -> None:
+        self.processes[name] = subprocess.Popen([QUORUMLOOP, name[:-1], name], env=self.environment)
+
+    @contextmanager
+    def run_nodes(self) -> Iterator[None]:
+        try:
+            for name in NODE_NAMES:
+                self.start_node(name)
+            self.wait_for_health()
+            yield
+        finally:
+            for process in self.processes.values():
+                process.kill()
+                process.wait()
+
+    def wait_for_health(self) -> None:
+        self.run_command("status", f"--wait-s={TIMEOUT_S - 10}")
+
+    def list_alarms(self, loop_id: int) -> list[str]:
+        alarms = json.loads(self.run_command("status", "--json", expected_status=None))["sites"][0]["alarms"]
+        return [f"{alarm['name']}: {alarm['cause']}" for alarm in alarms if loop_id in alarm["loops"]]
+
+    def wait_for_alarm(self, loop_id: int, pattern: str) -> None:
+        wait_until(lambda: re.search(pattern, "\n".join(self.list_alarms(loop_id))), lambda: self.list_alarms(loop_id))
+
+
+@contextmanager
+def serve_equipment(port: int = FIRST_PORT, **options: Any) -> Iterator[ObservedEquipment]:
+    equipment = ObservedEquipment(port, **options)
+    try:
+        yield equipment
+    finally:
+        equipment.stop_serving()
+
+
+def scrape_metrics() -> dict[str, str]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{HOST}:{ACTUATOR_METRICS_PORT}/metrics", timeout=TIMEOUT_S) as response:
+        lines = response.read().decode().splitlines()
+    return dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+
+
+def check_alert(directory: Path, before: dict[str, str], after: dict[str, str]) -> None:
+    """Evaluates the packaged rules on two scrapes."""
+    assert shutil.which("promtool"), "promtool is not on PATH; .ci/run shows how to get it"
+    labels = {"node": "actuator0", "site": "site0", "alarm": "device_failed", "severity": "critical"}
+    summary = "actuator0 cannot read or write the equipment of 1 loops of site0. `quorumloop status` gives the cause."
+    alert = {"exp_labels": labels, "exp_annotations": {"summary": summary}}
+    test = {
+        "interval": "15s",
+        "input_series": [
+            {"series": name, "values": f"{before[name]} {value}"} for name, value in after.items() if "device" in name
+        ],
+        "alert_rule_test": [
+            {"eval_time": "0s", "alertname": "QuorumloopDeviceFailed"},
+            {"eval_time": "15s", "alertname": "QuorumloopDeviceFailed", "exp_alerts": [alert]},
+        ],
+    }
+    rules = {"rule_files": [str(ROOT_DIRECTORY / "packaging/prometheus/alerts.yml")], "tests": [test]}
+    path = directory / "alerts.test.yml"
+    path.write_text(json.dumps(rules | {"evaluation_interval": "15s"}))
+    subprocess.run(["promtool", "test", "rules", path], check=True, timeout=TIMEOUT_S)
+
+
+def test_the_manual_leads_to_a_loop_that_drives_the_server_and_fails_safely(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=50, loop_count=1)
+    with serve_equipment() as equipment:
+        # An earlier client has left a setpoint that is not enabled.
+        call_between_requests(equipment.set_value, "704.WSet", 2_000_000)
+        assert re.search(r"frequency +60 Hz", deployment.run_command("check-sunspec"))
+        assert not equipment.powers_w
+        with deployment.run_nodes():
+            metrics = scrape_metrics()
+            deployment.run_command("dispatch", "--site=site0", *COMMAND)
+            deployment.processes["replica1"].kill()
+            equipment.wait_for_command()
+
+            equipment.stop_serving()
+            deployment.wait_for_alarm(0, f"device_failed: {HOST}:{FIRST_PORT} unit 1: cannot connect")
+            deployment.wait_for_alarm(0, "stale_input")
+            check_alert(tmp_path, metrics, scrape_metrics())
+            counter = 'quorumloop_device_errors_total{node="actuator0",site="site0"}'
+            assert int(scrape_metrics()[counter]) > int(metrics[counter])
+            equipment.wait_for_state("0 kW, 0 kvar, connected, revert timer stopped")
+            write_count = len(equipment.powers_w)
+            equipment.start_serving()
+            equipment.wait_for_command()
+            # The dispatch ramp adds 12.5 kW per period.
+            assert any(0 < power_w < 80_000 for power_w in equipment.powers_w[write_count:])
+
+            deployment.processes["actuator0"].kill()
+            equipment.wait_for_state("0 kW, 0 kvar, connected, revert timer stopped")
+            assert call_between_requests(equipment.get_value, "704.WSetEna") == 1
+            deployment.start_node("actuator0")
+            equipment.wait_for_command()
+            deployment.processes["actuator0"].terminate()
+            assert deployment.processes["actuator0"].wait(TIMEOUT_S) == 0
+            assert equipment.powers_w[-1] == 0
+        assert 0 <= min(equipment.powers_w) <= max(equipment.powers_w) <= POWER_MAX_W
+
+
+class Fault(NamedTuple):
+    inject: Callable[[ObservedEquipment], object]
+    alarm_patterns: list[str]
+
+
+NO_FEEDBACK = "stale_input: .*applied_active_power"
+FAULTS = {
+    "scale_factor_not_implemented": Fault(
+        lambda equipment: equipment.set_scale_factor(None), ["704.WSet_SF is not implemented", NO_FEEDBACK]
+    ),
+    "scale_factor_too_large": Fault(lambda equipment: equipment.set_scale_factor(5), ["has steps of 100000 W"]),
+    "scale_factor_too_small": Fault(lambda equipment: equipment.set_scale_factor(-4), ["cannot hold 2500000 W"]),
+    "write_refused": Fault(
+        lambda equipment: setattr(equipment, "refused_point", "704.VarSet"),
+        ["cannot write 704.VarSet: Modbus exception 3"],
+    ),
+    "write_ignored": Fault(
+        lambda equipment: equipment.ignore_writes("704.WSet"),
+        [r"704.WSet reads 0 after \d+ was written"],
+    ),
+    "revert_timer_not_implemented": Fault(
+        lambda equipment: equipment.set_value("704.WSetRvrtTms", None), ["cannot set the revert timer"]
+    ),
+    "revert_timer_stopped": Fault(
+        lambda equipment: equipment.freeze_point("704.WSetRvrtRem"), ["the revert timer does not run"]
+    ),
+    "reading_not_implemented": Fault(
+        lambda equipment: equipment.set_value("701.Hz", None), ["701.Hz is not implemented", "stale_input: .*frequency"]
+    ),
+    "heartbeat_stopped": Fault(
+        lambda equipment: equipment.freeze_point("802.Hb"), ["802.Hb has not changed", "stale_input: .*dc_voltage"]
+    ),
+    "no_response": Fault(
+        lambda equipment: setattr(equipment, "is_silent", True), ["no response within timeout_ms = 500", "stale_input"]
+    ),
+}
+
+
+def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=100, loop_count=len(FAULTS) + 1, settings="interval_ms = 100")
+    deployment.path.write_text(deployment.path.read_text().replace("limit = 1210", "limit = 70"))
+    with ExitStack() as stack:
+        *faulty, healthy = all_equipment = [
+            stack.enter_context(serve_equipment(FIRST_PORT + index, base_address=[40000, 0, 50000][index % 3]))
+            for index in range(len(FAULTS) + 1)
+        ]
+        stack.enter_context(deployment.run_nodes())
+        deployment.run_command("dispatch", "--site=site0", *COMMAND)
+        for equipment in all_equipment:
+            equipment.wait_for_command()
+
+        call_between_requests(healthy.set_scale_factor, -1)
+        for equipment, fault in zip(faulty, FAULTS.values(), strict=True):
+            call_between_requests(fault.inject, equipment)
+        for loop_id, fault in enumerate(FAULTS.values()):
+            for pattern in fault.alarm_patterns:
+                deployment.wait_for_alarm(loop_id, pattern)
+            faulty[loop_id].wait_for_state("0 kW, 0 kvar")
+        healthy.wait_for_command()
+        # The gateway removes the active power at once, without waiting for the controller.
+        refusing = faulty[list(FAULTS).index("write_refused")]
+        assert refusing.powers_w[refusing.refusal_indexes[0]] == 0
+
+        for equipment in faulty:
+            call_between_requests(equipment.repair_faults)
+        for equipment in all_equipment:
+            equipment.wait_for_command()
+        deployment.wait_for_health()
+
+        # Bit 4 is a warning of low temperature, and bit 1 an alarm of high temperature.
+        call_between_requests(faulty[0].set_value, "802.Evt1", 1 << 4)
+        call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
+        healthy.wait_for_state("0 kW, 0 kvar, disconnected")
+        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
+        deployment.wait_for_alarm(1, "the setpoint for 704.VarSet is .*, beyond limit = 70")
+        assert min(faulty[1].reactive_powers_var) >= -70_000
+        faulty[0].wait_for_command()
+    for name, equipment in zip([*FAULTS, "healthy"], all_equipment, strict=True):
+        assert 0 <= min(equipment.powers_w) <= max(equipment.powers_w) <= POWER_MAX_W, name
+
+
+def list_numeric_points(model: Any) -> list[Any]:
+    points = list(model.points.values())[2:]
+    return [point for point in points if point.pdef["type"] not in ["string", "pad"]]
+
+
+def test_the_table_of_points_matches_pysunspec2() -> None:
+    expected_rows = [
+        [str(model_id), point.pdef["name"], str(point.offset)]
+        + [point.pdef.get(key, "") for key in ["type", "sf", "units"]]
+        for model_id in MODEL_IDS
+        for point in list_numeric_points(create_model(model_id))
+    ]
+    with (ROOT_DIRECTORY / "crates/sunspec/src/points.csv").open() as file:
+        assert list(csv.reader(file))[1:] == expected_rows
+
+
+def test_every_point_is_decoded_as_pysunspec2_encodes_it(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=50, loop_count=1)
+
+    def read_points() -> dict[str, float]:
+        output = deployment.run_command("check-sunspec", "--points", expected_status=None)
+        return {name: float(value) for name, value in re.findall(r"(?m)^  (\d+\.\w+) +(\S+)", output)}
+
+    with serve_equipment(model_ids=[1, *MODEL_IDS]) as equipment:
+        equipment.advance_time = lambda: None  # type: ignore[method-assign]
+        points = {
+            f"{model_id}.{point.pdef['name']}": point
+            for model_id in MODEL_IDS
+            for point in list_numeric_points(equipment.models[model_id])
+        }
+        for index, point in enumerate(points.values()):
+            magnitude = (index + 1) * 101 << 16 * (point.len - 1)
+            sign = -1 if point.pdef["type"].startswith("int") and index % 2 else 1
+            point.value = index % 7 - 3 if point.pdef["type"] == "sunssf" else sign * magnitude
+        assert read_points() == pytest.approx({name: equipment.get_value(name) for name in points}, rel=1e-6)
+
+        for point in points.values():
+            point.value = 0 if point.pdef["type"] == "sunssf" else None
+        assert all(name.endswith("_SF") for name in read_points())
+
+
+def test_a_wrong_unit_keeps_a_node_from_starting(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=50, loop_count=1)
+    deployment.path.write_text(deployment.path.read_text().replace('"704.WSet"', '"704.WSetPct"'))
+    output = deployment.run_command("actuator", "actuator0", expected_status=2)
+    assert 'setpoint active_power: the unit is "kW", but that of 704.WSetPct is "Pct"' in output
