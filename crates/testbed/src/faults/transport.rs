@@ -1,6 +1,6 @@
 //! The path of a faulty node's datagrams: first its lies rewrite them, then its links delay or lose them.
 
-use super::equivocation::{Equivocator, append_altered_readings, get_divergence};
+use super::equivocation::{Equivocator, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
 use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
@@ -264,17 +264,20 @@ struct Parts<'a> {
 /// Gives each replica its own readings, and records them as sent.
 fn rewrite_frames<'a>(payloads: impl Iterator<Item = &'a [u8]>, outgoing: &mut Outgoing, block: &mut BlockWriter) {
     let replica = outgoing.find_replica(outgoing.peer).expect("frames go to replicas");
-    let (divergent_loops, mut readings) = (outgoing.select_loops(&FaultKind::DivergentSensor), Vec::new());
-    for sample in payloads.flat_map(decode_samples) {
-        let is_divergent = divergent_loops.contains(outgoing.get_loop_index(sample.loop_id));
-        readings.clear();
-        append_altered_readings(sample.values, if is_divergent { get_divergence(replica) } else { 0 }, &mut readings);
-        let sample = Sample { values: &readings, ..sample };
-        if is_divergent {
-            block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(replica) });
+    let (divergent_loops, recipients) =
+        (outgoing.select_loops(&FaultKind::DivergentSensor), ReplicaSet::from_replica(replica));
+    let mask = get_divergence(replica).to_le_bytes();
+    for payload in payloads {
+        // Changing a copy is faster than encoding each frame anew.
+        payload.clone_into(outgoing.scratch);
+        for sample in decode_samples(payload) {
+            if divergent_loops.contains(outgoing.get_loop_index(sample.loop_id)) {
+                let offset = sample.values.as_ptr().addr() - payload.as_ptr().addr();
+                let values = &mut outgoing.scratch[offset..][..sample.values.len()];
+                values.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+                block.push_record(&Record::Frame { sample: Sample { values, ..sample }, recipients });
+            }
         }
-        outgoing.scratch.clear();
-        sample.encode(outgoing.scratch);
-        outgoing.buffer.push_message(Kind::Frames, outgoing.scratch);
+        outgoing.buffer.push_datagram(Kind::Frames, outgoing.scratch);
     }
 }

@@ -22,9 +22,6 @@ const DEVICE_WEIGHT: usize = 4;
 const SATURATING_LOOP_COUNT: usize = 1000;
 pub(super) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
-/// With 1,400 loops, shards of 64 and of 140 both missed more deadlines; see `journal/overload.md`.
-const LARGE_SHARD_SIZE: usize = 100;
-
 #[derive(Debug, thiserror::Error)]
 #[error("{origin}: {reason}")]
 pub struct ScenarioError {
@@ -290,10 +287,10 @@ impl Scenario {
 }
 
 impl ScenarioTable {
-    /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
+    /// Once 4 workers would each have several shards, each gets as few as possible, which saves system calls.
     fn get_shard_size(&self) -> usize {
         let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
-        self.shard_size.unwrap_or(if is_large { LARGE_SHARD_SIZE } else { DEFAULT_SHARD_SIZE })
+        self.shard_size.unwrap_or(if is_large { SHARD_SIZE_MAX } else { DEFAULT_SHARD_SIZE })
     }
 
     fn convert_timing(&self) -> Checked<Timing> {
