@@ -7,7 +7,7 @@ use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -59,6 +59,8 @@ pub struct SystemHost {
     clock: Clock,
     /// By lane: the links that had a datagram at this worker's last poll.
     polled_links: Vec<LinkSet>,
+    /// The worker's last poll was idle, but left the datagrams of those links unread.
+    pub(crate) is_throttled: bool,
 }
 
 impl SystemHost {
@@ -73,7 +75,7 @@ impl SystemHost {
         let store = CheckpointStore::new(replicated.flat_map(|shard| shard.loops.clone()), size_max);
         let polled_links = vec![0; node.get_shards().count()];
         let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers });
-        Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links })
+        Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links, is_throttled: false })
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
@@ -96,40 +98,53 @@ impl SystemHost {
         &self.resources.store
     }
 
-    /// After an idle poll, these are the links that the worker left unread.
-    pub(crate) fn get_polled_links(&self) -> &[LinkSet] {
-        &self.polled_links
+    fn get_sleeper(&self) -> &Sleeper {
+        &self.resources.sleepers[self.worker_index]
     }
 
-    /// Returns a function that sleeps for a duration, or until the worker is woken or a datagram arrives. Its second
-    /// argument has each lane's throttled links, if there are any. They would end the sleep at once, so only they are
-    /// not watched: a flooding peer must not delay the datagrams of the others.
-    pub(crate) fn create_sleep(&self) -> impl FnMut(Time, Option<&[LinkSet]>) + '_ {
+    /// Passes the descriptors of this worker's input to `watch`. Those of the throttled links of `current`, which is this
+    /// host after its last poll, would end a sleep at once. Only they are left out: a flooding peer must not delay the
+    /// datagrams of the others.
+    fn watch_input<'a>(&'a self, current: &Self, mut watch: impl FnMut(BorrowedFd<'a>)) {
         let Resources { node, network, sleepers, .. } = &*self.resources;
-        let sleeper = &sleepers[self.worker_index];
-        let mut descriptors = Vec::with_capacity(1 + LinkSet::BITS as usize * self.polled_links.len());
-        move |duration, throttled_links| {
-            sleeper.is_sleeping.store(true, SeqCst);
-            descriptors.clear();
-            descriptors.push(PollFd::new(&sleeper.wake_event, PollFlags::IN));
-            let mut watch = |descriptor| descriptors.push(PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-            for (lane_index, lane) in network.get_lane_descriptors().enumerate() {
-                let usual_worker = node.get_usual_worker(lane_index);
-                match (throttled_links, usual_worker == self.worker_index) {
-                    (Some(links), true) => {
-                        network.get_link_descriptors(lane_index, !links[lane_index]).for_each(&mut watch)
-                    }
-                    (None, true) => watch(lane),
-                    // A worker that is awake may be busy, so its lanes are watched too.
-                    (None, false) if !sleepers[usual_worker].is_sleeping.load(SeqCst) => watch(lane),
-                    (_, false) => {}
+        for (lane_index, lane) in network.get_lane_descriptors().enumerate() {
+            let usual_worker = node.get_usual_worker(lane_index);
+            match (current.is_throttled, usual_worker == self.worker_index) {
+                (true, true) => {
+                    network.get_link_descriptors(lane_index, !current.polled_links[lane_index]).for_each(&mut watch)
                 }
+                (false, true) => watch(lane),
+                // A worker that is awake may be busy, so its lanes are watched too.
+                (false, false) if !sleepers[usual_worker].is_sleeping.load(SeqCst) => watch(lane),
+                (_, false) => {}
             }
-            let timeout = Timespec { tv_sec: duration / 1_000_000_000, tv_nsec: duration % 1_000_000_000 };
-            // An interrupted wait only ends the sleep early.
-            _ = rustix::event::poll(&mut descriptors, Some(&timeout));
+        }
+    }
+}
+
+/// Returns a function that sleeps for a duration, or until one of the workers of `hosts` is woken or gets a datagram. Its
+/// second argument is the clones of `hosts` with which they were polled.
+pub(crate) fn create_sleep(hosts: &[SystemHost]) -> impl FnMut(Time, &[SystemHost]) + '_ {
+    let count_links = |host: &SystemHost| {
+        let node = host.get_node();
+        node.get_shards().map(|shard| shard.get_peers(node.get_id()).len()).sum::<usize>()
+    };
+    let mut descriptors = Vec::with_capacity(hosts.len() + hosts.iter().map(count_links).sum::<usize>());
+    move |duration, current_hosts| {
+        hosts.iter().for_each(|host| host.get_sleeper().is_sleeping.store(true, SeqCst));
+        descriptors.clear();
+        descriptors.extend(hosts.iter().map(|host| PollFd::new(&host.get_sleeper().wake_event, PollFlags::IN)));
+        for (host, current) in hosts.iter().zip(current_hosts) {
+            host.watch_input(current, |descriptor| {
+                descriptors.push(PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
+            });
+        }
+        let timeout = Timespec { tv_sec: duration / 1_000_000_000, tv_nsec: duration % 1_000_000_000 };
+        // An interrupted wait only ends the sleep early.
+        _ = rustix::event::poll(&mut descriptors, Some(&timeout));
+        for (sleeper, descriptor) in hosts.iter().map(SystemHost::get_sleeper).zip(&descriptors) {
             sleeper.is_sleeping.store(false, SeqCst);
-            if !descriptors[0].revents().is_empty() {
+            if !descriptor.revents().is_empty() {
                 _ = rustix::io::read(&sleeper.wake_event, &mut [0; 8]);
             }
         }

@@ -20,7 +20,7 @@ pub use ring::RecordRings;
 pub use runtime::{Polling, Runtime, Scheduling, count_cores, draw_random_bytes};
 pub use saving::SAVE_DURATION_MAX;
 pub use simulated_devices::{SimulatedActuator, SimulatedSensors};
-pub use startup::{NodeSettings, OpenNode, StartupError};
+pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};
 pub use stored_state::{StateLoss, StoredState, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;

@@ -1,5 +1,6 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
+use crate::host::create_sleep;
 use crate::saving::{DiskThread, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::{CheckpointFile, SystemHost};
@@ -18,6 +19,8 @@ use std::thread::{Builder, JoinHandle};
 const WAKE_MARGIN: Time = 150_000;
 /// About a microsecond between polls, which leaves the core to its other hardware thread.
 const IDLE_PAUSE_COUNT: usize = 50;
+/// Polls in a row of one worker, before the next of its thread has a turn.
+const TURN_POLL_COUNT: usize = 4;
 /// Bounds the time to notice a stop request.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
 const FIFO_PRIORITY: i32 = 10;
@@ -82,16 +85,33 @@ impl Runtime {
         workers: Vec<Box<dyn Worker>>,
         scheduling: &Scheduling,
     ) -> io::Result<Self> {
-        let mut runtime =
-            Self { host: host.clone(), is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
+        let thread_count = workers.len();
+        Self::start_nodes(vec![(host.clone(), workers)], thread_count, scheduling)
+    }
+
+    /// Runs the workers of one or more nodes on `thread_count` threads. The nodes share nothing else. Their first workers
+    /// are spread evenly, and each node's further ones are on the following threads.
+    pub fn start_nodes(
+        nodes: Vec<(SystemHost, Vec<Box<dyn Worker>>)>,
+        thread_count: usize,
+        scheduling: &Scheduling,
+    ) -> io::Result<Self> {
+        let (host, stride) = (nodes[0].0.clone(), thread_count.div_ceil(nodes.len()));
+        let mut runtime = Self { host, is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
+        let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
+        for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
+            for (index, worker) in workers.into_iter().enumerate() {
+                shares[(node_index * stride + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
+            }
+        }
         let (policy_sender, policies) = channel();
-        for (index, worker) in workers.into_iter().enumerate() {
-            let (host, is_stopping) = (host.clone_for_worker(index), runtime.is_stopping.clone());
+        for (index, (workers, hosts)) in shares.into_iter().enumerate() {
+            let is_stopping = runtime.is_stopping.clone();
             let (scheduling, policy_sender) = (scheduling.clone(), policy_sender.clone());
             runtime.spawn_thread(format!("worker{index}"), move || {
                 _ = policy_sender.send(apply_scheduling(&scheduling, index));
                 drop(policy_sender);
-                run_worker(worker, host, scheduling.polling, &is_stopping);
+                run_workers(workers, hosts, scheduling.polling, &is_stopping);
             })?;
         }
         drop(policy_sender);
@@ -151,17 +171,33 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
     Ok(if has_real_time_policy() { "real-time priority" } else { "normal priority" })
 }
 
-fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Polling, is_stopping: &AtomicBool) {
-    let timing = host.get_node().cluster.settings.timing;
-    let sleeping_host = host.clone();
-    let mut sleep = sleeping_host.create_sleep();
+fn run_workers(
+    mut workers: Vec<Box<dyn Worker>>,
+    mut hosts: Vec<SystemHost>,
+    polling: Polling,
+    is_stopping: &AtomicBool,
+) {
+    let timing = hosts[0].get_node().cluster.settings.timing;
+    let sleeping_hosts = hosts.clone();
+    let mut sleep = create_sleep(&sleeping_hosts);
     while !is_stopping.load(Relaxed) {
-        let Poll::Idle { wake_at, is_throttled } = worker.poll(&mut host) else { continue };
+        let (mut wake_at, mut is_busy) = (Time::MAX, false);
+        for (worker, host) in workers.iter_mut().zip(&mut hosts) {
+            match (0..TURN_POLL_COUNT).map(|_| worker.poll(host)).find(|poll| *poll != Poll::Busy) {
+                Some(Poll::Idle { wake_at: due_at, is_throttled }) => {
+                    (wake_at, host.is_throttled) = (wake_at.min(due_at), is_throttled)
+                }
+                _ => is_busy = true,
+            }
+        }
+        if is_busy {
+            continue;
+        }
         if polling == Polling::Busy {
             (0..IDLE_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
             continue;
         }
-        let clock = host.read_clock();
+        let clock = hosts[0].read_clock();
         let mut duration = wake_at.saturating_sub(clock.monotonic).min(SLEEP_DURATION_MAX);
         if polling == Polling::Hybrid {
             let phase = clock.now.rem_euclid(timing.period_ns);
@@ -172,7 +208,7 @@ fn run_worker(mut worker: Box<dyn Worker>, mut host: SystemHost, polling: Pollin
             };
         }
         if duration > 0 {
-            sleep(duration, is_throttled.then(|| host.get_polled_links()));
+            sleep(duration, &hosts);
         }
     }
 }

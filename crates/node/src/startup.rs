@@ -7,6 +7,7 @@ use crate::{
 };
 use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
 use quorumloop_wire::{NodeId, SecretKey};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -44,10 +45,18 @@ pub struct OpenNode {
     checkpoint_path: PathBuf,
 }
 
+/// A replica has a socket per device node, which can exceed the usual soft limit of 1,024 files.
+pub fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    // If the limit stays too low, opening a socket reports that.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
         let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory, .. } = settings;
         reserve_whole_heaps();
+        raise_descriptor_limit();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);
         let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
         let network = Network::open(&node, addresses)?;

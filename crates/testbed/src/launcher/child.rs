@@ -1,21 +1,24 @@
 //! The main function of a node process that the launcher started.
 
+use super::hosting::ProcessPlan;
 use super::plan::Plan;
 use super::work_meter::WorkMeter;
 use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
 use crate::orchestration::{Origin, find_disk_fault, get_scenario_time};
-use crate::scenario::{ACTUATOR_NODE, FaultKind};
+use crate::scenario::FaultKind;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
-use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Scheduling, read_system_clock};
-use quorumloop_wire::{NodeId, SecretKey, Time};
+use quorumloop_engine::Worker;
+use quorumloop_node::{NodeSettings, OpenNode, RecordRings, Runtime, Scheduling, read_system_clock};
+use quorumloop_wire::{SecretKey, Time};
 use rustix::process::{Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,18 +32,52 @@ pub(super) const LAUNCH_VARIABLE: &str = "QUORUMLOOP_LAUNCH";
 pub(super) const ORIGIN_WORD: usize = 0;
 pub(super) const DISK_ALARM_WORD: usize = 16;
 
-/// What a node process needs besides the manifest. Its record rings are its standard input.
+/// What a node process needs besides the manifest. The record rings of its first node are its standard input.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Launch {
     pub launcher_pid: u32,
     pub output_directory: PathBuf,
     pub data_directory: PathBuf,
-    pub node_id: NodeId,
-    pub secret_key: [u8; 32],
+    pub process: ProcessPlan,
+    /// For each of its nodes: the key, and the launcher's descriptor of the record rings.
+    pub secret_keys: Vec<[u8; 32]>,
+    pub rings_descriptors: Vec<RawFd>,
     pub addresses: Vec<SocketAddr>,
     pub plan: Plan,
     /// The core of each worker; empty to let the kernel choose.
     pub cores: Vec<usize>,
+}
+
+type AssembledNode = (OpenNode, Vec<Box<dyn Worker>>, Origin);
+
+/// Opens the node at `index` in the process, and assembles its workers.
+fn assemble_node(launch: &Launch, setup: &Setup, index: usize) -> Result<AssembledNode> {
+    let (cluster, node_id) = (&setup.cluster, launch.process.node_ids[index]);
+    let path = format!("/proc/{}/fd/{}", launch.launcher_pid, launch.rings_descriptors[index]);
+    let rings_file = match index {
+        0 => io::stdin().as_fd().try_clone_to_owned()?.into(),
+        _ => File::options().read(true).write(true).open(&path).with_context(|| format!("cannot open {path}"))?,
+    };
+    let settings = NodeSettings {
+        cluster,
+        node_id,
+        secret_key: &SecretKey(launch.secret_keys[index]),
+        worker_count: launch.process.get_node_worker_count(),
+        addresses: &launch.addresses,
+        data_directory: &launch.data_directory,
+        list_recorded_layouts: &Vec::new,
+    };
+    let mut open_node = OpenNode::open(settings, RecordRings::open(rings_file, cluster, node_id)?)?;
+    let host = open_node.host.clone();
+
+    let mailbox_host = host.clone();
+    let origin: Origin = Arc::new(move || {
+        Some(mailbox_host.get_rings().get_mailbox()[ORIGIN_WORD].load(Relaxed) as Time).filter(|&origin| origin != 0)
+    });
+    let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
+    let workers =
+        assemble_workers(setup, host.get_node(), &origin, &injector, &open_node.stored.file, &mut open_node.host);
+    Ok((open_node, workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect(), origin))
 }
 
 /// Runs until it is killed.
@@ -51,32 +88,34 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     ensure!(getppid().is_some_and(|pid| pid.as_raw_pid() as u32 == launch.launcher_pid), "the launcher has exited");
 
     let setup = Setup::new_trusted(Manifest::read_from(&launch.output_directory)?, registry)?;
-    let (cluster, node_id) = (&setup.cluster, launch.node_id);
-    let rings = RecordRings::open(io::stdin().as_fd().try_clone_to_owned()?.into(), cluster, node_id)?;
-    let settings = NodeSettings {
-        cluster,
-        node_id,
-        secret_key: &SecretKey(launch.secret_key),
-        worker_count: launch.plan.get_worker_count(node_id),
-        addresses: &launch.addresses,
-        data_directory: &launch.data_directory,
-        list_recorded_layouts: &Vec::new,
-    };
-    let mut open_node = OpenNode::open(settings, rings)?;
-    let host = open_node.host.clone();
-
-    let mailbox_host = host.clone();
-    let origin: Origin = Arc::new(move || {
-        Some(mailbox_host.get_rings().get_mailbox()[ORIGIN_WORD].load(Relaxed) as Time).filter(|&origin| origin != 0)
-    });
-    let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
-    let workers =
-        assemble_workers(&setup, host.get_node(), &origin, &injector, &open_node.stored.file, &mut open_node.host);
-    let workers = workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect();
+    let Launch { process, plan, .. } = &launch;
+    let nodes = (0..process.node_ids.len()).map(|index| assemble_node(&launch, &setup, index));
+    let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
     let scheduling =
-        Scheduling { polling: launch.plan.polling, cores: launch.cores, is_real_time: launch.plan.is_real_time };
+        Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };
     // All nodes have the same scheduling, so the first process of one reports it.
-    let reports_scheduling = launch.plan.reports_scheduling && node_id == ACTUATOR_NODE && origin().is_none();
+    let reports_scheduling = plan.reports_scheduling && process.name == "actuators" && (nodes[0].2)().is_none();
+    let runtime = if setup.scenario.find_device(process.node_ids[0]).is_some() {
+        let nodes = nodes.into_iter().map(|(open_node, workers, _)| (open_node.host, workers));
+        Runtime::start_nodes(nodes.collect(), process.thread_count, &scheduling)?
+    } else {
+        start_replica(setup, nodes.remove(0), &scheduling)?
+    };
+    if reports_scheduling {
+        eprintln!("Scheduling: {}.", runtime.policy);
+    }
+    loop {
+        std::thread::park();
+    }
+}
+
+fn start_replica(
+    setup: Setup,
+    (open_node, workers, origin): AssembledNode,
+    scheduling: &Scheduling,
+) -> io::Result<Runtime> {
+    let host = open_node.host.clone();
+    let node_id = host.get_node().get_id();
     let inject_disk_fault = move || {
         let time = get_scenario_time(origin(), read_system_clock().monotonic);
         match find_disk_fault(&setup.scenario, node_id, time) {
@@ -86,13 +125,7 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         }
         Ok(())
     };
-    let runtime = open_node.start_threads(workers, &scheduling, inject_disk_fault, move |alarm| {
+    open_node.start_threads(workers, scheduling, inject_disk_fault, move |alarm| {
         host.get_rings().get_mailbox()[DISK_ALARM_WORD].fetch_add(alarm.is_some().into(), Relaxed);
-    })?;
-    if reports_scheduling {
-        eprintln!("Scheduling: {}.", runtime.policy);
-    }
-    loop {
-        std::thread::park();
-    }
+    })
 }

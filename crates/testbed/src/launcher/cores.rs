@@ -1,15 +1,14 @@
 //! Gives each polling worker a core of its own. Otherwise the kernel now and then puts a new or resumed process's
 //! worker on the core of another, and both miss deadlines; see `journal/polling.md`.
 
-use super::Plan;
+use super::hosting::ProcessPlan;
 use quorumloop_node::Polling;
-use quorumloop_wire::NodeId;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 pub struct CoreReservation {
-    /// By node id.
+    /// By process.
     worker_cores: Vec<Vec<usize>>,
     allowed_cores: CpuSet,
     _lock: UnixDatagram,
@@ -33,22 +32,24 @@ pub fn are_cores_free() -> bool {
 impl CoreReservation {
     /// Moves the calling thread, and so all that it starts, to the cores that no worker gets. Returns `None` if the
     /// plan needs no cores, if there are too few, or if another run has them.
-    pub fn reserve_cores(plan: &Plan, node_count: usize) -> Option<Self> {
-        let allowed_cores = sched_getaffinity(None).ok().filter(|_| plan.polling != Polling::Sleep)?;
+    pub fn reserve_cores(processes: &[ProcessPlan]) -> Option<Self> {
+        let count_cores = |plan: &ProcessPlan| if plan.polling == Polling::Sleep { 0 } else { plan.thread_count };
+        let allowed_cores =
+            sched_getaffinity(None).ok().filter(|_| processes.iter().any(|plan| count_cores(plan) > 0))?;
         let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));
-        let take_cores = |node_id| {
-            let remaining_count = cores.len().checked_sub(plan.get_worker_count(node_id)).filter(|&count| count > 0)?;
+        let take_cores = |plan| {
+            let remaining_count = cores.len().checked_sub(count_cores(plan)).filter(|&count| count > 0)?;
             Some(cores.split_off(remaining_count))
         };
-        let worker_cores = (0..node_count as NodeId).map(take_cores).collect::<Option<_>>()?;
+        let worker_cores = processes.iter().map(take_cores).collect::<Option<_>>()?;
         let mut other_cores = CpuSet::new();
         cores.into_iter().for_each(|core| other_cores.set(core));
         sched_setaffinity(None, &other_cores).ok()?;
         Some(Self { worker_cores, allowed_cores, _lock: lock })
     }
 
-    pub fn get_worker_cores(&self, node_id: NodeId) -> Vec<usize> {
-        self.worker_cores[usize::from(node_id)].clone()
+    pub fn get_worker_cores(&self, process_index: usize) -> Vec<usize> {
+        self.worker_cores[process_index].clone()
     }
 }
 

@@ -1,8 +1,9 @@
-//! Runs a scenario on this machine: one process per node, on real UDP sockets, with the recording checked as it goes.
+//! Runs a scenario on this machine: in one process per replica and a few for the devices, on real UDP sockets, with the recording checked as it goes.
 
 mod child;
 mod collector;
 mod cores;
+mod hosting;
 mod plan;
 mod process;
 mod resources;
@@ -23,10 +24,13 @@ use collector::Collector;
 use process::NodeProcess;
 use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
-use quorumloop_node::{RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, read_system_clock};
+use quorumloop_node::{
+    RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, raise_descriptor_limit, read_system_clock,
+};
 use quorumloop_wire::{NodeId, REPLICA_COUNT, SecretKey, Time};
 use resources::MachineTime;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
@@ -34,6 +38,8 @@ use std::time::Duration;
 use work_meter::WORK_TIME_WORD;
 
 pub(crate) const LOOP_COUNT_PER_CHECKER_THREAD: usize = 400;
+/// Each further device has blocks and proofs of its own, which cost the checker as much as this many loops.
+const CHECKER_DEVICE_WEIGHT: usize = 16;
 const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
@@ -60,7 +66,9 @@ pub fn run_scenario(
     is_interrupted: &AtomicBool,
     show_status: impl FnMut(Status) + Send,
 ) -> Result<RunResult> {
-    let reservation = cores::CoreReservation::reserve_cores(&plan, scenario.get_node_count());
+    raise_descriptor_limit();
+    let process_plans = hosting::plan_processes(scenario, &plan);
+    let reservation = cores::CoreReservation::reserve_cores(&process_plans);
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
     let (shard_count, clock_offset) =
@@ -70,7 +78,8 @@ pub fn run_scenario(
     let setup = Setup::new_trusted(manifest, registry)?;
     let variant_count = count_frame_variants(scenario);
     // Compression counts as much as checking, and so do the variants of frames. An idle thread sleeps.
-    let weighted_loop_count = (2 + usize::from(variant_count > 1)) * scenario.loop_count;
+    let weighted_loop_count = (2 + usize::from(variant_count > 1)) * scenario.loop_count
+        + CHECKER_DEVICE_WEIGHT * (scenario.device_count - 1);
     // After the reservation, only the cores without a worker are counted.
     let checker_thread_count = weighted_loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD).min(count_cores());
     let monitor = Monitor::new(&setup, Some(output_directory), checker_thread_count)?;
@@ -79,21 +88,24 @@ pub fn run_scenario(
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
 
     let addresses = choose_addresses(secret_keys.len())?;
-    let create_process = |(node_id, secret_key): (NodeId, &SecretKey)| {
-        let data_directory = output_directory.join("data").join(crate::scenario::get_node_name(node_id));
+    let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
+    let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
+        let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
+        let rings_file = rings[usize::from(process.node_ids[0])].get_file().try_clone()?;
         let launch = Launch {
             launcher_pid: std::process::id(),
             output_directory: output_directory.into(),
-            data_directory,
-            node_id,
-            secret_key: secret_key.0,
+            data_directory: output_directory.join("data").join(&process.name),
+            secret_keys: indexes.clone().map(|index| secret_keys[index].0).collect(),
+            rings_descriptors: indexes.map(|index| rings[index].get_file().as_raw_fd()).collect(),
             addresses: addresses.clone(),
+            process,
             plan,
-            cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(node_id)),
+            cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(index)),
         };
-        NodeProcess::new(launch, rings[usize::from(node_id)].get_file().try_clone()?)
+        NodeProcess::new(launch, rings_file)
     };
-    let processes = (0..).zip(&secret_keys).map(create_process).collect::<Result<_>>()?;
+    let processes = process_plans.into_iter().enumerate().map(create_process).collect::<Result<_>>()?;
 
     let (is_ready, (entries, received_entries)) = (AtomicBool::new(false), channel());
     std::thread::scope(|scope| {
@@ -103,9 +115,16 @@ pub fn run_scenario(
             result
         });
         // The nodes die with the thread that started them, so that must be this one.
-        let (origin, memory) = (None, MemorySeries::new(scenario));
-        let supervisor =
-            Supervisor { scenario, clock_offset, processes, entries, is_interrupted, sample_at: 0, origin, memory };
+        let supervisor = Supervisor {
+            scenario,
+            clock_offset,
+            processes,
+            entries,
+            is_interrupted,
+            sample_at: 0,
+            origin: None,
+            memory,
+        };
         let result = supervisor.run_timeline(&rings, &is_ready);
         let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let (resources, report) = (result?, report?);
@@ -125,7 +144,7 @@ fn choose_addresses(node_count: usize) -> Result<Vec<SocketAddr>> {
     let [high, low, port] = draw_random_bytes()?;
     let port = 20_000 + 32 * u16::from(port);
     let get_address =
-        |node: usize| SocketAddr::from(([127, 1 + high % 250 + (node / 250) as u8, low, 1 + (node % 250) as u8], port));
+        |node: usize| SocketAddr::from(([127, 1 + high % 240 + (node / 250) as u8, low, 1 + (node % 250) as u8], port));
     Ok((0..node_count).map(get_address).collect())
 }
 
@@ -189,7 +208,7 @@ fn sum_work_time(rings: &[RecordRings]) -> u64 {
 impl Supervisor<'_> {
     fn run_timeline(mut self, rings: &[RecordRings], is_ready: &AtomicBool) -> Result<Resources> {
         let timing = self.scenario.timing;
-        for node in 0..self.processes.len() as NodeId {
+        for node in 0..self.scenario.get_node_count() as NodeId {
             self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
         }
         let timeout_at = read_monotonic_time() + timing.get_tick(orchestration::START_TIMEOUT_PERIODS);
@@ -239,9 +258,15 @@ impl Supervisor<'_> {
         _ = self.entries.send(entry);
     }
 
+    /// The nodes of a process have the same actions, so only those of its first node are applied.
     fn apply_action(&mut self, node: NodeId, action: ProcessAction) -> Result<()> {
-        self.processes[usize::from(node)].apply_action(action, |change| {
-            _ = self.entries.send(Entry::Process { node, change, at: read_monotonic_time() + self.clock_offset });
+        let Some(process) = self.processes.iter_mut().find(|process| process.get_node_ids()[0] == node) else {
+            return Ok(());
+        };
+        let node_ids = process.get_node_ids().to_vec();
+        process.apply_action(action, |change| {
+            let at = read_monotonic_time() + self.clock_offset;
+            node_ids.into_iter().for_each(|node| _ = self.entries.send(Entry::Process { node, change, at }));
         })
     }
 

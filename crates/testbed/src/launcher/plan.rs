@@ -1,8 +1,8 @@
 //! Fits a scenario to this machine's cores.
 
-use crate::scenario::{ACTUATOR_NODE, FaultKind, SENSOR_NODE, Scenario};
+use crate::scenario::{FaultKind, Scenario};
 use quorumloop_node::Polling;
-use quorumloop_wire::{NodeId, REPLICA_COUNT};
+use quorumloop_wire::REPLICA_COUNT;
 use serde::{Deserialize, Serialize};
 
 /// Cores left for the checker, the recording and the kernel. Polling on every core multiplies the stalls.
@@ -11,6 +11,10 @@ const RESERVED_CORE_COUNT: usize = 4;
 const USUAL_WORKER_COUNT: usize = 4;
 const LOOP_COUNT_PER_REPLICA_WORKER: usize = 100;
 const LOOP_COUNT_PER_DEVICE_WORKER: usize = 500;
+/// Each device costs 4 sends as a sensor node, and 2 verifications as an actuator node.
+const DEVICE_COUNTS_PER_WORKER: [usize; 2] = [16, 8];
+/// For the load on shared cores, each further device counts as this many loops.
+const DEVICE_WEIGHT: usize = 4;
 /// If the cores do not suffice, the sensor node and the actuator node each keep one in this many.
 const DEVICE_CORE_DIVISOR: usize = 7;
 /// The loops at 500 Hz that sleeping workers can run on each core with time to spare.
@@ -51,7 +55,8 @@ fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usiz
 fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
     let has_flood =
         scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }));
-    let step_rate_hz = scenario.loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
+    let loop_count = scenario.loop_count + DEVICE_WEIGHT * (scenario.device_count - 1);
+    let step_rate_hz = loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
     !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
 }
 
@@ -65,9 +70,15 @@ impl Plan {
         // The baseline with one replica gets the workers of one of four.
         let node_count = scenario.replica_node_count.max(REPLICA_COUNT);
         let count_device_workers = |core_count: usize| {
-            let default =
-                count_useful_workers(scenario.loop_count, LOOP_COUNT_PER_DEVICE_WORKER).min(core_count.max(1));
-            [scenario.sensor_worker_count, scenario.actuator_worker_count].map(|count| count.unwrap_or(default))
+            let useful_count = count_useful_workers(scenario.loop_count, LOOP_COUNT_PER_DEVICE_WORKER);
+            let [sensor_count, actuator_count] =
+                DEVICE_COUNTS_PER_WORKER.map(|count| useful_count.max(scenario.device_count.div_ceil(count)));
+            let sensor_count = sensor_count.min(core_count.max(1));
+            let actuator_count = actuator_count.min(2 * core_count.max(1) - sensor_count);
+            [
+                scenario.sensor_worker_count.unwrap_or(sensor_count),
+                scenario.actuator_worker_count.unwrap_or(actuator_count),
+            ]
         };
         let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR).iter().sum();
         let replica_worker_count = scenario.worker_count.unwrap_or_else(|| {
@@ -95,14 +106,6 @@ impl Plan {
             polling,
             is_real_time: polling == Polling::Sleep && is_light_load(scenario, core_count),
             reports_scheduling: true,
-        }
-    }
-
-    pub fn get_worker_count(&self, node_id: NodeId) -> usize {
-        match node_id {
-            SENSOR_NODE => self.sensor_worker_count,
-            ACTUATOR_NODE => self.actuator_worker_count,
-            _ => self.replica_worker_count,
         }
     }
 }

@@ -1,12 +1,12 @@
-//! Starts, stops and measures one node's process.
+//! Starts, stops and measures the process of one or more nodes.
 
 use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
 use super::resources::ProcessUsage;
 use crate::orchestration::{ProcessAction, select_disk_contents};
-use crate::scenario::get_node_name;
 use anyhow::{Context, Result, bail};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::CheckpointFile;
+use quorumloop_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
@@ -56,6 +56,10 @@ impl NodeProcess {
         })
     }
 
+    pub fn get_node_ids(&self) -> &[NodeId] {
+        &self.launch.process.node_ids
+    }
+
     fn read_disk(&self) -> Option<Vec<u8>> {
         std::fs::read(CheckpointFile::get_path(&self.launch.data_directory)).ok()
     }
@@ -103,7 +107,7 @@ impl NodeProcess {
         let mut command = Command::new(std::env::current_exe()?);
         // In its own process group the node does not get the terminal's Ctrl-C, so the launcher can end the run in
         // order.
-        command.args([CHILD_COMMAND, &get_node_name(self.launch.node_id)]).process_group(0);
+        command.args([CHILD_COMMAND, &self.launch.process.name]).process_group(0);
         command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(self.rings_file.try_clone()?);
         let child = command.spawn().context("cannot start a node process")?;
         self.running = Some(Running {
@@ -134,7 +138,7 @@ impl NodeProcess {
     pub fn sample_usage(&mut self) -> Result<()> {
         let Some(running) = &mut self.running else { return Ok(()) };
         if let Some(status) = running.child.try_wait()? {
-            bail!("the process of {} ended unexpectedly ({status})", get_node_name(self.launch.node_id));
+            bail!("the process of {} ended unexpectedly ({status})", self.launch.process.name);
         }
         let ProcessUsage { cpu_s, memory_mib } = ProcessUsage::read_from_kernel(running.child.id())?;
         running.memory_mib = memory_mib;

@@ -1,8 +1,8 @@
 //! What a run uses of this machine: CPU time, and memory over time.
 
-use crate::scenario::{Scenario, get_node_name};
+use crate::scenario::Scenario;
 use anyhow::{Context, Result};
-use quorumloop_wire::{NodeId, Time};
+use quorumloop_wire::Time;
 use std::path::Path;
 
 const MEMORY_FILE_NAME: &str = "memory.csv";
@@ -20,7 +20,7 @@ pub struct Resources {
 
 /// The resident size of each process over time.
 pub struct MemorySeries {
-    /// The nodes by id, then the launcher, which runs the checker.
+    /// The nodes' processes, then the launcher, which runs the checker.
     pub process_names: Vec<String>,
     /// The time from time 0, and the MiB of each process. One that is down has 0.
     pub samples: Vec<(Time, Vec<f64>)>,
@@ -28,8 +28,7 @@ pub struct MemorySeries {
 }
 
 impl MemorySeries {
-    pub(super) fn new(scenario: &Scenario) -> Self {
-        let node_names = (0..scenario.get_node_count() as NodeId).map(get_node_name);
+    pub(super) fn new(scenario: &Scenario, node_names: impl Iterator<Item = String>) -> Self {
         let process_names = node_names.chain(["launcher".into()]).collect();
         Self { process_names, samples: Vec::new(), interval: scenario.duration / MEMORY_SAMPLE_COUNT_MAX }
     }

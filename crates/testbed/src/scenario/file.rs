@@ -15,7 +15,7 @@ use std::path::Path;
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
 /// Each takes about 5 MiB and 30 file descriptors.
-const DEVICE_COUNT_MAX: usize = 1000;
+const DEVICE_COUNT_MAX: usize = 500;
 /// For the default sensor delay, a further device counts as this many loops, because of its system calls.
 const DEVICE_WEIGHT: usize = 4;
 /// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.

@@ -24,7 +24,7 @@ fn the_worker_counts_follow_the_loops_and_the_cores() {
         ("replica_node_count = 16", 32, [1, 4, 4]),
     ] {
         let plan = Plan::new(&parse_scenario(text), core_count);
-        let counts = [get_replica_node(0), SENSOR_NODE, ACTUATOR_NODE].map(|node| plan.get_worker_count(node));
+        let counts = [plan.replica_worker_count, plan.sensor_worker_count, plan.actuator_worker_count];
         assert_eq!(counts, expected, "{text} on {core_count} cores");
     }
 }
