@@ -41,10 +41,37 @@ The risk of continuing after a fault is that the step has overwritten something 
 writing lead into its own stack, which has 1 MiB of inaccessible pages on both sides, so a linear overrun faults first. The
 caller's stack pointer is kept outside that stack. A wild write that hits mapped memory raises no signal under any option but the first.
 
-Ending a step inside `malloc` could leave a lock held. An overdue step is therefore sampled again, for up to 26 ms, while it
-is in the C library or unwinding, unless it stays in one system call, which means that it is blocked. A limit of 64 samples,
-with any repeated address counting as blocked, deadlocked a loop around `malloc`: such a loop is rarely outside the library,
-and a slow signal delivery leaves the address unchanged. The cost is that an endless loop around a long `memset` ends late.
+## Locks of the runtime
+
+Ending a step inside `malloc` leaves an arena locked, and the next allocation or `fork` then blocks for ever. Two designs
+sampled an overdue step again until it was outside the C library, and ended it anyway at a limit. A limit of 64 samples
+deadlocked at once. A limit of 1,024 was released in 0.2.0 and hung CI for 90 minutes. Under load, 8 of 218 runs of the guard's
+tests hung, and gdb showed a thread waiting in `malloc` for the lock of its own arena. A loop around `malloc` needed 122 samples
+on average, so about e^(-1024/122) of its timeouts had to reach the limit: 8 of 17,300 did, and 6 of those deadlocked. None
+came from the other suspects, a system call under the lock or a lost wake-up. The design also missed callbacks from the C
+library, the loader, other signals' handlers and Rust's `print!`.
+
+| Option | Why not, or why |
+|---|---|
+| Sample without a limit | Safe, but a loop around `sleep` or a long `memset` is almost never outside the library |
+| Single-step to the return | AArch64 has no trap flag in user mode |
+| Bind a library's imports to wrappers | Does nothing for Rust controllers |
+| Walk the stack, and replace the return address of the outermost call of the runtime with a trap | Exact, and ends the step at the earliest safe instruction |
+
+The walk uses libgcc's unwinder in the signal handler, and only for an overdue step. `_Unwind_SetGR` writes the return address
+wherever the callee keeps it. On AArch64 that was tried only in a C model under QEMU, where 1,453 of 1,453 calls trapped.
+A fault of the unwinder on a corrupt stack ends the step like any other. The functions that hold the locks of Rust's `stdout`
+and `stderr` are found by walking the stack once from within an empty `print!`. Functions that only wait, such as
+`pthread_mutex_lock` and `read`, are listed by name, and a step is ended in them if it has called them itself.
+
+Two cases have no safe end: a call that never returns, and a crash that leaves an arena locked, as a double `free` does. The
+second is found by calling `mallinfo` under a timeout after a crash in the C library. In both the process aborts after 3.3 s,
+which the protocol and the service manager handle. A deadlocked replica would stay down.
+
+With this design the same tests had no hang and no failure in 1,080 runs on 18 loaded cores, 86 on 2 cores with a
+fifth of their time stolen, and 18 under `strace`.
+Six of the new tests failed in each of 5 runs on the previous code. A C++ loop around `throw` is ended too, but sometimes
+through `std::terminate`, which prints a line: the trap hides the handler from the unwinder.
 
 ## Detecting the timeout
 
@@ -52,6 +79,10 @@ A watchdog thread would compete with the hung worker for its core. A CPU-time ti
 misses a blocked step. A timer set for each step costs two system calls. Instead each worker has a one-shot timer that a step
 sets only if it is not running: one system call and one signal in two periods. The handler counts how often it finds the same
 step, and sets the timer again. A preemption or a pause of any length is one sample, so it cannot cause a timeout.
+
+That was not enough on a loaded virtual machine. In 1 of 1,433 test runs, and always under `strace`, a handler took longer to
+return than the 125 us that it had set, so 9 samples arrived with no instruction between them and a correct step timed out.
+A late sample at the previous one's address now does not count, and makes the next delay longer.
 
 ## Retries
 

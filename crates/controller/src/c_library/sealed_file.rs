@@ -13,5 +13,6 @@ pub fn create_sealed_file(bytes: &[u8]) -> io::Result<PathBuf> {
     let mut file = File::from(memfd_create("controller", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
     file.write_all(bytes)?;
     fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-    Ok(format!("/proc/self/fd/{}", file.into_raw_fd()).into())
+    // A debugger opens this path too, and with `self` in it would block on a pipe of its own.
+    Ok(std::fs::canonicalize("/proc/self/fd")?.join(file.into_raw_fd().to_string()))
 }

@@ -1,13 +1,12 @@
 //! The signal handler that ends a guarded call.
 
-use std::ffi::{c_int, c_void};
-use std::ops::Range;
+use std::ffi::c_int;
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::timer::{InterruptedCode, TIMER_SIGNAL};
-use super::{THREAD, switch};
+use super::timer::TIMER_SIGNAL;
+use super::{THREAD, ThreadState, runtime, switch};
 use crate::StepError;
 
 const SIGNALS: [(c_int, &str); 7] = [
@@ -20,14 +19,14 @@ const SIGNALS: [(c_int, &str); 7] = [
     (TIMER_SIGNAL, ""),
 ];
 
-struct Installation {
-    /// In the order of [`SIGNALS`].
-    previous_actions: [libc::sigaction; SIGNALS.len()],
-    /// The code of the C library. A call that is ended there may keep the lock of the allocator or of a stream.
-    c_library: Range<usize>,
-}
+/// The deferrals of an overdue call after which the process is terminated. They take 3.3 s.
+const DEFERRAL_COUNT_MAX: u32 = 17;
+/// The deferrals, of 26 ms in all, in which a panic may finish unwinding. The thread would otherwise count as
+/// panicking for ever.
+const PANIC_DEFERRAL_COUNT: u32 = 10;
 
-static INSTALLATION: OnceLock<Installation> = OnceLock::new();
+/// In the order of [`SIGNALS`].
+static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; SIGNALS.len()]> = OnceLock::new();
 
 pub fn install_signal_handlers() {
     // SAFETY: zeros are a valid `sigaction`, every pointer outlives its call, and the handler has the signature that
@@ -38,34 +37,14 @@ pub fn install_signal_handlers() {
             libc::sigaction(signal, null(), &mut action);
             action
         });
-        INSTALLATION.get_or_init(|| Installation { previous_actions, c_library: find_c_library() });
+        PREVIOUS_ACTIONS.get_or_init(|| previous_actions);
         action.sa_sigaction = handle_signal as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
-        libc::sigfillset(&mut action.sa_mask);
+        // Faults stay unblocked, because the timer's handler can cause one when it walks a corrupt stack.
+        libc::sigemptyset(&mut action.sa_mask);
+        libc::sigaddset(&mut action.sa_mask, TIMER_SIGNAL);
         SIGNALS.iter().for_each(|&(signal, _)| _ = libc::sigaction(signal, &action, null_mut()));
     }
-}
-
-/// Returns the addresses of the loaded segment that contains `malloc`.
-fn find_c_library() -> Range<usize> {
-    unsafe extern "C" fn inspect_object(info: *mut libc::dl_phdr_info, _: usize, result: *mut c_void) -> c_int {
-        // SAFETY: the loader passes a valid description, and the pointer that `find_c_library` gave it.
-        let (info, result) = unsafe { (&*info, &mut *result.cast::<Range<usize>>()) };
-        // SAFETY: the description has this many program headers.
-        for header in unsafe { std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) } {
-            let start = info.dlpi_addr.wrapping_add(header.p_vaddr) as usize;
-            let addresses = start..start + header.p_memsz as usize;
-            if header.p_type == libc::PT_LOAD && addresses.contains(&(libc::malloc as *const () as usize)) {
-                *result = addresses;
-            }
-        }
-        0
-    }
-
-    let mut addresses = 0..0_usize;
-    // SAFETY: `addresses` outlives the call.
-    unsafe { libc::dl_iterate_phdr(Some(inspect_object), (&raw mut addresses).cast()) };
-    addresses
 }
 
 #[cold]
@@ -77,42 +56,65 @@ pub fn create_abort_error(signal: c_int) -> StepError {
 }
 
 extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &libc::ucontext_t) {
-    let Some(installation) = INSTALLATION.get() else { return };
-    let caller_stack = THREAD.with(|thread| thread.caller_stack.load(Relaxed));
-    if signal == TIMER_SIGNAL && info.si_code == libc::SI_TIMER {
-        let address = switch::get_program_counter(context);
-        let code = classify_interrupted_code(context, &installation.c_library);
-        if !THREAD.with(|thread| thread.sampler.take_sample(caller_stack != 0, address, code)) {
-            return;
-        }
-    } else if signal == TIMER_SIGNAL || caller_stack == 0 || !is_caused_by_thread(info) {
-        return forward_signal(signal, info, context, installation);
-    }
     THREAD.with(|thread| {
-        thread.caller_stack.store(0, Relaxed);
-        thread.abort_signal.store(signal, Relaxed);
+        let is_in_call = thread.caller_stack.load(Relaxed) != 0;
+        if signal == TIMER_SIGNAL && info.si_code == libc::SI_TIMER {
+            let deferral_count = thread.sampler.take_sample(is_in_call, switch::get_program_counter(context));
+            if deferral_count.is_some_and(|count| !defer_overdue_call(thread, count)) {
+                end_call(thread, TIMER_SIGNAL, context);
+            }
+        } else if signal == TIMER_SIGNAL || !is_in_call || !is_caused_by_thread(info) {
+            forward_signal(signal, info, context);
+        } else {
+            let is_in_library = runtime::is_library_address(switch::get_program_counter(context));
+            thread.has_crashed_in_library.store(is_in_library, Relaxed);
+            // The fault of an overdue call is normally the trap to which its call of the runtime has returned.
+            end_call(thread, if thread.sampler.is_overdue() { TIMER_SIGNAL } else { signal }, context);
+        }
     });
-    // SAFETY: the thread is within the call that stored `caller_stack`. The mask is the one that the call had.
+}
+
+/// Returns false if the call can be ended now. Otherwise it ends when it leaves the runtime, or at a later sample.
+fn defer_overdue_call(thread: &ThreadState, deferral_count: u32) -> bool {
+    let is_unwinding = deferral_count < PANIC_DEFERRAL_COUNT && std::thread::panicking();
+    if !is_unwinding && !runtime::redirect_runtime_call() {
+        return false;
+    }
+    if deferral_count == DEFERRAL_COUNT_MAX {
+        terminate_process(
+            "quorumloop: terminating, because a control step may hold a lock of the C library or of an output stream, \
+            and has not returned from that call 3 s after its timeout or crash\n",
+        );
+    }
+    thread.sampler.defer_end(deferral_count);
+    true
+}
+
+fn end_call(thread: &ThreadState, signal: c_int, context: &libc::ucontext_t) -> ! {
+    let caller_stack = thread.caller_stack.swap(0, Relaxed);
+    thread.abort_signal.store(signal, Relaxed);
+    let mut mask = context.uc_sigmask;
+    // SAFETY: the thread is within the call that stored `caller_stack`. The mask is the one that the call had, also if
+    // `context` is that of the timer's handler.
     unsafe {
-        libc::pthread_sigmask(libc::SIG_SETMASK, &context.uc_sigmask, null_mut());
+        libc::sigdelset(&mut mask, TIMER_SIGNAL);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &mask, null_mut());
         switch::return_to_caller(caller_stack)
     }
 }
 
-fn classify_interrupted_code(context: &libc::ucontext_t, c_library: &Range<usize>) -> InterruptedCode {
-    let address = switch::get_program_counter(context);
-    if !c_library.contains(&address) {
-        return if std::thread::panicking() { InterruptedCode::Runtime } else { InterruptedCode::Controller };
+/// Aborts without taking a lock, and without waiting for a full `stderr`.
+pub fn terminate_process(message: &str) -> ! {
+    let mut stderr = libc::pollfd { fd: libc::STDERR_FILENO, events: libc::POLLOUT, revents: 0 };
+    // SAFETY: every pointer outlives its call, and the calls are async-signal-safe.
+    unsafe {
+        if libc::poll(&mut stderr, 1, 0) == 1 {
+            libc::write(stderr.fd, message.as_ptr().cast(), message.len());
+        }
+        libc::signal(libc::SIGABRT, libc::SIG_DFL);
+        libc::raise(libc::SIGABRT);
+        libc::_exit(1)
     }
-    // The kernel either fails an interrupted system call with `EINTR`, or moves the program counter back to repeat it.
-    let size = switch::SYSTEM_CALL_INSTRUCTION.len();
-    let has_failed = switch::get_result_register(context) == -i64::from(libc::EINTR);
-    let start = if has_failed { address - size } else { address };
-    let is_system_call = c_library.start <= start
-        && start + size <= c_library.end
-        // SAFETY: the bytes are within the C library's code, which is readable and stays mapped.
-        && unsafe { std::slice::from_raw_parts(start as *const u8, size) } == switch::SYSTEM_CALL_INSTRUCTION;
-    if is_system_call { InterruptedCode::SystemCall } else { InterruptedCode::Runtime }
 }
 
 /// False for a signal from another process, which must have its usual effect.
@@ -121,9 +123,9 @@ fn is_caused_by_thread(info: &libc::siginfo_t) -> bool {
     info.si_code > 0 || (info.si_code == libc::SI_TKILL && unsafe { info.si_pid() == libc::getpid() })
 }
 
-fn forward_signal(signal: c_int, info: &libc::siginfo_t, context: &libc::ucontext_t, installation: &Installation) {
+fn forward_signal(signal: c_int, info: &libc::siginfo_t, context: &libc::ucontext_t) {
     let Some(index) = SIGNALS.iter().position(|&(number, _)| number == signal) else { return };
-    let previous = &installation.previous_actions[index];
+    let Some(previous) = PREVIOUS_ACTIONS.get().map(|actions| &actions[index]) else { return };
     // SAFETY: the previous handler has the signature that its flags declare. The other calls are async-signal-safe.
     unsafe {
         match previous.sa_sigaction {

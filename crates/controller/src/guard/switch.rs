@@ -66,14 +66,19 @@ pub fn get_program_counter(context: &libc::ucontext_t) -> usize {
     return context.uc_mcontext.pc as usize;
 }
 
-/// The encoding of `syscall` or of `svc #0`.
-pub const SYSTEM_CALL_INSTRUCTION: &[u8] =
-    if cfg!(target_arch = "x86_64") { &[0x0f, 0x05] } else { &[0x01, 0x00, 0x00, 0xd4] };
+/// The DWARF number of the register, or of the column, that holds a return address.
+pub const RETURN_ADDRESS_REGISTER: libc::c_int = if cfg!(target_arch = "x86_64") { 16 } else { 30 };
 
-/// Returns the register in which a system call returns its result.
-pub fn get_result_register(context: &libc::ucontext_t) -> i64 {
-    #[cfg(target_arch = "x86_64")]
-    return context.uc_mcontext.gregs[libc::REG_RAX as usize];
-    #[cfg(target_arch = "aarch64")]
-    return context.uc_mcontext.regs[0] as i64;
+/// Returns the address of an invalid instruction that can replace a return address. A backtrace ends there.
+pub fn get_trap_address() -> usize {
+    /// An unwinder looks up the byte before a return address, so 4 bytes precede the trap.
+    #[unsafe(naked)]
+    unsafe extern "C" fn execute_trap() {
+        #[cfg(target_arch = "x86_64")]
+        naked_asm!(".cfi_startproc; .cfi_undefined rip", "nop; nop; nop; nop; ud2", ".cfi_endproc");
+        #[cfg(target_arch = "aarch64")]
+        naked_asm!(".cfi_startproc; .cfi_undefined lr", "nop; udf #0", ".cfi_endproc");
+    }
+
+    (execute_trap as *const ()).expose_provenance() + 4
 }

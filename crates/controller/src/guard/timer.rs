@@ -10,7 +10,9 @@ use std::sync::atomic::{
 };
 use std::time::Duration;
 
-use super::TIMER;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::THREAD;
 
 /// Ignored by default, and passed on silently by debuggers.
 pub const TIMER_SIGNAL: libc::c_int = libc::SIGURG;
@@ -18,35 +20,22 @@ pub const TIMER_SIGNAL: libc::c_int = libc::SIGURG;
 const INTERVAL_COUNT: u32 = 8;
 /// Intervals until the first sample. With a timeout of 4 periods it falls into the idle half of a period.
 const FIRST_INTERVAL_COUNT: u64 = 3;
-/// Lets a call advance between two signals. An overdue call that may hold a lock is sampled at this interval.
+/// Lets a call advance between two signals. It is also the first deferral of an overdue call, and each further one is
+/// twice as long.
 const INTERVAL_MIN_NS: u64 = 25_000;
-/// The longest deferral, in units of [`INTERVAL_MIN_NS`]. A loop around `malloc` is outside the C library in only a few
-/// percent of its samples, and ending it with the allocator's lock held deadlocks the process.
-const DEFERRAL_COUNT_MAX: u32 = 1024;
-/// After this many deferrals in a row in one system call, the call is blocked there.
-const BLOCKED_SAMPLE_COUNT: u32 = 3;
-
-/// The code that a timer signal interrupted.
-#[derive(Clone, Copy, PartialEq)]
-pub enum InterruptedCode {
-    /// It holds no lock of the runtime.
-    Controller,
-    /// The C library or the unwinder, which may hold a lock.
-    Runtime,
-    /// A system call of the C library that was waiting.
-    SystemCall,
-}
+/// The delay after a late sample grows at once up to this value, and beyond it only by doubling.
+const LATE_SAMPLE_DELAY_NS: u64 = 10_000_000;
 
 #[inline]
 pub fn get_interval_ns(timeout: Duration) -> u64 {
     (u64::try_from(timeout.as_nanos()).unwrap_or(u64::MAX) / u64::from(INTERVAL_COUNT)).max(INTERVAL_MIN_NS)
 }
 
-/// Sends [`TIMER_SIGNAL`] to the thread that created it.
+/// Sends [`TIMER_SIGNAL`] to the thread that created it, whose [`Sampler`] sets it.
 pub struct Timer(libc::timer_t);
 
 impl Timer {
-    fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let mut id = null_mut();
         // SAFETY: zeros are valid for both structures, and every pointer outlives its call.
         let result = unsafe {
@@ -57,7 +46,11 @@ impl Timer {
             libc::pthread_sigmask(libc::SIG_UNBLOCK, &signals, null_mut());
             libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut id)
         };
-        if result == 0 { Ok(Self(id)) } else { Err(io::Error::last_os_error()) }
+        if result != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        THREAD.with(|thread| thread.sampler.timer_id.store(id, Relaxed));
+        Ok(Self(id))
     }
 }
 
@@ -77,8 +70,10 @@ pub struct Sampler {
     running_interval_ns: AtomicU64,
     /// The samples that found the current call running.
     sample_count: AtomicU32,
-    last_address: AtomicUsize,
-    repetition_count: AtomicU32,
+    /// The instruction that the call's previous sample interrupted, its time, and the delay that it set.
+    previous_address: AtomicUsize,
+    previous_time_ns: AtomicU64,
+    previous_delay_ns: AtomicU64,
 }
 
 impl Sampler {
@@ -88,8 +83,9 @@ impl Sampler {
             interval_ns: AtomicU64::new(0),
             running_interval_ns: AtomicU64::new(u64::MAX),
             sample_count: AtomicU32::new(0),
-            last_address: AtomicUsize::new(0),
-            repetition_count: AtomicU32::new(0),
+            previous_address: AtomicUsize::new(0),
+            previous_time_ns: AtomicU64::new(0),
+            previous_delay_ns: AtomicU64::new(0),
         }
     }
 
@@ -111,52 +107,68 @@ impl Sampler {
         self.sample_count.store(0, Relaxed);
         let interval_ns = self.interval_ns.load(Relaxed);
         if interval_ns != 0 && interval_ns < self.running_interval_ns.load(Relaxed) {
-            self.start_timer(interval_ns);
+            self.set_timer(interval_ns, FIRST_INTERVAL_COUNT * interval_ns);
         }
     }
 
     #[cold]
-    fn start_timer(&self, interval_ns: u64) {
-        let create_timer = || Timer::new().expect("cannot create the timer for control steps");
-        self.timer_id.store(TIMER.with(|timer| timer.get_or_init(create_timer).0), Relaxed);
-        self.set_timer(interval_ns, FIRST_INTERVAL_COUNT * interval_ns);
-    }
-
     fn set_timer(&self, interval_ns: u64, delay_ns: u64) {
         self.running_interval_ns.store(interval_ns, Relaxed);
         let it_value =
             libc::timespec { tv_sec: (delay_ns / 1_000_000_000) as _, tv_nsec: (delay_ns % 1_000_000_000) as _ };
         let setting = libc::itimerspec { it_interval: libc::timespec { tv_sec: 0, tv_nsec: 0 }, it_value };
-        // SAFETY: `start_timer` has stored this thread's timer, and `setting` outlives the call.
+        // SAFETY: `Timer::new` has stored this thread's timer before its first call, and `setting` outlives the call.
         unsafe { libc::timer_settime(self.timer_id.load(Relaxed), 0, &setting, null_mut()) };
     }
 
-    /// Handles a timer signal that interrupted the instruction at `address`. Returns true if the call must be ended.
-    pub fn take_sample(&self, is_in_call: bool, address: usize, code: InterruptedCode) -> bool {
+    /// Handles a timer signal that interrupted the instruction at `address`. If the call is overdue, the timer stops,
+    /// and this returns how often its end has been deferred.
+    pub fn take_sample(&self, is_in_call: bool, address: usize) -> Option<u32> {
         let interval_ns = self.interval_ns.load(Relaxed);
-        self.running_interval_ns.store(u64::MAX, Relaxed);
+        let expired_interval_ns = self.running_interval_ns.swap(u64::MAX, Relaxed);
         if interval_ns == 0 {
-            return false;
+            return None;
         }
-        // Between `start_call` and the call itself, the timer must keep running.
-        let sample_count = self.sample_count.fetch_add(is_in_call.into(), Relaxed);
-        if !is_in_call || sample_count < INTERVAL_COUNT {
-            self.repetition_count.store(0, Relaxed);
+        if !is_in_call {
+            // Between `start_call` and the call itself, the timer must keep running. Its interval grows, because the
+            // thread would never advance if a signal's delivery took longer than a constant one.
+            let interval_ns = expired_interval_ns.checked_mul(2).unwrap_or(interval_ns);
             self.set_timer(interval_ns, interval_ns);
-            return false;
+            return None;
         }
-        let is_repeated = self.last_address.swap(address, Relaxed) == address;
-        let repetition_count = if is_repeated { self.repetition_count.load(Relaxed) + 1 } else { 0 };
-        self.repetition_count.store(repetition_count, Relaxed);
-        let is_blocked = code == InterruptedCode::SystemCall && repetition_count >= BLOCKED_SAMPLE_COUNT;
-        let is_deferred =
-            code != InterruptedCode::Controller && !is_blocked && sample_count < INTERVAL_COUNT + DEFERRAL_COUNT_MAX;
-        if is_deferred {
-            // If a signal's delivery takes longer than the delay, the call does not advance, so the delay doubles.
-            let deferral_count = 1 << repetition_count.min(BLOCKED_SAMPLE_COUNT);
-            self.sample_count.store(sample_count + deferral_count, Relaxed);
-            self.set_timer(interval_ns, u64::from(deferral_count) * INTERVAL_MIN_NS);
+        if let Some(delay_ns) = self.find_delay_after_stall(interval_ns, address) {
+            self.set_timer(u64::MAX, delay_ns);
+            return None;
         }
-        !is_deferred
+        let deferral_count = self.sample_count.fetch_add(1, Relaxed).checked_sub(INTERVAL_COUNT);
+        if deferral_count.is_none() {
+            self.set_timer(interval_ns, interval_ns);
+        }
+        deferral_count
+    }
+
+    /// If a handler takes longer to return than the delay that it has set, the next signal arrives before the call has
+    /// advanced. A late sample at the same `address` therefore does not count, and this returns a longer delay for it.
+    fn find_delay_after_stall(&self, interval_ns: u64, address: usize) -> Option<u64> {
+        let now = clock_gettime(ClockId::Monotonic);
+        let time_ns = now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64;
+        let elapsed_ns = time_ns - self.previous_time_ns.swap(time_ns, Relaxed);
+        let is_repeated = self.previous_address.swap(address, Relaxed) == address
+            && (1..=INTERVAL_COUNT).contains(&self.sample_count.load(Relaxed));
+        let late_ns = self.previous_delay_ns.load(Relaxed).saturating_mul(2);
+        let delay_ns =
+            (is_repeated && elapsed_ns > late_ns).then(|| (2 * elapsed_ns).min(late_ns.max(LATE_SAMPLE_DELAY_NS)));
+        self.previous_delay_ns.store(delay_ns.unwrap_or(interval_ns), Relaxed);
+        delay_ns
+    }
+
+    /// Samples an overdue call again, after `deferral_count` earlier deferrals.
+    pub fn defer_end(&self, deferral_count: u32) {
+        // The timer does not count as running, so the next call sets it for its own timeout.
+        self.set_timer(u64::MAX, INTERVAL_MIN_NS << deferral_count);
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.sample_count.load(Relaxed) > INTERVAL_COUNT
     }
 }

@@ -56,6 +56,7 @@ fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
         libc::syscall(libc::SYS_close_range, 0, libc::c_uint::MAX, 0);
         libc::close(libc::STDERR_FILENO);
     }
+    crate::guard::ARE_PANICS_SILENT.store(true, SeqCst);
     restart_timeouts();
     _ = catch_unwind(AssertUnwindSafe(|| {
         for item in items {

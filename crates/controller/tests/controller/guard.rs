@@ -1,5 +1,7 @@
 //! A step that crashes or never returns fails alone, and the thread executes the next one.
 
+mod locks;
+
 use std::time::{Duration, Instant};
 
 use quorumloop_controller::*;
@@ -57,7 +59,7 @@ fn a_timeout_in_an_allocation_loop_leaves_the_allocator_unlocked() {
     }
 }
 
-fn execute_once(timeout: Duration, step: fn(&mut u64, &Input, &mut [f32])) -> Result<Vec<f32>, StepError> {
+pub fn execute_once(timeout: Duration, step: fn(&mut u64, &Input, &mut [f32])) -> Result<Vec<f32>, StepError> {
     let plant = Box::new(NoisePlant::new(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 }));
     let mut closed_loop = ClosedLoop::new(Program::new(TestController::new(step)).unwrap(), plant, 0, 2_000_000);
     with_step_timeout(timeout, || closed_loop.execute_step())
@@ -94,14 +96,27 @@ fn samples_of_different_steps_do_not_add_up() {
 }
 
 /// While its signals are blocked, the thread runs no handler, just as while it is preempted or stopped.
-#[test]
-fn pauses_far_above_the_timeout_do_not_end_a_step() {
-    let pauses = "sigset_t all, previous; sigfillset(&all);
-        for (int index = 0; index < 3; index++) {
-            sigprocmask(SIG_SETMASK, &all, &previous); usleep(50000); sigprocmask(SIG_SETMASK, &previous, NULL);
-        }";
+fn run_period_with_pauses(pause_count: u32, pause_us: u32) -> Result<(), StepError> {
+    let pauses = format!(
+        "sigset_t all, previous; sigfillset(&all);
+        for (unsigned index = 0; index < {pause_count}; index++) {{
+            sigprocmask(SIG_SETMASK, &all, &previous); usleep({pause_us}); sigprocmask(SIG_SETMASK, &previous, NULL);
+        }}"
+    );
     let source = EXAMPLE.replace(STEP_START, &format!("{pauses} {STEP_START}"));
     let source = format!("#define _DEFAULT_SOURCE\n#include <signal.h>\n#include <unistd.h>\n{source}");
     let mut closed_loop = create_loop(&load_source(&source).unwrap());
-    assert_eq!(with_step_timeout(Duration::from_millis(8), || closed_loop.run_period()), Ok(()));
+    with_step_timeout(Duration::from_millis(8), || closed_loop.run_period())
+}
+
+#[test]
+fn pauses_far_above_the_timeout_do_not_end_a_step() {
+    assert_eq!(run_period_with_pauses(3, 50_000), Ok(()));
+}
+
+/// Each sample is late and finds the same instruction, as when a signal's delivery takes longer than the interval.
+#[test]
+fn late_samples_without_progress_delay_a_timeout_but_do_not_prevent_it() {
+    assert_eq!(run_period_with_pauses(12, 4000), Ok(()));
+    assert_eq!(run_period_with_pauses(2000, 4000), Err(StepError::Timeout));
 }
