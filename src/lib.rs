@@ -6,6 +6,7 @@
 mod cli;
 mod devices;
 mod merge;
+mod time_of_day;
 
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;

@@ -10,6 +10,8 @@ mod failing_steps;
 mod health;
 #[path = "deployment/hosts.rs"]
 mod hosts;
+#[path = "deployment/incidents.rs"]
+mod incidents;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
 #[path = "deployment/stored_state.rs"]
@@ -51,7 +53,16 @@ impl Site {
         let hosts = format!("--replicas {subnet}.1,{subnet}.2,{subnet}.3,{subnet}.4 --site {subnet}.5,{subnet}.6");
         site.run_command(&format!("init {hosts} --loop-count {loop_count} --period-us 20000 --delay-bound-us 2500"), 0);
         site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+        site.record_continuously();
         site
+    }
+
+    /// The tests read what the nodes did from their recordings, also while they run and after they are killed.
+    fn record_continuously(&self) {
+        self.edit_configuration(
+            "\nrecording_budget_mib",
+            "\nflight_recorder = { continuous = true }\nrecording_budget_mib",
+        );
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -49,7 +49,8 @@ fn create_deployment(directory: &Path) -> Configuration {
         .current_dir(directory);
     assert!(compiler.arg(root.join("include")).arg(root.join("examples/c/pressure.c")).status().unwrap().success());
     let path = directory.join("quorumloop.toml");
-    let keys = "'pressure'\ncontroller_library = 'libpressure.so'\nride_through = {}";
+    let keys =
+        "'pressure'\ncontroller_library = 'libpressure.so'\nride_through = {}\nflight_recorder = { continuous = true }";
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("\"inverter\"", keys)).unwrap();
     Configuration::read_file(&path, &Registry::default()).unwrap()
 }

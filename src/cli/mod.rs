@@ -5,6 +5,7 @@ mod check_controller;
 mod clock;
 mod deployment;
 mod dispatch;
+mod incidents;
 mod operations;
 mod progress;
 mod recordings;
@@ -47,6 +48,8 @@ enum Command {
     Export(testbed::ExportArguments),
     /// Re-execute one loop's recorded inputs, explain a period, and export CSV
     Replay(replay::ReplayArguments),
+    /// Write report.html for a recording, with every channel and setpoint of one loop
+    Report(incidents::ReportArguments),
     /// Measure missed deadlines and latency under each fault, and print a table
     Benchmark(benchmark::BenchmarkArguments),
     /// Print an SVG plot of the cases loops/N and nodes/N in a benchmark's CSV file
@@ -73,6 +76,8 @@ enum Command {
     Status(operations::StatusArguments),
     /// Give a node a new key and address in the configuration, to replace its host
     Replace(operations::ReplaceArguments),
+    /// Make every node save the recent past that it keeps in memory; exit with 1 if one does not
+    SaveRecording(incidents::SaveRecordingArguments),
     /// Merge the recordings of deployed nodes into one
     Merge(operations::MergeArguments),
     /// The node's name is an argument only so that process listings show it
@@ -98,6 +103,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Check(arguments) => testbed::check_recording(arguments, registry),
         Command::Export(arguments) => testbed::export_recording(arguments, registry),
         Command::Replay(arguments) => replay::run_replay(arguments, registry),
+        Command::Report(arguments) => incidents::write_report(arguments, registry),
         Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
         Command::Plot(arguments) => benchmark::plot_rows(arguments),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
@@ -111,6 +117,7 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::WaitForClock(arguments) => clock::wait_for_clock(arguments),
         Command::Status(arguments) => operations::show_status(arguments, registry),
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
+        Command::SaveRecording(arguments) => incidents::save_recordings(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };

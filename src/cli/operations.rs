@@ -10,6 +10,8 @@ use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
 use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_operations::status::{FleetStatus, fetch_status};
 use quorumloop_operations::{Configuration, replace_node};
+
+use quorumloop_testbed::monitor::{PAGE_FILE_NAME, write_page_of_directory};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -143,6 +145,7 @@ pub fn merge_directory(arguments: MergeArguments, registry: &Registry) -> Result
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     recording.visit_parts(&recordings, registry, DefaultParts::Last, &mut std::io::stdout(), |part, notes| {
         merge_part(part, &output_directory)?;
+        write_page_of_directory(&output_directory, registry, None, &output_directory.join(PAGE_FILE_NAME))?;
         let recording_count = part.segments.len() + part.device_segments.len();
         _ = writeln!(notes, "Merged {recording_count} recordings into {}.", output_directory.display());
         Ok(())

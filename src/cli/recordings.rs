@@ -2,6 +2,7 @@
 
 use super::deployment::start_logging;
 use crate::merge::{NothingApplied, Part, merge_part, split_recordings};
+use crate::time_of_day::{TimeNotRecorded, TimeOfDay};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_controller::{Registration, Registry};
@@ -15,10 +16,14 @@ pub struct RecordingArguments {
     /// The C controller that the recording was made with. Loading it runs its code, so a recording cannot select it
     #[arg(long, value_name = "LIBRARY")]
     controller_library: Option<PathBuf>,
-    /// If the deployment's settings or controller changed: the part to read, from 1 [default: all for check, else the
-    /// last in which setpoints were applied]
+    /// If a deployment has saved several incidents, or its settings changed: the part to read, from 1 [default: all for
+    /// check, else the last in which setpoints were applied]
     #[arg(long, value_name = "N")]
     part: Option<usize>,
+    /// Read the part with this time, such as 14:03:07 (UTC), 15:03+01:00 or 2027-01-08T14:03:07.25Z. replay explains
+    /// the loop's first miss within the last digit of the time, or else the period at its start
+    #[arg(long, value_name = "TIME")]
+    pub time: Option<TimeOfDay>,
 }
 
 /// The parts that a command reads unless the user selects one.
@@ -56,24 +61,34 @@ impl RecordingArguments {
         } else if default_parts == DefaultParts::Last {
             numbers.reverse();
         }
-        let mut has_merged = false;
+        if let Some(time) = &self.time {
+            numbers.retain(|number| {
+                parts[number - 1].incident.as_ref().is_none_or(|incident| time.is_within(&incident.interval_s))
+            });
+            if numbers.is_empty() {
+                parts
+                    .iter()
+                    .zip(1..)
+                    .for_each(|(part, number)| _ = writeln!(notes, "Part {number} of {part_count}: {part}"));
+                bail!(TimeNotRecorded(time.clone()));
+            }
+        }
+        let (mut has_merged, mut last_error) = (false, None);
         for number in numbers {
-            if part_count > 1 {
+            if part_count > 1 || parts[number - 1].incident.is_some() {
                 _ = writeln!(notes, "Part {number} of {part_count}: {}", parts[number - 1]);
             }
             match merge(&parts[number - 1], notes) {
-                Err(error) if part_count > 1 && error.is::<NothingApplied>() => {
-                    _ = writeln!(notes, "Skipped: {error}.")
+                Err(error) if part_count > 1 && (error.is::<NothingApplied>() || error.is::<TimeNotRecorded>()) => {
+                    _ = writeln!(notes, "Skipped: {error}.");
+                    last_error = Some(error);
                 }
                 Err(error) => return Err(error),
                 Ok(()) if default_parts == DefaultParts::Last => return Ok(()),
                 Ok(()) => has_merged = true,
             }
         }
-        if !has_merged {
-            bail!(NothingApplied);
-        }
-        Ok(())
+        last_error.filter(|_| !has_merged).map_or(Ok(()), Err)
     }
 
     /// Passes `directory` to `read_directory` or, if it holds the data directories of deployed nodes, a temporary merge

@@ -19,7 +19,7 @@ pub struct ReplayArguments {
     #[arg(long = "loop", value_name = "N")]
     loop_id: LoopId,
     /// Explain this period: counted from 0 at the start of the recording, or absolute
-    #[arg(long, value_name = "K", allow_negative_numbers = true)]
+    #[arg(long, value_name = "K", allow_negative_numbers = true, conflicts_with = "time")]
     period: Option<Period>,
     /// Write each period's inputs, setpoints and outcome to this file
     #[arg(long = "csv", value_name = "FILE")]
@@ -31,9 +31,11 @@ pub struct ReplayArguments {
 pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
     let ReplayArguments { directory, loop_id, period, csv_path, recording } = arguments;
     let registry = &recording.select_registry(registry)?;
-    let request = Request { loop_id, period, csv_path: csv_path.as_deref() };
     let mut has_difference = false;
     recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+        let timed_period =
+            recording.time.as_ref().map(|time| time.find_period(directory, registry, loop_id)).transpose()?;
+        let request = Request { loop_id, period: period.or(timed_period), csv_path: csv_path.as_deref() };
         let Replay { summary, explanation } = replay_directory(directory, registry, request)?;
         let explanation = explanation.map(|text| text + "\n").unwrap_or_default();
         has_difference = summary.difference_count > 0;

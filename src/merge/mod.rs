@@ -1,5 +1,6 @@
 //! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
 
+mod incidents;
 mod parts;
 mod source;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
+use quorumloop_operations::recording::IncidentFile;
 use quorumloop_operations::{Configuration, NodeKind};
 use quorumloop_testbed::manifest::{self, Deployment, Driver, Manifest};
 use quorumloop_testbed::scenario::Scenario;
@@ -134,8 +136,19 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
     let recordings: &Vec<_> = &segments.values().chain(device_segments.values()).cloned().collect();
     let mut sources: Vec<_> = recordings.iter().cloned().map(Source::new).collect();
     check_for_copies(recordings, &mut sources)?;
-    let truncated = sources.iter_mut().filter_map(Source::peek_entry).filter(|first| !first.is_creation);
-    let truncated: BTreeMap<_, _> = truncated.map(|first| (first.node, first.time)).collect();
+    let mut truncated = BTreeMap::new();
+    for (source, segments) in sources.iter_mut().zip(recordings) {
+        // A node that saved nothing before the trigger must not cut off the incident.
+        let incidents = IncidentFile::read_from(&segments[0])?.zip(part.incident.as_ref());
+        if incidents.is_some_and(|(saved, incident)| {
+            saved.interval_s.start >= incident.trigger_s.max(incident.interval_s.start + 1)
+        }) {
+            source.resume_at_start();
+        } else {
+            truncated
+                .extend(source.peek_entry().filter(|first| !first.is_creation).map(|first| (first.node, first.time)));
+        }
+    }
     // The recording of a device with another build of the controller also spans other parts.
     let part_start_time = if device_segments.is_empty() { 0 } else { part.start_time };
     let start_time = truncated.values().copied().fold(part_start_time, Time::max);
@@ -158,6 +171,7 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
         shards: cluster.shards.clone(),
         sites: Some(cluster.get_sites().clone()),
         alternative_keys: alternative_keys.clone(),
+        incident: part.describe_incident(),
     };
     let manifest = Manifest {
         nodes: cluster.public_keys.iter().map(|&key| key.into()).collect(),

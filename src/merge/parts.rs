@@ -1,9 +1,10 @@
 //! Divides the segments of a deployment's recordings by the settings and the controller under which they were written.
 
+use super::incidents::split_incidents;
 use super::source::Source;
 use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
-use quorumloop_operations::recording::ControllerFile;
+use quorumloop_operations::recording::{ControllerFile, IncidentFile};
 use quorumloop_operations::{Configuration, NodeKind, init};
 use quorumloop_testbed::manifest::NodeKeys;
 use quorumloop_testbed::recorded_controller::select_recorded_controller;
@@ -13,6 +14,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 /// Segments of nodes that accepted each other.
+#[derive(Clone)]
 pub struct Part {
     /// That of one segment. The others differ from it at most in keys and in settings that concern one node.
     pub configuration: Configuration,
@@ -25,7 +27,9 @@ pub struct Part {
     /// Those of sensor and actuator nodes that ran with these settings, but with another build of the controller.
     pub device_segments: BTreeMap<usize, Vec<PathBuf>>,
     pub start_time: Time,
-    has_replica: bool,
+    /// `None` for a continuous recording.
+    pub incident: Option<IncidentFile>,
+    pub(super) has_replica: bool,
 }
 
 impl fmt::Display for Part {
@@ -40,11 +44,18 @@ impl fmt::Display for Part {
             None => write!(formatter, " on quorumloop 0.1.0")?,
         }
         let (period_us, loop_count) = (cluster.settings.timing.period_ns as f64 / 1e3, cluster.get_loop_count());
-        write!(formatter, ", period_us {period_us}, {loop_count} loops, {} nodes", self.segments.len())
+        write!(formatter, ", period_us {period_us}, {loop_count} loops, {} nodes", self.segments.len())?;
+        self.describe_incident().map_or(Ok(()), |text| write!(formatter, "; {text}"))
     }
 }
 
 impl Part {
+    pub fn describe_incident(&self) -> Option<String> {
+        let IncidentFile { cause, trigger_s, .. } = self.incident.as_ref()?;
+        let time = chrono::DateTime::from_timestamp(*trigger_s, 0).unwrap_or_default();
+        Some(format!("saved at {time}: {}", cause.replace(char::is_control, " ")))
+    }
+
     fn has_settings_of(&self, other: &Configuration) -> bool {
         self.configuration.find_incompatibility(other).is_none()
     }
@@ -90,20 +101,23 @@ fn read_settings<'a>(
 /// warning, unless none can.
 pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Result<Vec<Part>> {
     let (mut parts, mut cache, mut errors) = (Vec::<Part>::new(), ConfigurationCache::new(), Vec::new());
-    let mut device_segments = Vec::new();
+    let (mut device_segments, mut actuator_segments, mut incident_files) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (recording_index, segment) in recordings.iter().enumerate().flat_map(|(i, all)| all.iter().map(move |s| (i, s)))
     {
         let Some((node, time)) = Source::new([segment.clone()]).peek_entry().map(|first| (first.node, first.time))
         else {
             continue;
         };
-        let (configuration, controller) = match read_settings(segment, registry, &mut cache) {
-            Ok(settings) => settings,
-            Err(error) => {
-                errors.push((segment, error));
-                continue;
-            }
-        };
+        let incident_file = IncidentFile::read_from(segment)
+            .map(|file| incident_files.extend(file.map(|file| (segment.clone(), file))));
+        let (configuration, controller) =
+            match incident_file.and_then(|()| read_settings(segment, registry, &mut cache)) {
+                Ok(settings) => settings,
+                Err(error) => {
+                    errors.push((segment, error));
+                    continue;
+                }
+            };
         let index = parts.iter().position(|part| part.controller == controller && part.has_settings_of(configuration));
         let index = index.unwrap_or_else(|| {
             let (alternative_keys, segments, device_segments) = Default::default();
@@ -115,6 +129,7 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
                 segments,
                 device_segments,
                 start_time,
+                incident: None,
                 has_replica,
             });
             parts.len() - 1
@@ -123,16 +138,19 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
         part.note_keys(configuration);
         part.segments.entry(recording_index).or_default().push(segment.clone());
         part.start_time = part.start_time.min(time);
-        if configuration.nodes.get(usize::from(node)).is_some_and(|node| node.kind == NodeKind::Replica) {
+        let kind = configuration.nodes.get(usize::from(node)).map(|node| node.kind);
+        actuator_segments.extend((kind == Some(NodeKind::Actuator)).then_some(segment));
+        if kind == Some(NodeKind::Replica) {
             part.has_replica = true;
         } else {
             device_segments.push((index, recording_index, segment));
         }
     }
     if parts.is_empty() {
-        return Err(errors
-            .pop()
-            .map_or(anyhow::anyhow!("there is no recording of a deployed node"), |(_, error)| error));
+        return Err(errors.pop().map_or(
+            anyhow::anyhow!("no node has saved a recording: there was no incident, and no `save-recording`"),
+            |(_, error)| error,
+        ));
     }
     errors.iter().for_each(|(segment, error)| tracing::warn!("leaving out {}: {error:#}", segment.display()));
 
@@ -149,6 +167,8 @@ pub fn split_recordings(recordings: &[Vec<PathBuf>], registry: &Registry) -> Res
     if parts.iter().any(|part| part.has_replica) {
         parts.retain(|part| part.has_replica);
     }
+    let mut parts: Vec<_> =
+        parts.into_iter().flat_map(|part| split_incidents(part, &incident_files, &actuator_segments)).collect();
     parts.sort_by_key(|part| part.start_time);
     Ok(parts)
 }

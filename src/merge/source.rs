@@ -4,6 +4,7 @@ use anyhow::Result;
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{RecordingReader, encode_entry};
+use quorumloop_operations::recording::IncidentFile;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -16,6 +17,14 @@ pub struct TimedEntry {
     pub bytes: Vec<u8>,
 }
 
+impl TimedEntry {
+    fn new(entry: &Entry, node: NodeId, time: Time) -> Self {
+        let mut bytes = Vec::new();
+        encode_entry(entry, &mut bytes);
+        Self { time, node, is_creation: matches!(entry, Entry::Process { change: ProcessChange::Created, .. }), bytes }
+    }
+}
+
 pub struct Source {
     segments: VecDeque<PathBuf>,
     reader: Option<RecordingReader>,
@@ -23,12 +32,35 @@ pub struct Source {
     /// The node and the time of the last entry, unless that ended the process.
     running: Option<(NodeId, Time)>,
     last_block_at: Time,
+    /// The node counts as stopped, so its next block resumes it unless it starts a process.
+    is_stopped: bool,
+    /// The end of the previous segment, if it is that of an incident.
+    saved_until_s: Option<i64>,
 }
 
 impl Source {
     pub fn new(segments: impl IntoIterator<Item = PathBuf>) -> Self {
         let segments = segments.into_iter().collect();
-        Self { segments, reader: None, entries: VecDeque::new(), running: None, last_block_at: 0 }
+        Self {
+            segments,
+            reader: None,
+            entries: VecDeque::new(),
+            running: None,
+            last_block_at: 0,
+            is_stopped: false,
+            saved_until_s: None,
+        }
+    }
+
+    /// Makes the first block resume the node. Call it before any entry is taken.
+    pub fn resume_at_start(&mut self) {
+        if let Some(&TimedEntry { node, time, is_creation: false, .. }) = self.peek_entry() {
+            self.entries.push_front(TimedEntry::new(
+                &Entry::Process { node, change: ProcessChange::Resumed, at: time },
+                node,
+                time,
+            ));
+        }
     }
 
     pub fn peek_entry(&mut self) -> Option<&TimedEntry> {
@@ -51,7 +83,13 @@ impl Source {
 
     fn read_chunk(&mut self) -> Result<()> {
         let Some(mut reader) = self.reader.take() else {
-            self.reader = self.segments.pop_front().map(|path| RecordingReader::open(&path)).transpose()?;
+            let Some(path) = self.segments.pop_front() else { return Ok(()) };
+            let interval_s = IncidentFile::read_from(&path)?.map(|file| file.interval_s);
+            if interval_s.as_ref().zip(self.saved_until_s).is_some_and(|(interval_s, end_s)| interval_s.start > end_s) {
+                self.end_process();
+            }
+            self.saved_until_s = interval_s.map(|interval_s| interval_s.end);
+            self.reader = Some(RecordingReader::open(&path)?);
             return Ok(());
         };
         self.reader = reader.read_chunk(|entry| self.push_entry(entry))?.then_some(reader);
@@ -71,13 +109,14 @@ impl Source {
             Entry::Lost { node, .. } if let Some((_, time)) = self.running => (node, time, None),
             _ => return Ok(()),
         };
-        let is_creation = change == Some(ProcessChange::Created);
-        if is_creation {
+        if change == Some(ProcessChange::Created) {
             self.end_process();
         }
-        let mut bytes = Vec::new();
-        encode_entry(&entry, &mut bytes);
-        self.entries.push_back(TimedEntry { time, node, is_creation, bytes });
+        if std::mem::replace(&mut self.is_stopped, change == Some(ProcessChange::Killed)) && change.is_none() {
+            let resumption = Entry::Process { node, change: ProcessChange::Resumed, at: time };
+            self.entries.push_back(TimedEntry::new(&resumption, node, time));
+        }
+        self.entries.push_back(TimedEntry::new(&entry, node, time));
         self.running = (change != Some(ProcessChange::Killed)).then_some((node, time));
         Ok(())
     }

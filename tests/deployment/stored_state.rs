@@ -44,6 +44,7 @@ impl Site {
         if site.get_path("quorumloop.toml").exists() {
             site.edit_configuration(FIXTURE_HOST, &format!("{}.1", site.subnet));
             site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
+            site.record_continuously();
         }
         site
     }
@@ -115,7 +116,7 @@ fn the_recordings_of_version_0_1_0_open() {
         || ["manifest.json", "recording.bin"].map(|name| fs::read(site.get_path("merged").join(name)).unwrap());
     let merged = read_merge();
     assert!(site.run_command("merge data/replica0 --output-directory merged", 2).contains("share no time"));
-    assert!(read_merge() == merged && fs::read_dir(site.get_path("merged")).unwrap().count() == 2);
+    assert!(read_merge() == merged && fs::read_dir(site.get_path("merged")).unwrap().count() == 3);
     assert!(site.run_command("check merged", 0).contains("2 of 96 deadlines"));
 }
 

@@ -86,6 +86,7 @@ pub struct RecordingWriter {
     file: File,
     compressor: Compressor,
     chunk_index: u64,
+    size: u64,
     /// `None` once a chunk did not fit.
     remaining_size: Option<u64>,
 }
@@ -98,7 +99,19 @@ impl RecordingWriter {
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
         let remaining_size = (budget_mib << 20).saturating_sub((FILE_HEADER_SIZE + CHUNK_HEADER_SIZE) as u64);
         let compressor = Compressor::new(MAIN_STREAM);
-        Ok(Self { path, file, compressor, chunk_index: 0, remaining_size: Some(remaining_size) })
+        Ok(Self {
+            path,
+            file,
+            compressor,
+            chunk_index: 0,
+            size: header.len() as u64,
+            remaining_size: Some(remaining_size),
+        })
+    }
+
+    /// The bytes that are written.
+    pub fn get_size(&self) -> u64 {
+        self.size
     }
 
     pub fn is_over_budget(&self) -> bool {
@@ -128,6 +141,7 @@ impl RecordingWriter {
         let header = [&(chunk.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes()].concat();
         let result = self.file.write_all(&header).and_then(|()| self.file.write_all(chunk));
         self.chunk_index += 1;
+        self.size += (header.len() + chunk.len()) as u64;
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

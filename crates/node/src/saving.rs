@@ -6,10 +6,20 @@ use quorumloop_wire::{Certificate, Period};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A write that takes longer raises the disk alarm.
 pub const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
+/// The default interval keeps the periodic writes to this many bytes per second, which is 2.6 GB a day.
+const WRITE_RATE: f64 = 30e3;
+/// What a file system writes for a synchronized rename, besides the file.
+const WRITE_OVERHEAD_SIZE: usize = 32 << 10;
+const DEFAULT_INTERVAL_MAX: Duration = Duration::from_secs(60);
+
+/// Returns the time between periodic writes of a file of `file_size` bytes.
+fn get_default_save_interval(file_size: usize) -> Duration {
+    Duration::from_secs_f64((file_size + WRITE_OVERHEAD_SIZE) as f64 / WRITE_RATE).min(DEFAULT_INTERVAL_MAX)
+}
 
 /// The thread that does the writes, so that one which never returns still raises the alarm.
 pub(crate) struct DiskThread {
@@ -17,7 +27,7 @@ pub(crate) struct DiskThread {
     pub results: Receiver<io::Result<()>>,
 }
 
-/// Writes at every [`SAVE_INTERVAL`], when a worker requests it, and once more after `is_stopping` is set.
+/// Writes periodically, when a worker requests it, and once more after `is_stopping` is set.
 pub(crate) fn save_certificates(
     host: &SystemHost,
     mut file: CheckpointFile,
@@ -27,14 +37,25 @@ pub(crate) fn save_certificates(
 ) {
     let (node, store) = (host.get_node(), host.get_store());
     let first_period = node.cluster.settings.timing.get_period(read_system_clock().now);
-    let (mut has_alarm, mut is_last) = (false, false);
+    let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, false, false);
+    let (started_at, mut due_at) = (Instant::now(), Instant::now());
     while !is_last {
         if !is_stopping.load(Relaxed) {
             store.wait_for_request(SAVE_INTERVAL);
         }
         is_last = is_stopping.load(Relaxed);
-        if store.collect_certificates(&mut file) || has_alarm {
-            _ = disk.requests.send(file.encode(&node.cluster.id));
+        let collection = store.collect_certificates(&mut file);
+        has_unsaved_changes |= collection.has_changes;
+        if has_unsaved_changes || has_alarm {
+            if !(collection.is_requested || has_alarm || is_last || Instant::now() >= due_at) {
+                continue;
+            }
+            let bytes = file.encode(&node.cluster.id);
+            let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));
+            // The interval grows with the uptime, so that the state after a start or a conversion is saved soon.
+            due_at = Instant::now() + interval.min(started_at.elapsed()).saturating_sub(SAVE_INTERVAL / 2);
+            has_unsaved_changes = false;
+            _ = disk.requests.send(bytes);
             let result = disk.results.recv_timeout(SAVE_DURATION_MAX);
             let is_overdue = result.is_err();
             let error = result.unwrap_or_else(|_| Err(create_write_timeout())).err();
@@ -71,4 +92,18 @@ fn retire_earlier_layouts(node: &Node, file: &mut CheckpointFile, first_period: 
 
 fn create_write_timeout() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("a write has not finished after {SAVE_DURATION_MAX:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn periodic_writes_stay_under_3_gb_a_day_up_to_1000_inverters() {
+        for loop_count in [1, 200, 1000] {
+            let file_size = loop_count * Certificate::get_size_max(656);
+            let write_count = 86_400.0 / (get_default_save_interval(file_size) - SAVE_INTERVAL / 2).as_secs_f64();
+            assert!(write_count * ((file_size + WRITE_OVERHEAD_SIZE) as f64) < 3e9, "{loop_count} loops");
+        }
+    }
 }

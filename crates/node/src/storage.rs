@@ -8,12 +8,15 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{AcqRel, Relaxed, Release},
+};
 use std::thread::Thread;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The time between writes, and so about what a power loss on every replica rolls back. A command is written at once.
+/// The shortest time between periodic writes. A command is written at once.
 pub const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 const MAGIC: &[u8; 8] = b"QLCHECKP";
 const VERSION: u32 = 2;
@@ -110,6 +113,8 @@ pub struct CheckpointStore {
     /// Sorted by loop. A buffer is empty unless it holds a certificate that has not been collected.
     buffers: Vec<(LoopId, SpinMutex<Vec<u8>>)>,
     has_changes: AtomicBool,
+    is_requested: AtomicBool,
+    save_interval: SpinMutex<Option<Duration>>,
     /// The thread that collects the certificates.
     collector: OnceLock<Thread>,
 }
@@ -118,11 +123,28 @@ impl CheckpointStore {
     pub fn new(loop_ids: impl Iterator<Item = LoopId>, certificate_size_max: usize) -> Self {
         let create_buffer =
             |loop_id| (loop_id, SpinMutex::new(quorumloop_engine::allocate_vector(certificate_size_max)));
-        Self { buffers: loop_ids.map(create_buffer).collect(), has_changes: false.into(), collector: OnceLock::new() }
+        Self {
+            buffers: loop_ids.map(create_buffer).collect(),
+            has_changes: false.into(),
+            is_requested: false.into(),
+            save_interval: SpinMutex::new(Some(SAVE_INTERVAL)),
+            collector: OnceLock::new(),
+        }
     }
 
-    /// Ends the current or the next [`Self::wait_for_request`]. It does not block.
+    /// Sets the time between periodic writes, and so about what a power loss on every replica rolls back. `None` derives it
+    /// from the size of the file. Until this is called it is [`SAVE_INTERVAL`].
+    pub fn set_save_interval(&self, interval: Option<Duration>) {
+        *self.save_interval.lock() = interval;
+    }
+
+    pub(crate) fn find_save_interval(&self) -> Option<Duration> {
+        *self.save_interval.lock()
+    }
+
+    /// Has the offered certificates written at once. It does not block.
     pub fn request_save(&self) {
+        self.is_requested.store(true, Release);
         self.collector.get().into_iter().for_each(Thread::unpark);
     }
 
@@ -143,21 +165,29 @@ impl CheckpointStore {
         true
     }
 
-    /// Moves the new certificates into `file`. Returns false if there are none.
-    pub fn collect_certificates(&self, file: &mut CheckpointFile) -> bool {
-        let has_changes = self.has_changes.swap(false, Relaxed);
+    /// Moves the new certificates into `file`.
+    pub(crate) fn collect_certificates(&self, file: &mut CheckpointFile) -> Collection {
+        let is_requested = self.is_requested.swap(false, AcqRel);
+        let mut has_changes = self.has_changes.swap(false, Relaxed);
         for (loop_id, buffer) in &self.buffers {
             let Some(mut buffer) = buffer.try_lock() else {
                 self.has_changes.store(true, Relaxed);
+                self.is_requested.fetch_or(is_requested, Relaxed);
                 continue;
             };
             if !buffer.is_empty() {
                 file.certificates.entry(*loop_id).or_default().clone_from(&buffer);
                 buffer.clear();
+                has_changes = true;
             }
         }
-        has_changes
+        Collection { has_changes, is_requested }
     }
+}
+
+pub(crate) struct Collection {
+    pub has_changes: bool,
+    pub is_requested: bool,
 }
 
 /// After a power loss, `path` holds either its old contents or `bytes`.

@@ -5,7 +5,7 @@ use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, Node
 use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use quorumloop_engine::Shard;
-use quorumloop_wire::NodeId;
+use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -73,6 +73,12 @@ impl Exposition<'_> {
         if self.node.kind == NodeKind::Replica { format_label("site", &site.name) } else { String::new() }
     }
 
+    fn format_loop_labels(&self, loop_id: LoopId) -> String {
+        let Configuration { sites, cluster, .. } = self.configuration;
+        let site = &sites[sites.partition_point(|site| site.loops.end <= loop_id)];
+        self.format_site_label(site) + &format_label("loop", &cluster.get_loop_name(loop_id).to_string())
+    }
+
     fn add_alarm_metrics(&mut self, report: &NodeReport) {
         let (mut node_samples, mut loop_samples) = (Vec::new(), Vec::new());
         let sites = list_sites(self.configuration, self.node);
@@ -117,6 +123,13 @@ impl Exposition<'_> {
             }
         }
         self.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
+        let sources = &self.configuration.cluster.program.get_description().sources;
+        let ages = report.reading_ages_s.iter().map(|(&(loop_id, source), age_s)| {
+            let text = if age_s.is_finite() { age_s.to_string() } else { "+Inf".into() };
+            (self.format_loop_labels(loop_id) + &format_label("source", &sources[source].name), text)
+        });
+        let help = "The age of the source's oldest reading that the controller uses.";
+        self.add_family("reading_age_seconds", help, ages.collect::<Vec<_>>());
     }
 
     fn add_peer_metrics(&mut self, report: &NodeReport) {
@@ -176,6 +189,14 @@ impl Exposition<'_> {
         self.add_vote_family("replica_disagreeing_loops", help, report, |_, votes| votes.contradicting_loop_count);
         self.add_value("applied_periods_total", "Loop periods with setpoints in time.", deadlines.applied_count);
         self.add_value("missed_periods_total", "Loop periods signalled as missed.", deadlines.missed_count);
+        let mut samples = Vec::new();
+        for (&loop_id, values) in &report.setpoints {
+            for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(values) {
+                let labels = [format_label("setpoint", &setpoint.name), format_label("unit", &setpoint.unit)];
+                samples.push((self.format_loop_labels(loop_id) + &labels.concat(), value));
+            }
+        }
+        self.add_family("setpoint", "The value that the loop's actuator last applied or held.", samples);
 
         self.start_family("actuation_latency_seconds", "The time from the tick to the application.");
         let mut count = 0;

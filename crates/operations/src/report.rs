@@ -45,6 +45,12 @@ pub struct NodeReport {
     pub alarms: Vec<Alarm>,
     /// The loops that have a command in force. `None` in a report of version 0.1.0.
     pub commands: Option<BTreeMap<LoopId, CommandReport>>,
+    /// By loop: the setpoints that an actuator node last applied or held. Only for the metrics.
+    #[serde(skip)]
+    pub setpoints: BTreeMap<LoopId, Vec<f32>>,
+    /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
+    #[serde(skip)]
+    pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,
 }
 
 /// What must be equal on all nodes.

@@ -77,6 +77,9 @@ pub struct Deployment {
     pub sites: Option<Sites>,
     /// Keys that a node had before or after its host was replaced.
     pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+    /// When and why the flight recorders saved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incident: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -4,7 +4,7 @@
 //! thread's cache until the batch ends.
 
 use crate::checker::{Checker, Coverage, Statistics};
-use crate::html::{self, TimeSeries};
+use crate::html::{self, Stops, TimeSeries};
 use crate::manifest::Setup;
 use crate::recorder::{Recorder, StopReason};
 use crate::report::{self, Report};
@@ -15,12 +15,14 @@ use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::count_cores;
-use quorumloop_wire::Time;
+use quorumloop_wire::{LoopId, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+
+pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
 
 /// Pushed entries are checked once a shard has this many bytes of them.
 const BATCH_SIZE: usize = 512 << 10;
@@ -53,8 +55,8 @@ struct ShardMonitor {
 }
 
 impl ShardMonitor {
-    fn new(setup: &Setup, shard: &Shard, has_time_series: bool) -> Result<Self> {
-        let checker = Checker::new(setup, shard, has_time_series.then(|| TimeSeries::new(setup)))?;
+    fn new(setup: &Setup, shard: &Shard, plotted_loop: Option<LoopId>) -> Result<Self> {
+        let checker = Checker::new(setup, shard, plotted_loop.map(|loop_id| TimeSeries::new(setup, loop_id)))?;
         let mut compressor = Compressor::new(MAIN_STREAM + 1 + shard.id);
         let step_rate_hz = setup.scenario.loop_count as f64 * 1e9 / setup.scenario.timing.period_ns as f64;
         compressor.set_digest_prediction(step_rate_hz <= DIGEST_PREDICTION_RATE_MAX_HZ);
@@ -109,6 +111,8 @@ pub struct Monitor {
     coverage: Coverage,
     /// By shard id.
     shards: Vec<ShardMonitor>,
+    /// Only for the page of a deployment. That of a scenario shows its faults instead.
+    stops: Option<Stops>,
     pool: Option<ThreadPool>,
     output: Option<Output>,
 }
@@ -121,19 +125,26 @@ struct Output {
 impl Monitor {
     /// With a `thread_count` of 0, [`Self::push_entry`] checks each entry at once, on the caller's thread.
     pub fn new(setup: &Setup, output_directory: Option<&Path>, thread_count: usize) -> Result<Self> {
+        let plotted_loop = output_directory.map(|_| html::get_default_loop(setup));
+        let output = output_directory.map(|directory| create_output(setup, directory)).transpose()?;
+        Ok(Self { output, ..Self::without_output(setup, plotted_loop, thread_count)? })
+    }
+
+    /// With a `plotted_loop`, it collects what a page needs.
+    fn without_output(setup: &Setup, plotted_loop: Option<LoopId>, thread_count: usize) -> Result<Self> {
         let coverage = Coverage::new(setup)?;
-        let shards =
-            setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, output_directory.is_some()));
+        let shards = setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, plotted_loop));
         let shards: Vec<_> = shards.collect::<Result<_>>()?;
         let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(2 * shards.len()));
         let pool = (thread_count > 0).then(|| builder.thread_name(|_| "checker".into()).build());
         let pool = pool.transpose().context("cannot start the checker threads")?;
-        let output = output_directory.map(|directory| create_output(setup, directory)).transpose()?;
-        Ok(Self { setup: setup.clone(), coverage, shards, pool, output })
+        let stops = plotted_loop.and(setup.manifest.deployment.as_ref()).map(|_| Stops::default());
+        Ok(Self { setup: setup.clone(), coverage, shards, stops, pool, output: None })
     }
 
     pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.coverage.note_entry(&entry)?;
+        self.stops.iter_mut().for_each(|stops| stops.note_entry(&entry));
         if let Some(Output { recorder, .. }) = &mut self.output {
             recorder.push_entry(&entry)?;
         }
@@ -195,6 +206,19 @@ impl Monitor {
 
     /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
     pub fn finish(mut self) -> Result<Report> {
+        let (setup, output) = (self.setup.clone(), self.output.take());
+        let (mut report, time_series) = self.finish_checks()?;
+        if let Some((Output { directory, recorder }, mut time_series)) = output.zip(time_series) {
+            let stop_reason = recorder.finish()?;
+            report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
+            report.is_recording_truncated = stop_reason == Some(StopReason::Backlog);
+            report.write_to(&directory)?;
+            html::write_page(&setup, &report, &mut time_series, &directory.join(html::FILE_NAME))?;
+        }
+        Ok(report)
+    }
+
+    fn finish_checks(mut self) -> Result<(Report, Option<TimeSeries>)> {
         self.check_batches()?;
         self.shards.iter().for_each(|shard| self.coverage.merge_blocks(&shard.coverage));
         let finish_shard = |shard: ShardMonitor| shard.checker.finish(&self.coverage);
@@ -203,16 +227,8 @@ impl Monitor {
             None => self.shards.into_iter().map(finish_shard).collect(),
         };
         let mut statistics = parts.into_iter().reduce(Statistics::merge).expect("there is at least one shard");
-        let time_series = statistics.time_series.take();
-        let mut report = statistics.create_report(&self.setup, &self.coverage);
-        if let Some((Output { directory, recorder }, mut time_series)) = self.output.zip(time_series) {
-            let stop_reason = recorder.finish()?;
-            report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
-            report.is_recording_truncated = stop_reason == Some(StopReason::Backlog);
-            report.write_to(&directory)?;
-            html::write_page(&self.setup, &report, &mut time_series, &directory)?;
-        }
-        Ok(report)
+        let time_series = statistics.time_series.take().map(|series| series.with_stops(self.stops.unwrap_or_default()));
+        Ok((statistics.create_report(&self.setup, &self.coverage), time_series))
     }
 }
 
@@ -229,9 +245,32 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.
 pub fn check_directory(directory: &Path, registry: &Registry) -> Result<Report> {
-    let setup = Setup::read_from(directory, registry)?;
+    Ok(read_recording(directory, &Setup::read_from(directory, registry)?, None)?.0)
+}
+
+/// Checks the recording in `directory`, and writes its page to `page_path`, with the signals of `loop_id`.
+pub fn write_page_of_directory(
+    directory: &Path,
+    registry: &Registry,
+    loop_id: Option<LoopId>,
+    page_path: &Path,
+) -> Result<Report> {
+    let setup = &Setup::read_from(directory, registry)?;
+    let loop_id = loop_id.unwrap_or(html::get_default_loop(setup));
+    setup.get_shard(loop_id)?;
+    let (report, time_series) = read_recording(directory, setup, Some(loop_id))?;
+    html::write_page(setup, &report, &mut time_series.expect("a loop is plotted"), page_path)?;
+    Ok(report)
+}
+
+fn read_recording(
+    directory: &Path,
+    setup: &Setup,
+    plotted_loop: Option<LoopId>,
+) -> Result<(Report, Option<TimeSeries>)> {
     let mut reader = RecordingReader::open(directory)?;
-    let mut monitor = Monitor::new(&setup, None, count_cores())?;
+    let mut monitor = Monitor::without_output(setup, plotted_loop, count_cores())?;
     while reader.read_chunk(|entry| monitor.push_entry(entry))? {}
-    Ok(Report { is_recording_over_budget: reader.is_over_budget, ..monitor.finish()? })
+    let (report, time_series) = monitor.finish_checks()?;
+    Ok((Report { is_recording_over_budget: reader.is_over_budget, ..report }, time_series))
 }

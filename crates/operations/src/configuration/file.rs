@@ -2,6 +2,7 @@
 
 use crate::Address;
 use crate::keys::parse_public_key;
+use crate::recording::FlightRecorderSettings;
 use anyhow::Result;
 use quorumloop_controller::{Retention, RideThroughSettings};
 use quorumloop_files::toml_file::parse_toml;
@@ -32,6 +33,9 @@ pub struct RootTable {
     pub operator_public_key: PublicKey,
     pub data_directory: Option<PathBuf>,
     pub recording_budget_mib: Option<u64>,
+    #[serde(default)]
+    pub flight_recorder: FlightRecorderSettings,
+    pub checkpoint_interval_ms: Option<u64>,
     pub ride_through: Option<RideThroughSettings>,
     #[serde(default)]
     pub carry_over: BTreeMap<String, Retention>,

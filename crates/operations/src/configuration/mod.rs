@@ -7,6 +7,7 @@ pub mod settings;
 mod validation;
 
 use crate::Address;
+use crate::recording::FlightRecorderSettings;
 use anyhow::{Context, Result, ensure};
 use file::{NodeTable, RootTable};
 use quorumloop_controller::{Registration, Registry, RideThrough};
@@ -19,6 +20,7 @@ use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 pub use validation::check_range;
 
 const DEFAULT_CANDIDATE_LIMIT: usize = 8;
@@ -78,6 +80,9 @@ pub struct Configuration {
     pub data_directory: PathBuf,
     /// Per node; 0 turns recording off.
     pub recording_budget_mib: u64,
+    pub flight_recorder: FlightRecorderSettings,
+    /// `None` derives it from the size of the checkpoints.
+    pub checkpoint_interval: Option<Duration>,
 }
 
 impl fmt::Display for NodeKind {
@@ -155,6 +160,10 @@ impl Configuration {
         table.step_timeout_us.map_or(Ok(()), |value| check_range("step_timeout_us", value, 200..=10_000_000))?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
+        table.flight_recorder.validate(registration.program.get_description())?;
+        table
+            .checkpoint_interval_ms
+            .map_or(Ok(()), |value| check_range("checkpoint_interval_ms", value, 250..=3_600_000))?;
         validation::check_table_counts(&table)?;
 
         let nodes = list_nodes(&table)?;
@@ -184,6 +193,8 @@ impl Configuration {
             operator_public_key: table.operator_public_key,
             data_directory: path.with_file_name("").join(table.data_directory.unwrap_or(DEFAULT_DATA_DIRECTORY.into())),
             recording_budget_mib,
+            flight_recorder: table.flight_recorder,
+            checkpoint_interval: table.checkpoint_interval_ms.map(Duration::from_millis),
         })
     }
 

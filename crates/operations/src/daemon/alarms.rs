@@ -2,9 +2,12 @@
 
 use crate::Configuration;
 use crate::alarm::format_loops;
+use crate::recording::Severity;
 use crate::report::{NodeReport, Refusal};
 use quorumloop_wire::LoopId;
 use std::collections::BTreeMap;
+
+const STALL_SUBJECT: &str = "no decisions";
 
 #[derive(Default)]
 pub struct AlarmLog {
@@ -42,7 +45,7 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
         }
     }
     if !report.stalled_loops.is_empty() {
-        alarms.insert("no decisions".into(), format_loops(&report.stalled_loops));
+        alarms.insert(STALL_SUBJECT.into(), format_loops(&report.stalled_loops));
     }
     for alarm in &report.alarms {
         // The subject of an alarm about loops is its whole text, so that a further loop or cause is logged too.
@@ -57,8 +60,8 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
 }
 
 impl AlarmLog {
-    /// `report` must be the node's own.
-    pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) {
+    /// `report` must be the node's own. Returns the most severe of the new alarms.
+    pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) -> Option<(Severity, String)> {
         let alarms = list_alarms(configuration, report);
         // In this order, the last line about an alarm whose loops or cause have changed says that it is raised.
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
@@ -67,6 +70,13 @@ impl AlarmLog {
         for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
             tracing::warn!("{subject}{}{details}", if details.is_empty() { "" } else { ": " });
         }
+        let get_severity = |subject: &String| {
+            let is_about_loops =
+                report.alarms.iter().any(|alarm| !alarm.loops.is_empty() && alarm.to_string() == *subject);
+            if is_about_loops || subject == STALL_SUBJECT { Severity::Major } else { Severity::Minor }
+        };
+        let new_subjects = alarms.keys().filter(|subject| !self.alarms.contains_key(*subject));
+        let raised = new_subjects.map(|subject| (get_severity(subject), format!("alarm: {subject}"))).max();
         self.alarms = alarms;
         let mut started_loops = report.initial_state_loops.clone();
         started_loops.retain(|loop_id| self.initial_state_loops.binary_search(loop_id).is_err());
@@ -74,5 +84,6 @@ impl AlarmLog {
             tracing::info!("started without stored state or commands: {}", format_loops(&started_loops));
         }
         self.initial_state_loops.clone_from(&report.initial_state_loops);
+        raised
     }
 }

@@ -287,12 +287,15 @@ impl Daemon {
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
         };
+        host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
             Ok(NodeReport { commands: Some(list_commands_in_force(&engine_node)), ..observer.create_report() })
         });
+        let notices = telemetry.notices.clone();
+        handlers.add_handler(move |notice| notices.receive_notice(notice));
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);

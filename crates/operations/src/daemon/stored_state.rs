@@ -1,7 +1,7 @@
 //! Tells the operator what a replica has found on its disk.
 
 use crate::observer::Observer;
-use crate::recording::has_segments;
+use crate::recording::has_recording_directory;
 use quorumloop_engine::Node;
 use quorumloop_node::{StateLoss, StoredState};
 use quorumloop_wire::LoopId;
@@ -17,7 +17,7 @@ pub struct StoredStateSummary {
 impl StoredStateSummary {
     /// Call it before the node records anything: only an earlier recording shows that a missing file has been lost.
     pub fn log_stored_state(node: &Node, stored: &StoredState, data_directory: &Path) -> Self {
-        let loss = stored.loss.filter(|&loss| loss != StateLoss::Missing || has_segments(data_directory));
+        let loss = stored.loss.filter(|&loss| loss != StateLoss::Missing || has_recording_directory(data_directory));
         let (stored_count, loop_count) = (stored.file.certificates.len(), node.cluster.count_loops_of(node.get_id()));
         let summary = format!("{} has the state of {stored_count} of {loop_count} loops", data_directory.display());
         let rest = "the others take it from the peers, or start from the initial state if those have none";

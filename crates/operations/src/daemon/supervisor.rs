@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ALARM_INTERVAL: Duration = Duration::from_millis(500);
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// Alarms in this time only show that the peers are not connected yet, and are no incident.
+const START_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Signals {
@@ -56,7 +58,7 @@ pub fn supervise_node(
     signals: &Signals,
 ) {
     let (mut alarm_log, mut logged_at) = (AlarmLog::default(), Instant::now());
-    let mut probed_at = Instant::now();
+    let (started_at, mut probed_at) = (Instant::now(), Instant::now());
     while !signals.is_stopping() {
         if signals.needs_reload.swap(false, Relaxed) {
             reloader.reload_configuration(host, &mut peers, telemetry);
@@ -70,7 +72,10 @@ pub fn supervise_node(
             if let Some(devices) = actuator_devices {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }
-            alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
+            let raised = alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
+            if let Some((severity, subject)) = raised.filter(|_| started_at.elapsed() >= START_DURATION) {
+                telemetry.trigger_incident(severity, subject);
+            }
             logged_at = Instant::now();
         }
         peers.refresh_addresses(host);

@@ -1,16 +1,16 @@
 //! Drains a node's record rings into its observer and its recording, on normal-priority threads.
 
-use crate::Configuration;
 use crate::alarm::AlarmKind;
 use crate::configuration::settings::NodeSettings;
 use crate::observer::Observer;
-use crate::recording::{Recorder, RecorderInput};
+use crate::recording::{NoticeExchange, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, read_unix_time_s};
 use crate::report::{NodeReport, SharedSettings};
+use crate::{Configuration, NodeKind};
 use quorumloop_engine::Block;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::encode_entry;
 use quorumloop_node::{SystemHost, read_system_clock};
-use quorumloop_wire::{ShardId, Time};
+use quorumloop_wire::{Period, ShardId, Time};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +22,8 @@ use std::time::Duration;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 /// Drains that may wait for the disk, which is about 5 seconds. Further ones are missing from the recording.
 const QUEUE_CAPACITY: usize = 512;
+/// A state is certified within this many periods.
+const CERTIFICATION_PERIODS: Period = 48;
 
 /// The observer, shared by the threads that feed it and those that report from it. No worker takes this lock.
 #[derive(Clone)]
@@ -47,13 +49,18 @@ struct Drain {
     recorder: Option<SyncSender<RecorderInput>>,
     /// By lane: blocks that are missing from the recording since its last entry.
     lost_counts: Vec<u64>,
+    detector: TriggerDetector,
+    /// The monotonic time at which the checkpoints hold a recent trip.
+    trip_certified_at: Option<Time>,
 }
 
 impl Drain {
     fn record_change(&self, change: ProcessChange, at: Time) {
         let mut bytes = Vec::new();
         encode_entry(&Entry::Process { node: self.host.get_node().get_id(), change, at }, &mut bytes);
-        self.recorder.iter().for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone())));
+        self.recorder
+            .iter()
+            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), read_unix_time_s())));
     }
 
     /// Returns the lane index, the shard and the bytes of each new block, in order of time.
@@ -72,13 +79,27 @@ impl Drain {
         blocks
     }
 
+    /// Without this, a power loss on all replicas could undo a trip that is as old as the interval between checkpoints.
+    fn save_trips(&mut self) {
+        let (now, timing) = (read_system_clock().monotonic, self.host.get_node().cluster.settings.timing);
+        if self.trip_certified_at.take_if(|certified_at| now >= *certified_at).is_some() {
+            self.host.get_store().request_save();
+        }
+        if self.trip_certified_at.is_none() && std::mem::take(&mut self.detector.has_new_trip) {
+            self.trip_certified_at = Some(now + timing.get_tick(CERTIFICATION_PERIODS));
+        }
+    }
+
     fn drain_rings(&mut self) {
-        let (blocks, node) = (self.read_blocks(), self.host.get_node());
+        let blocks = self.read_blocks();
+        blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)).for_each(|block| self.detector.observe_block(block));
+        self.save_trips();
+        let (node, time_s) = (self.host.get_node(), read_unix_time_s());
         let mut observer = self.observer.lock_observer();
         for (_, shard, bytes) in &blocks {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
         }
-        let Some(recorder) = self.recorder.as_ref().filter(|_| !blocks.is_empty()) else { return };
+        let Some(recorder) = &self.recorder else { return };
         let mut entries = Vec::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len() + 16).sum());
         for (shard, &block_count) in node.get_shards().zip(&self.lost_counts).filter(|(_, count)| **count > 0) {
             encode_entry(&Entry::Lost { node: node.get_id(), shard: shard.id, block_count }, &mut entries);
@@ -86,7 +107,11 @@ impl Drain {
         for &(_, shard, ref bytes) in &blocks {
             encode_entry(&Entry::Block { node: node.get_id(), shard, bytes }, &mut entries);
         }
-        if recorder.try_send(RecorderInput::Entries(entries)).is_ok() {
+        if recorder.try_send(RecorderInput::Entries(entries, time_s)).is_ok() {
+            drop(observer);
+            if let Some(trigger) = self.detector.take_trigger(time_s) {
+                _ = recorder.try_send(RecorderInput::Trigger { trigger, is_from_peer: false });
+            }
             return self.lost_counts.fill(0);
         }
         blocks.iter().for_each(|&(lane_index, ..)| self.lost_counts[lane_index] += 1);
@@ -95,19 +120,30 @@ impl Drain {
     }
 }
 
-fn run_recorder(mut recorder: Recorder, inputs: Receiver<RecorderInput>, observer: SharedObserver) {
+fn run_recorder(
+    mut recorder: Recorder,
+    inputs: Receiver<RecorderInput>,
+    observer: SharedObserver,
+    notices: NoticeExchange,
+    is_replica: bool,
+) {
     for input in inputs {
-        recorder.record_input(input);
+        // Every node has replicas as peers, so only those need to pass a notice on.
+        let is_announced = is_replica || !matches!(input, RecorderInput::Trigger { is_from_peer: true, .. });
+        if let Some(trigger) = recorder.record_input(input).filter(|_| is_announced) {
+            notices.announce_trigger(trigger);
+        }
         observer.set_alarm(AlarmKind::RecordingFailed, recorder.find_alarm().map(String::from));
     }
-    if let Err(error) = recorder.close_segment() {
-        tracing::warn!("cannot record: {error:#}");
+    if let Some(cause) = recorder.finish() {
+        tracing::warn!("cannot record: {cause}");
     }
 }
 
 /// Dropping it drains the rings once more and completes the recording.
 pub struct Telemetry {
     pub observer: SharedObserver,
+    pub notices: NoticeExchange,
     recorder: Option<SyncSender<RecorderInput>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -122,18 +158,25 @@ impl Telemetry {
         created_at: Time,
     ) -> io::Result<Self> {
         let observer = SharedObserver(Arc::new(Observer::new(host.get_node()).into()));
-        let mut telemetry =
-            Self { observer: observer.clone(), recorder: None, is_stopping: Arc::default(), threads: Vec::new() };
-        if configuration.recording_budget_mib > 0 {
-            let ((sender, inputs), observer) = (sync_channel(QUEUE_CAPACITY), observer.clone());
+        let (sender, inputs) = sync_channel(QUEUE_CAPACITY);
+        let (node, recorder) = (host.get_node(), (configuration.recording_budget_mib > 0).then_some(sender));
+        let notices = NoticeExchange::start_thread(configuration.clone(), node.keyring.clone(), recorder.clone())?;
+        let mut drain = Drain {
+            host: host.clone(),
+            observer: observer.clone(),
+            recorder: recorder.clone(),
+            lost_counts: vec![0; node.get_shards().count()],
+            detector: TriggerDetector::new(configuration),
+            trip_certified_at: None,
+        };
+        let mut telemetry = Self { observer, notices, recorder, is_stopping: Arc::default(), threads: Vec::new() };
+        if telemetry.recorder.is_some() {
+            let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
+            let is_replica = configuration.get_node(node.get_id()).kind == NodeKind::Replica;
             let recorder = Recorder::new(configuration.clone(), data_directory);
-            telemetry
-                .threads
-                .push(Builder::new().name("recorder".into()).spawn(|| run_recorder(recorder, inputs, observer))?);
-            telemetry.recorder = Some(sender);
+            let run = move || run_recorder(recorder, inputs, observer, notices, is_replica);
+            telemetry.threads.push(Builder::new().name("recorder".into()).spawn(run)?);
         }
-        let lost_counts = vec![0; host.get_node().get_shards().count()];
-        let mut drain = Drain { host: host.clone(), observer, recorder: telemetry.recorder.clone(), lost_counts };
         let is_stopping = telemetry.is_stopping.clone();
         telemetry.threads.push(Builder::new().name("observer".into()).spawn(move || {
             drain.record_change(ProcessChange::Created, created_at);
@@ -147,9 +190,17 @@ impl Telemetry {
         Ok(telemetry)
     }
 
+    /// Saves the recording around an alarm. It does not block.
+    pub fn trigger_incident(&self, severity: Severity, cause: String) {
+        let trigger = Trigger { severity, cause, time_s: read_unix_time_s() };
+        let input = RecorderInput::Trigger { trigger, is_from_peer: false };
+        _ = self.recorder.as_ref().map(|recorder| recorder.try_send(input));
+    }
+
     pub fn note_configuration(&self, configuration: &Arc<Configuration>, node_settings: NodeSettings) {
         self.observer.lock_observer().totals.node_settings = node_settings;
         self.observer.lock_observer().totals.settings = SharedSettings::new(&configuration.cluster);
+        self.notices.replace_configuration(configuration.clone());
         self.recorder
             .iter()
             .for_each(|recorder| _ = recorder.send(RecorderInput::Configuration(configuration.clone())));
@@ -159,6 +210,7 @@ impl Telemetry {
 impl Drop for Telemetry {
     fn drop(&mut self) {
         self.recorder = None;
+        self.notices.disconnect_recorder();
         self.is_stopping.store(true, Relaxed);
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }

@@ -3,6 +3,7 @@
 mod deadlines;
 mod failed_steps;
 mod inputs;
+mod loop_values;
 mod lost_state;
 mod peers;
 mod votes;
@@ -14,6 +15,7 @@ use crate::report::{LinkReport, NodeReport, PeerReport, ShardReport, VoteCounts}
 use deadlines::DeadlineCounter;
 use failed_steps::FailedSteps;
 use inputs::StaleInputs;
+use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
@@ -50,6 +52,7 @@ pub struct Observer {
     stalled_loops: BTreeSet<LoopId>,
     failed_steps: FailedSteps,
     stale_inputs: StaleInputs,
+    loop_values: LoopValues,
     tree: MerkleTree,
     /// Holds the counters. [`Self::create_report`] adds what depends on the time.
     pub totals: NodeReport,
@@ -78,6 +81,7 @@ impl Observer {
             stalled_loops: BTreeSet::new(),
             failed_steps: FailedSteps::default(),
             stale_inputs: StaleInputs::new(&node.cluster.program, node.cluster.settings.timing.period_ns),
+            loop_values: LoopValues::new(node.cluster.clone()),
             tree: MerkleTree::default(),
             totals: NodeReport::new(&node.cluster),
             alarms: Alarms::default(),
@@ -99,6 +103,7 @@ impl Observer {
         let timing = self.node.cluster.settings.timing;
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
         self.lost_state.observe_record(&self.node.cluster, &record, clock.monotonic, &mut self.alarms);
+        self.loop_values.observe_record(&record, clock.monotonic);
         match record {
             Record::Decision(decision) => {
                 self.totals.counters.decision_count += 1;
@@ -185,6 +190,8 @@ impl Observer {
             stalled_loops: self.stalled_loops.iter().copied().collect(),
             alarms: self.alarms.list_alarms(),
             initial_state_loops: self.lost_state.list_loops(),
+            setpoints: self.loop_values.list_setpoints(),
+            reading_ages_s: self.loop_values.list_reading_ages_s(clock.monotonic),
             ..self.totals.clone()
         }
     }

@@ -1,14 +1,26 @@
 //! A node's production recording: a sequence of segments within a disk budget.
 //!
 //! A segment is a directory, named by its sequence number, that holds a recording file, the configuration in force and
-//! the controller's description and fingerprint.
+//! the controller's description and fingerprint. By default only the seconds around an incident are saved.
 
 mod controller_file;
 mod free_space;
+mod history;
+mod incident_file;
+mod limit;
+mod notices;
 mod recorder;
+mod segments;
+mod settings;
+mod triggers;
 
 pub use controller_file::ControllerFile;
-pub(crate) use recorder::{Recorder, RecorderInput};
+pub use incident_file::IncidentFile;
+pub use notices::request_recordings;
+pub(crate) use notices::{NoticeExchange, read_unix_time_s};
+pub use recorder::{Recorder, RecorderInput};
+pub use settings::FlightRecorderSettings;
+pub use triggers::{Severity, Trigger, TriggerDetector};
 
 use crate::configuration::layout::parse_version_1_layout;
 use crate::{Configuration, init};
@@ -36,8 +48,9 @@ pub fn find_node_recordings(directory: &Path) -> Vec<Vec<PathBuf>> {
     recordings
 }
 
-pub(crate) fn has_segments(data_directory: &Path) -> bool {
-    list_segments(&data_directory.join(DIRECTORY_NAME)).is_ok_and(|segments| !segments.is_empty())
+/// True if a node has run in `data_directory` with recording on.
+pub(crate) fn has_recording_directory(data_directory: &Path) -> bool {
+    data_directory.join(DIRECTORY_NAME).is_dir()
 }
 
 /// Returns the layout of each segment that version 0.1.0 has left in `data_directory`, newest first. If recording is

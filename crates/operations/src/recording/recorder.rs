@@ -1,151 +1,156 @@
-//! Writes a node's entries to rotating segments.
+//! Passes a node's entries to the disk: all of them, or only the seconds around each incident.
 
-use super::free_space::make_room;
-use super::{ControllerFile, DIRECTORY_NAME, list_segments};
-use crate::{Configuration, init};
-use anyhow::{Context, Result};
-use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
-use quorumloop_node::{DiskSpace, write_atomically};
-use quorumloop_wire::Certificate;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use super::history::History;
+use super::limit::IncidentLimit;
+use super::segments::SegmentWriter;
+use super::{IncidentFile, Severity, Trigger};
+use crate::Configuration;
+use anyhow::Result;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-/// A full recording has about this many segments, so deleting the oldest frees a small part of it.
-const SEGMENT_COUNT: u64 = 16;
-/// Bounds what a power loss takes from the recording.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between attempts while the disk fails.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// An incident starts this long before its trigger. That holds a certified state of each loop, from which `replay` can
+/// execute: replicas record one every 512 periods.
+const LEAD_PERIODS: i64 = 768;
+const LEAD_DURATIONS_S: Range<i64> = 5..30;
+/// An incident ends this many whole seconds after that of its trigger.
+const TRAIL_DURATION_S: i64 = 2;
 
 pub enum RecorderInput {
-    /// Encoded entries.
-    Entries(Vec<u8>),
+    /// Encoded entries, possibly none, and the Unix time at which they were drained.
+    Entries(Vec<u8>, i64),
     /// A reload has changed the configuration.
     Configuration(Arc<Configuration>),
-}
-
-struct Segment {
-    directory: PathBuf,
-    writer: RecordingWriter,
-    size: u64,
-    synced_at: Instant,
+    Trigger {
+        trigger: Trigger,
+        is_from_peer: bool,
+    },
+    /// Gets the cause of the alarm, if there is one, once everything that was triggered before is on the disk.
+    Confirmation(SyncSender<Option<String>>),
 }
 
 pub struct Recorder {
     configuration: Arc<Configuration>,
-    data_directory: PathBuf,
-    segment: Option<Segment>,
+    writer: SegmentWriter,
+    history: History,
+    limit: IncidentLimit,
+    started_at: Instant,
+    /// Of the last entries.
+    now_s: i64,
     failure: Option<(String, Instant)>,
-}
-
-fn measure_directory(directory: &Path) -> u64 {
-    let files = fs::read_dir(directory).into_iter().flatten().flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
-}
-
-impl Segment {
-    fn sync_file(&mut self) -> Result<()> {
-        File::open(self.directory.join(FILE_NAME))?.sync_data()?;
-        self.synced_at = Instant::now();
-        Ok(())
-    }
+    is_over_limit: bool,
 }
 
 impl Recorder {
     pub fn new(configuration: Arc<Configuration>, data_directory: PathBuf) -> Self {
-        Self { configuration, data_directory, segment: None, failure: None }
+        Self {
+            writer: SegmentWriter::new(data_directory),
+            history: History::new(),
+            limit: IncidentLimit::new(configuration.flight_recorder.incidents_per_day),
+            configuration,
+            started_at: Instant::now(),
+            now_s: 0,
+            failure: None,
+            is_over_limit: false,
+        }
     }
 
-    /// Why the recording currently has a gap.
+    /// Why the recording currently has a gap, or an incident could not be saved.
     pub fn find_alarm(&self) -> Option<&str> {
         self.failure.as_ref().map(|(cause, _)| cause.as_str())
     }
 
-    /// A failure raises the alarm and drops the input. The next attempt starts a new segment.
-    pub fn record_input(&mut self, input: RecorderInput) {
-        let result = match input {
-            RecorderInput::Entries(_)
-                if self.failure.as_ref().is_some_and(|(_, failed_at)| failed_at.elapsed() < RETRY_INTERVAL) =>
-            {
-                return;
+    /// Returns a trigger that has extended the saved time, so that the peers must save it too.
+    pub fn record_input(&mut self, input: RecorderInput) -> Option<Trigger> {
+        match input {
+            RecorderInput::Entries(entries, _) if self.configuration.flight_recorder.continuous => {
+                if !entries.is_empty() {
+                    self.attempt_write(|recorder| recorder.writer.write_entries(&entries, &recorder.configuration))
+                }
             }
-            RecorderInput::Entries(entries) => self.write_entries(&entries),
+            RecorderInput::Entries(entries, time_s) => {
+                self.history.push_entries(&entries, time_s, &self.configuration).expect("this process encoded them");
+                if std::mem::replace(&mut self.now_s, time_s) != time_s {
+                    self.attempt_write(Self::save_marked_seconds);
+                }
+            }
             RecorderInput::Configuration(configuration) => {
+                self.history.close_second();
                 self.configuration = configuration;
-                self.close_segment()
             }
-        };
-        if let Err(error) = result {
-            (self.segment, self.failure) = (None, Some((format!("{error:#}"), Instant::now())));
-        }
-    }
-
-    pub fn close_segment(&mut self) -> Result<()> {
-        self.segment.take().map_or(Ok(()), |mut segment| segment.sync_file())
-    }
-
-    fn get_budget(&self) -> u64 {
-        self.configuration.recording_budget_mib << 20
-    }
-
-    /// Frees the disk space for `size` bytes and the checkpoints, at the cost of the oldest segments.
-    fn make_room(&mut self, size: u64) -> Result<()> {
-        let cluster = &self.configuration.cluster;
-        let certificate_size = Certificate::get_size_max(cluster.settings.state_size) as u64;
-        make_room(
-            &self.data_directory.join(DIRECTORY_NAME),
-            size + self.configuration.text.len() as u64,
-            u64::from(cluster.get_loop_count()) * certificate_size,
-            || DiskSpace::measure_at(&self.data_directory),
-            |path| _ = self.segment.take_if(|segment| segment.directory == path),
-        )
-    }
-
-    fn write_entries(&mut self, entries: &[u8]) -> Result<()> {
-        self.make_room(entries.len() as u64)?;
-        let size_max = self.get_budget().min(DiskSpace::measure_at(&self.data_directory)?.total) / SEGMENT_COUNT;
-        if self.segment.as_ref().is_some_and(|segment| segment.size + entries.len() as u64 > size_max) {
-            self.close_segment()?;
-        }
-        let segment = match &mut self.segment {
-            Some(segment) => segment,
-            None => self.segment.insert(self.create_segment(entries.len() as u64)?),
-        };
-        segment.size += entries.len() as u64;
-        decode_entries(entries, |entry| segment.writer.push_entry(&entry))?;
-        // What the kernel has survives a crash of the process.
-        segment.writer.flush_chunk()?;
-        if segment.synced_at.elapsed() >= SYNC_INTERVAL || self.failure.is_some() {
-            segment.sync_file()?;
-            self.failure = None;
-        }
-        Ok(())
-    }
-
-    /// Deletes the oldest segments until the new one fits in the budget when it is full.
-    fn create_segment(&self, first_size: u64) -> Result<Segment> {
-        let parent = self.data_directory.join(DIRECTORY_NAME);
-        let describe_failure = || format!("cannot write in {}", parent.display());
-        let segments =
-            fs::create_dir_all(&parent).and_then(|()| list_segments(&parent)).with_context(describe_failure)?;
-        // The second share covers the headers of chunks.
-        let mut total_size =
-            self.configuration.text.len() as u64 + 2 * first_size.max(self.get_budget() / SEGMENT_COUNT);
-        for (_, path) in segments.iter().rev() {
-            total_size += measure_directory(path);
-            if total_size > self.get_budget() {
-                fs::remove_dir_all(path).with_context(describe_failure)?;
+            RecorderInput::Trigger { trigger, is_from_peer } => return self.start_incident(trigger, is_from_peer),
+            RecorderInput::Confirmation(sender) => {
+                self.save_all_marked();
+                _ = sender.send(self.find_alarm().map(String::from));
             }
         }
-        let directory = parent.join(format!("{:08}", segments.last().map_or(0, |(number, _)| number + 1)));
-        // A segment with a configuration but no controller file would pass for one of version 0.1.0.
-        let result = fs::create_dir(&directory)
-            .and_then(|()| ControllerFile::new(&self.configuration.cluster.program).write_to(&directory))
-            .and_then(|()| write_atomically(&directory.join(init::FILE_NAME), self.configuration.text.as_bytes()));
-        result.inspect_err(|_| _ = fs::remove_dir_all(&directory)).with_context(describe_failure)?;
-        let writer = RecordingWriter::create(&directory, self.configuration.recording_budget_mib)?;
-        Ok(Segment { size: measure_directory(&directory), directory, writer, synced_at: Instant::now() })
+        None
+    }
+
+    /// Saves the history, which would otherwise end with the process.
+    pub fn finish(mut self) -> Option<String> {
+        let trigger = Trigger { severity: Severity::Request, cause: "a node was stopped".into(), time_s: self.now_s };
+        self.start_incident(trigger, false);
+        self.save_all_marked();
+        self.failure.map(|(cause, _)| cause)
+    }
+
+    fn save_all_marked(&mut self) {
+        self.history.close_second();
+        self.failure = None;
+        self.attempt_write(Self::save_marked_seconds);
+    }
+
+    /// A failure raises the alarm. The next attempt starts a new segment.
+    fn attempt_write(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) {
+        if self.failure.as_ref().is_none_or(|(_, failed_at)| failed_at.elapsed() >= RETRY_INTERVAL) {
+            self.failure = write(self).err().map(|error| (format!("{error:#}"), Instant::now()));
+        }
+    }
+
+    /// A second that cannot be written stays in the history.
+    fn save_marked_seconds(&mut self) -> Result<()> {
+        self.writer.check_directory(&self.configuration)?;
+        while let Some(index) = self.history.seconds.iter().position(|second| second.incident.is_some()) {
+            self.writer.write_second(&self.history.seconds[index])?;
+            self.history.seconds.remove(index);
+        }
+        self.writer.sync_segment()
+    }
+
+    fn start_incident(&mut self, trigger: Trigger, is_from_peer: bool) -> Option<Trigger> {
+        if self.configuration.flight_recorder.continuous {
+            return None;
+        }
+        let Trigger { severity, ref cause, time_s } = trigger;
+        let lead_s = (self.configuration.cluster.settings.timing.get_tick(LEAD_PERIODS) / 1_000_000_000 + 1)
+            .clamp(LEAD_DURATIONS_S.start, LEAD_DURATIONS_S.end);
+        let interval_s = match severity {
+            Severity::Request => 0..time_s + 1,
+            _ => time_s - lead_s..time_s + 1 + TRAIL_DURATION_S,
+        };
+        let second_count = self.history.count_new_seconds(&interval_s, self.now_s);
+        if second_count == 0 {
+            return None;
+        }
+        let count = second_count as f64 / (interval_s.end - interval_s.start) as f64;
+        let is_allowed = self.limit.take_incidents(count, severity, is_from_peer, self.started_at.elapsed());
+        if !std::mem::replace(&mut self.is_over_limit, !is_allowed) && !is_allowed {
+            tracing::warn!("not saving incidents because of flight_recorder.incidents_per_day, starting with: {cause}");
+        }
+        if !is_allowed {
+            return None;
+        }
+        if count > 0.5 || severity == Severity::Request {
+            tracing::info!("saving the recording: {cause}");
+        }
+        self.history.mark_incident(IncidentFile::new(cause.clone(), time_s, interval_s), self.now_s);
+        self.attempt_write(Self::save_marked_seconds);
+        (severity != Severity::Request).then_some(trigger)
     }
 }

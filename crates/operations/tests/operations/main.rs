@@ -2,6 +2,7 @@
 
 mod configuration;
 mod fixture;
+mod flight_recorder;
 mod management;
 mod preflight;
 mod status;

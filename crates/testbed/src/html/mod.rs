@@ -3,9 +3,11 @@
 mod chart;
 mod latency;
 mod panels;
+mod stops;
 mod sweep;
 mod time_series;
 
+pub use stops::Stops;
 pub use sweep::draw_sweeps;
 pub use time_series::TimeSeries;
 
@@ -15,6 +17,7 @@ use crate::verdict::Verdict;
 use anyhow::{Context, Result};
 use chart::{convert_to_seconds, format_count};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use quorumloop_wire::{LoopId, Time};
 use std::path::Path;
 
 pub const FILE_NAME: &str = "report.html";
@@ -26,11 +29,15 @@ const LEGEND: [(&str, &str); 5] = [
     ("missed", "missed"),
 ];
 
-pub fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, directory: &Path) -> Result<()> {
+/// The first loop that an event names, or else loop 0.
+pub fn get_default_loop(setup: &Setup) -> LoopId {
+    setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied()).unwrap_or(0)
+}
+
+pub fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, path: &Path) -> Result<()> {
     // The last periods have no bucket yet if nothing was recorded in them.
     time_series.cover_period(report.period_count - 1);
-    let path = directory.join(FILE_NAME);
-    std::fs::write(&path, render_page(setup, report, time_series).into_string())
+    std::fs::write(path, render_page(setup, report, time_series).into_string())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -47,7 +54,7 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
-                (render_header(setup, report, verdict))
+                (render_header(setup, report, verdict, time_series.get_start_time()))
                 (render_figures(report, period_us))
                 (render_violations(report))
                 section {
@@ -58,6 +65,10 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
                     h2 { "Timeline" small { @for (class, text) in LEGEND { i.(class) {} (text) } } }
                     (panels::draw_panels(setup, report, time_series))
                 }
+                section {
+                    h2 { "Signals of loop " (time_series.loop_id) small { "for another loop: " code { "quorumloop report DIR --loop N" } } }
+                    (panels::draw_all_signals(setup, report, time_series))
+                }
                 div.columns { (render_stages(report)) (render_counts(report)) }
                 (render_misses(report))
                 section { details { summary { "Scenario" } pre { (setup.scenario.text) } } }
@@ -66,7 +77,7 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
     }
 }
 
-fn render_header(setup: &Setup, report: &Report, verdict: &Verdict) -> Markup {
+fn render_header(setup: &Setup, report: &Report, verdict: &Verdict, start_time: Time) -> Markup {
     let (scenario, timing) = (&setup.scenario, setup.scenario.timing);
     let driver =
         if setup.manifest.driver == Driver::Simulate { "simulated in virtual time" } else { "on real processes" };
@@ -80,6 +91,12 @@ fn render_header(setup: &Setup, report: &Report, verdict: &Verdict) -> Markup {
                 (convert_to_seconds(timing.get_tick(report.period_count))) " s · "
                 @if scenario.is_unreplicated() { "unreplicated" } @else { (format!("{:?}", scenario.mode).to_lowercase()) }
                 " execution · " (driver) " · seed " (scenario.seed)
+            }
+            @if let Some(deployment) = &setup.manifest.deployment {
+                p {
+                    "A deployment, from " (chrono::DateTime::from_timestamp_nanos(start_time).to_string())
+                    @if let Some(incident) = &deployment.incident { " · " (incident) }
+                }
             }
             @for warning in report.get_warnings() { p.alert { "Warning: " (warning) } }
         }

@@ -26,29 +26,54 @@ struct Panels<'a> {
     report: &'a Report,
     /// Each with its periods.
     buckets: Vec<(Range<Period>, &'a Bucket)>,
+    stops: Vec<(NodeId, Range<Time>)>,
     end_time: Time,
     /// In seconds.
     x: Scale,
 }
 
+/// The name with its unit, and the class, of each signal of a [`Bucket`].
+fn list_signals(setup: &Setup) -> Vec<(String, &'static str)> {
+    let description = setup.cluster.program.get_description();
+    let format_name =
+        |kind, name, unit: &str| format!("{kind} {name}{}{unit}", if unit.is_empty() { "" } else { " in " });
+    let channels =
+        description.channels.iter().map(|channel| (format_name("measured", &channel.name, &channel.unit), "reading"));
+    let setpoints = description
+        .setpoints
+        .iter()
+        .map(|setpoint| (format_name("setpoint", &setpoint.name, &setpoint.unit), "setpoint"));
+    channels.chain(setpoints).collect()
+}
+
+/// Draws each channel and setpoint of the plotted loop, in an element that a click opens.
+pub fn draw_all_signals(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
+    let (panels, top) = (Panels::new(setup, report, time_series), 8.0);
+    html! {
+        @for (index, (name, class)) in list_signals(setup).into_iter().enumerate() {
+            details.signal {
+                summary { (name) }
+                svg viewBox={ "0 0 " (WIDTH) " " (top + PANEL_HEIGHT + 22.0) } role="img" aria-label=(name) {
+                    (draw_x_axis(&panels.x, top..top + PANEL_HEIGHT, "s"))
+                    (panels.draw_signal("", class, top, |bucket| bucket.get_signal(index)))
+                }
+            }
+        }
+    }
+}
+
 pub fn draw_panels(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
-    let (scenario, description) = (&setup.scenario, setup.cluster.program.get_description());
-    let end_time = scenario.timing.get_tick(report.period_count.max(1));
-    let x = Scale { values: 0.0..convert_to_seconds(end_time), pixels: PLOT };
-    let panels = Panels { setup, report, buckets: time_series.get_buckets(report.period_count).collect(), end_time, x };
+    let (panels, channels) =
+        (Panels::new(setup, report, time_series), &setup.cluster.program.get_description().channels);
     let lanes = panels.select_lanes();
     let misses_top = lanes.len() as f64 * LANE_HEIGHT;
     let get_top =
         |index: u32| misses_top + LANE_HEIGHT + TITLE_HEIGHT + f64::from(index) * (PANEL_HEIGHT + TITLE_HEIGHT);
     let bottom = get_top(2) + PANEL_HEIGHT;
-    let (channel, setpoint) = (&description.channels[time_series.channel_index], &description.setpoints[0]);
-    let format_title = |kind: &str, name: &str, unit: &str| {
-        format!("Loop {}, {kind} {name}{}{unit}", time_series.loop_id, if unit.is_empty() { "" } else { " in " })
-    };
-    let (channel_title, setpoint_title) = (
-        format_title("measured", &channel.name, &channel.unit),
-        format_title("setpoint", &setpoint.name, &setpoint.unit),
-    );
+    let (signals, setpoint_index) = (list_signals(setup), channels.len());
+    let channel_index = channels.iter().position(|channel| channel.name == "frequency").unwrap_or(0);
+    let [channel_title, setpoint_title] =
+        [channel_index, setpoint_index].map(|index| format!("Loop {}, {}", time_series.loop_id, signals[index].0));
     html! {
         svg viewBox={ "0 0 " (WIDTH) " " (bottom + 22.0) } role="img" aria-label="Faults, misses and signals over time" {
             (draw_x_axis(&panels.x, 0.0..bottom, "s"))
@@ -56,8 +81,8 @@ pub fn draw_panels(setup: &Setup, report: &Report, time_series: &TimeSeries) -> 
             (panels.draw_misses(misses_top))
             (panels.draw_events(time_series, get_top(1)..bottom))
             (panels.draw_signal("Latency of all loops in µs: mean and range", "latency", get_top(0), |bucket| bucket.latency_us))
-            (panels.draw_signal(&channel_title, "reading", get_top(1), |bucket| bucket.reading))
-            (panels.draw_signal(&setpoint_title, "setpoint", get_top(2), |bucket| bucket.setpoint))
+            (panels.draw_signal(&channel_title, "reading", get_top(1), |bucket| bucket.get_signal(channel_index)))
+            (panels.draw_signal(&setpoint_title, "setpoint", get_top(2), |bucket| bucket.get_signal(setpoint_index)))
         }
     }
 }
@@ -77,7 +102,14 @@ fn draw_lane_frame(name: &str, top: f64) -> Markup {
     }
 }
 
-impl Panels<'_> {
+impl<'a> Panels<'a> {
+    fn new(setup: &'a Setup, report: &'a Report, time_series: &'a TimeSeries) -> Self {
+        let end_time = setup.scenario.timing.get_tick(report.period_count.max(1));
+        let x = Scale { values: 0.0..convert_to_seconds(end_time), pixels: PLOT };
+        let buckets = time_series.get_buckets(report.period_count).collect();
+        Self { setup, report, buckets, stops: time_series.list_stops(end_time), end_time, x }
+    }
+
     fn map_time(&self, time: Time) -> f64 {
         self.x.map_value(convert_to_seconds(time))
     }
@@ -91,10 +123,14 @@ impl Panels<'_> {
         self.setup.scenario.faults.iter().filter(|fault| fault.interval.start < self.end_time)
     }
 
-    /// The replicas of the first loop, and whatever else has a fault or a rejoin.
+    /// The replicas of the first loop, and whatever else has a fault, a stop or a rejoin.
     fn select_lanes(&self) -> BTreeSet<Lane> {
         let rejoined_nodes = self.buckets.iter().flat_map(|(_, bucket)| bucket.rejoin_counts.keys());
-        let nodes = self.setup.cluster.shards[0].replicas.iter().chain(rejoined_nodes);
+        let nodes = self.setup.cluster.shards[0]
+            .replicas
+            .iter()
+            .chain(rejoined_nodes)
+            .chain(self.stops.iter().map(|(node, _)| node));
         nodes.map(|&node| Some(node)).chain(self.get_faults().map(|fault| fault.node)).collect()
     }
 
@@ -105,6 +141,10 @@ impl Panels<'_> {
             self.buckets.iter().filter_map(|(periods, bucket)| Some((periods, *bucket.rejoin_counts.get(&lane?)?)));
         html! {
             (draw_lane_frame(&lane.map_or("network".into(), |node| self.setup.get_node_name(node)), top))
+            @for (_, Range { start, end }) in self.stops.iter().filter(|(node, _)| lane == Some(*node)) {
+                @let tooltip = format!("no records: {} to {} s", convert_to_seconds(*start), convert_to_seconds(*end));
+                (draw_bar("stop", self.map_time(*start)..self.map_time(*end), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
+            }
             @for (index, group) in groups.iter().enumerate() {
                 @let next_start = groups.get(index + 1).map_or(self.end_time, |next| next[0].interval.start);
                 (self.draw_faults(group, self.map_time(next_start), top))

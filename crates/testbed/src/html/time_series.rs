@@ -1,10 +1,12 @@
 //! Reduces a run to a bounded number of equal intervals, whose width doubles as the run goes on.
 
+use super::Stops;
 use crate::manifest::Setup;
-use quorumloop_engine::{Record, Timing};
-use quorumloop_wire::{LoopId, NodeId, Period, Sample, Time, decode_floats};
+use quorumloop_engine::{Cluster, Record, Timing};
+use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// About one per pixel.
 const BUCKET_COUNT_MAX: Period = 1024;
@@ -45,18 +47,25 @@ impl Envelope {
 pub struct Bucket {
     /// Of all loops. Its count is that of the applied setpoints.
     pub latency_us: Envelope,
-    /// The channel and the first setpoint, applied or held, of the plotted loop.
-    pub reading: Envelope,
-    pub setpoint: Envelope,
+    /// Of the plotted loop: each channel, then each setpoint as applied or held. The last ones may be missing.
+    signals: Vec<Envelope>,
     /// Loops that rejoined, by replica node.
     pub rejoin_counts: BTreeMap<NodeId, u64>,
 }
 
 impl Bucket {
+    pub fn get_signal(&self, index: usize) -> Envelope {
+        self.signals.get(index).copied().unwrap_or_default()
+    }
+
+    fn open_signal(&mut self, index: usize) -> &mut Envelope {
+        self.signals.resize(self.signals.len().max(index + 1), Envelope::default());
+        &mut self.signals[index]
+    }
+
     fn merge(&mut self, other: &Self) {
         self.latency_us.merge(other.latency_us);
-        self.reading.merge(other.reading);
-        self.setpoint.merge(other.setpoint);
+        other.signals.iter().enumerate().for_each(|(index, &signal)| self.open_signal(index).merge(signal));
         other.rejoin_counts.iter().for_each(|(&node, count)| *self.rejoin_counts.entry(node).or_default() += count);
     }
 }
@@ -66,38 +75,48 @@ pub struct TimeSeries {
     period_count: Period,
     /// Empty until the start.
     periods: Range<Period>,
-    /// The first loop that a grid event names, or else loop 0.
     pub loop_id: LoopId,
-    /// The channel `frequency`, or else the first one.
-    pub channel_index: usize,
-    /// A source of that channel, and the channel's index in its frames.
-    channel_origin: Option<(usize, usize)>,
-    /// A divergent sensor records variants after the true frame of this period.
-    sampled_period: Period,
+    cluster: Arc<Cluster>,
+    /// By source. A divergent sensor records variants after the true frame of this period.
+    sampled_periods: [Period; SOURCE_COUNT_MAX],
+    stops: Stops,
     buckets: Vec<Bucket>,
     /// The base-2 logarithm of the periods in a bucket.
     width_log2: u32,
 }
 
 impl TimeSeries {
-    pub fn new(setup: &Setup) -> Self {
-        let description = setup.cluster.program.get_description();
-        let channel_index = description.channels.iter().position(|channel| channel.name == "frequency").unwrap_or(0);
-        let channel_origin = description.sources.iter().enumerate().find_map(|(source_index, source)| {
-            Some((source_index, source.channel_indexes.iter().position(|&index| index == channel_index)?))
-        });
-        let loop_id = setup.scenario.events.iter().find_map(|event| event.loops.0.as_ref()?.first().copied());
+    pub fn new(setup: &Setup, loop_id: LoopId) -> Self {
         Self {
             timing: setup.scenario.timing,
             period_count: setup.scenario.get_period_count(),
             periods: 0..0,
-            loop_id: loop_id.unwrap_or(0),
-            channel_index,
-            channel_origin,
-            sampled_period: 0,
+            loop_id,
+            cluster: setup.cluster.clone(),
+            sampled_periods: [0; _],
+            stops: Stops::default(),
             buckets: Vec::new(),
             width_log2: 0,
         }
+    }
+
+    pub fn with_stops(self, stops: Stops) -> Self {
+        Self { stops, ..self }
+    }
+
+    /// Returns the node and the interval, from time 0, of each stop that overlaps the time until `end_time`.
+    pub fn list_stops(&self, end_time: Time) -> Vec<(NodeId, Range<Time>)> {
+        let convert_time =
+            |time: Time| time.saturating_sub(self.timing.get_tick(self.periods.start)).clamp(0, end_time);
+        let stops =
+            self.stops.0.iter().flat_map(|(&node, intervals)| intervals.iter().map(move |interval| (node, interval)));
+        let stops = stops.map(|(node, interval)| (node, convert_time(interval.start)..convert_time(interval.end)));
+        stops.filter(|(_, interval)| !interval.is_empty()).collect()
+    }
+
+    /// The tick of time 0, or 0 before the start.
+    pub fn get_start_time(&self) -> Time {
+        self.timing.get_tick(self.periods.start)
     }
 
     pub fn start_periods(&mut self, first_period: Period) {
@@ -140,22 +159,33 @@ impl TimeSeries {
         }
     }
 
+    #[cold]
     fn note_frame(&mut self, sample: Sample) {
-        if let Some((source, index)) = self.channel_origin
-            && sample.source == source
-            && std::mem::replace(&mut self.sampled_period, sample.period) != sample.period
-            && let Some(value) = decode_floats(sample.values).nth(index)
+        let cluster = self.cluster.clone();
+        if let Some(source) = cluster.program.get_description().sources.get(sample.source)
+            && std::mem::replace(&mut self.sampled_periods[sample.source], sample.period) != sample.period
         {
-            self.update_bucket(sample.period, |bucket| bucket.reading.add_value(value.into()));
+            self.add_signals(sample.period, source.channel_indexes.iter().copied(), sample.values);
         }
     }
 
     #[inline]
     fn note_setpoints(&mut self, loop_id: LoopId, periods: Range<Period>, setpoints: &[u8]) {
-        let Some(value) = decode_floats(setpoints).next().filter(|_| loop_id == self.loop_id) else { return };
-        for period in periods.start.max(self.periods.start)..periods.end.min(self.periods.end) {
-            self.update_bucket(period, |bucket| bucket.setpoint.add_value(value.into()));
+        if loop_id == self.loop_id {
+            let description = self.cluster.program.get_description();
+            let indexes = description.channels.len()..description.channels.len() + description.setpoints.len();
+            for period in periods.start.max(self.periods.start)..periods.end.min(self.periods.end) {
+                self.add_signals(period, indexes.clone(), setpoints);
+            }
         }
+    }
+
+    fn add_signals(&mut self, absolute_period: Period, indexes: impl Iterator<Item = usize>, values: &[u8]) {
+        self.update_bucket(absolute_period, |bucket| {
+            indexes
+                .zip(decode_floats(values))
+                .for_each(|(index, value)| bucket.open_signal(index).add_value(value.into()))
+        });
     }
 
     /// Does nothing if `absolute_period` is outside the scenario.

@@ -1,0 +1,111 @@
+//! Finds the misses and trips in a node's records. Only a change counts, so a lasting condition is one incident.
+
+use super::settings::TripCondition;
+use crate::Configuration;
+use quorumloop_engine::{Block, Cluster, Record};
+use quorumloop_wire::{LoopId, decode_floats};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// One stalled core costs fewer periods in a row, and two faulty replicas cost more.
+const OUTAGE_MISS_COUNT: i64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// A few misses, or an alarm that leaves the loops controlled.
+    Minor,
+    Major,
+    /// Saves the whole history, whatever the daily limit.
+    Request,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trigger {
+    pub severity: Severity,
+    pub cause: String,
+    /// Unix time.
+    pub time_s: i64,
+}
+
+/// Each field is `None` until the loop has had setpoints, because a start is no incident.
+#[derive(Clone, Copy, Default)]
+struct LoopState {
+    consecutive_miss_count: Option<i64>,
+    is_tripped: Option<bool>,
+}
+
+pub struct TriggerDetector {
+    cluster: Arc<Cluster>,
+    trip_condition: Option<TripCondition>,
+    /// By loop id.
+    loops: Vec<LoopState>,
+    /// The first of the most severe events since [`Self::take_trigger`].
+    event: Option<(Severity, LoopId, &'static str)>,
+    /// Set by each trip.
+    pub has_new_trip: bool,
+}
+
+impl TriggerDetector {
+    pub fn new(configuration: &Configuration) -> Self {
+        let cluster = configuration.cluster.clone();
+        Self {
+            trip_condition: configuration.flight_recorder.find_trip_condition(cluster.program.get_description()),
+            loops: vec![LoopState::default(); cluster.get_loop_count() as usize],
+            cluster,
+            event: None,
+            has_new_trip: false,
+        }
+    }
+
+    pub fn observe_block(&mut self, block: Block) {
+        for record in block.flatten() {
+            match record {
+                Record::Applied { loop_id, setpoints, .. } => {
+                    let miss_count = self.loops[loop_id as usize].consecutive_miss_count.replace(0);
+                    if miss_count >= Some(OUTAGE_MISS_COUNT) {
+                        self.note_event(Severity::Major, loop_id, "resumed after an outage");
+                    }
+                    self.note_setpoints(loop_id, setpoints);
+                }
+                Record::Missed { loop_id, period_count, .. } => self.note_misses(loop_id, period_count),
+                Record::Decision(decision) if decision.is_output => {
+                    self.note_setpoints(decision.loop_id, decision.setpoints)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn note_misses(&mut self, loop_id: LoopId, period_count: i64) {
+        let Some(miss_count) = &mut self.loops[loop_id as usize].consecutive_miss_count else { return };
+        let previous_count = std::mem::replace(miss_count, *miss_count + period_count);
+        if (previous_count..*miss_count).contains(&(OUTAGE_MISS_COUNT - 1)) {
+            self.note_event(Severity::Major, loop_id, "missed consecutive deadlines");
+        } else if previous_count == 0 {
+            self.note_event(Severity::Minor, loop_id, "missed a deadline");
+        }
+    }
+
+    fn note_setpoints(&mut self, loop_id: LoopId, setpoints: &[u8]) {
+        let Some(TripCondition { setpoint_index, values }) = &self.trip_condition else { return };
+        let Some(value) = decode_floats(setpoints).nth(*setpoint_index) else { return };
+        let is_tripped = values.contains(&value);
+        if self.loops[loop_id as usize].is_tripped.replace(is_tripped) == Some(false) && is_tripped {
+            self.has_new_trip = true;
+            self.note_event(Severity::Major, loop_id, "tripped");
+        }
+    }
+
+    fn note_event(&mut self, severity: Severity, loop_id: LoopId, description: &'static str) {
+        if self.event.is_none_or(|(previous_severity, ..)| severity > previous_severity) {
+            self.event = Some((severity, loop_id, description));
+        }
+    }
+
+    pub fn take_trigger(&mut self, time_s: i64) -> Option<Trigger> {
+        let (severity, loop_id, description) = self.event.take()?;
+        let cause = format!("loop {loop_id} ({}) {description}", self.cluster.get_loop_name(loop_id));
+        Some(Trigger { severity, cause, time_s })
+    }
+}

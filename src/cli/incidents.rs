@@ -1,0 +1,67 @@
+//! The commands `save-recording` and `report`.
+
+use super::deployment::ConfigurationArguments;
+use super::recordings::{DefaultParts, RecordingArguments};
+use anyhow::Result;
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_operations::Configuration;
+use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+use quorumloop_operations::recording::request_recordings;
+
+use quorumloop_testbed::monitor::{PAGE_FILE_NAME, write_page_of_directory};
+use quorumloop_wire::LoopId;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(Args)]
+pub struct SaveRecordingArguments {
+    /// Stored with the recording, up to 200 characters
+    #[arg(long, value_name = "TEXT", default_value = "the operator requested it")]
+    reason: String,
+    /// The operator's secret key [default: keys/operator.key beside the configuration file]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+}
+
+#[derive(Args)]
+pub struct ReportArguments {
+    /// The directory of a recording
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The loop whose channels and setpoints are plotted [default: the first that an event names, or else 0]
+    #[arg(long = "loop", value_name = "N")]
+    loop_id: Option<LoopId>,
+    /// Where to write the page [default: DIR/report.html]
+    #[arg(long = "output", value_name = "FILE")]
+    output_path: Option<PathBuf>,
+    #[command(flatten)]
+    recording: RecordingArguments,
+}
+
+pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -> Result<ExitCode> {
+    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
+    let key_path = arguments.key_file.unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
+    let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
+    let (failures, node_count) =
+        (request_recordings(&configuration, &key, arguments.reason)?, configuration.nodes.len());
+    failures.iter().for_each(|(node, error)| eprintln!("{}: {error:#}", node.name));
+    _ = writeln!(io::stdout(), "{} of {node_count} nodes have saved their recording.", node_count - failures.len());
+    Ok(ExitCode::from(u8::from(!failures.is_empty())))
+}
+
+pub fn write_report(arguments: ReportArguments, registry: &Registry) -> Result<ExitCode> {
+    let ReportArguments { directory, loop_id, output_path, recording } = arguments;
+    let (registry, path) =
+        (&recording.select_registry(registry)?, output_path.unwrap_or(directory.join(PAGE_FILE_NAME)));
+    let mut has_violation = false;
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+        has_violation = write_page_of_directory(directory, registry, loop_id, &path)?.violation_count > 0;
+        Ok(())
+    })?;
+    _ = writeln!(io::stdout(), "Wrote {}.", path.display());
+    Ok(ExitCode::from(u8::from(has_violation)))
+}

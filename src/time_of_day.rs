@@ -1,0 +1,163 @@
+//! Finds the period of a recording that a time of day names.
+
+use anyhow::{Result, ensure};
+use chrono::{DateTime, NaiveDate, NaiveTime, Timelike};
+use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, Record};
+use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::RecordingReader;
+use quorumloop_testbed::manifest::{Driver, Setup};
+use quorumloop_wire::{LoopId, Period, Time};
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+use std::str::FromStr;
+
+const SECOND: Time = 1_000_000_000;
+const DAY: Time = 86_400 * SECOND;
+
+/// A time as a user typed it, which stands for an interval as long as its last digit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TimeOfDay {
+    text: String,
+    /// Unix time, or the time since midnight in UTC.
+    start: Time,
+    has_date: bool,
+    duration: Time,
+}
+
+/// The error of a recording or a part that does not cover a time.
+#[derive(Debug)]
+pub struct TimeNotRecorded(pub TimeOfDay);
+
+impl fmt::Display for TimeNotRecorded {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let text = &self.0.text;
+        write!(formatter, "the recording does not cover {text}; a time without an offset is in UTC")
+    }
+}
+
+impl std::error::Error for TimeNotRecorded {}
+
+/// Parses `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
+fn parse_offset(text: &str) -> Option<Time> {
+    if ["", "Z", "UTC"].contains(&text) {
+        return Some(0);
+    }
+    let minutes = if text.len() == 3 { ":00" } else { "" };
+    let time = DateTime::parse_from_str(&format!("2000-01-01 00:00 {text}{minutes}"), "%F %R %z").ok()?;
+    Some(Time::from(time.offset().local_minus_utc()) * SECOND)
+}
+
+fn parse_time(text: &str) -> Option<TimeOfDay> {
+    let normalized = text.trim().to_uppercase().replace(',', ".");
+    let (date, remainder) = match NaiveDate::parse_and_remainder(&normalized, "%F") {
+        Ok((date, remainder)) => (Some(date), remainder.trim_start_matches(['T', ' '])),
+        Err(_) => (None, &*normalized),
+    };
+    let clock_length = remainder.find(|letter: char| !letter.is_ascii_digit() && !":.".contains(letter));
+    let (clock, offset) = remainder.split_at(clock_length.unwrap_or(remainder.len()));
+    let (time, duration) = match NaiveTime::parse_from_str(clock, "%R") {
+        Ok(time) => (time, 60 * SECOND),
+        Err(_) => {
+            let digit_count = clock.split_once('.').map_or(0, |(_, digits)| digits.len().min(9));
+            (NaiveTime::parse_from_str(clock, "%T%.f").ok()?, SECOND / Time::pow(10, digit_count as u32))
+        }
+    };
+    let midnight = date.map_or(Some(0), |date| date.and_time(NaiveTime::MIN).and_utc().timestamp_nanos_opt())?;
+    let since_midnight = Time::from(time.num_seconds_from_midnight()) * SECOND + Time::from(time.nanosecond());
+    let start = midnight.checked_add(since_midnight - parse_offset(offset.trim())?)?;
+    Some(TimeOfDay { text: text.into(), start, has_date: date.is_some(), duration })
+}
+
+impl FromStr for TimeOfDay {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        parse_time(text).ok_or("expected a time such as 14:03, 14:03:07.25, 15:03:07+01:00 or 2027-01-08T14:03:07Z")
+    }
+}
+
+impl TimeOfDay {
+    /// Returns the Unix times that it stands for. Without a date, they are the first that end after `earliest_time`.
+    fn get_interval(&self, earliest_time: Time) -> Range<Time> {
+        let day_count =
+            if self.has_date { 0 } else { (earliest_time - self.start - self.duration).div_euclid(DAY) + 1 };
+        let start = self.start.saturating_add(day_count.saturating_mul(DAY));
+        start..start.saturating_add(self.duration)
+    }
+
+    pub fn is_within(&self, interval_s: &Range<i64>) -> bool {
+        let [start, end] = [interval_s.start, interval_s.end].map(|time_s| time_s.clamp(0, 1 << 33) * SECOND);
+        let interval = self.get_interval(start);
+        interval.start < end && start < interval.end
+    }
+
+    /// Returns the absolute period of the first miss of `loop_id` in this time, or else its first recorded period in it. The
+    /// time is that of the actuator node's wall clock.
+    pub fn find_period(&self, directory: &Path, registry: &Registry, loop_id: LoopId) -> Result<Period> {
+        let setup = Setup::read_from(directory, registry)?;
+        ensure!(setup.manifest.driver == Driver::Run, "a simulation has no time of day: use --period");
+        let (timing, shard_id) = (setup.scenario.timing, setup.get_shard(loop_id)?.id);
+        let (mut reader, mut checked_periods, mut interval) = (RecordingReader::open(directory)?, 0..0, None);
+        let (mut first_period, mut first_miss, mut is_past) = (None, None, false);
+        while first_miss.is_none() && !is_past {
+            let has_chunk = reader.read_chunk(|entry| {
+                let block = match entry {
+                    Entry::Block { shard, bytes, .. } if shard == shard_id => Block::parse(bytes)?,
+                    Entry::Start { first_period } => {
+                        checked_periods = first_period..first_period + setup.scenario.get_period_count();
+                        return Ok(());
+                    }
+                    _ => return Ok(()),
+                };
+                for record in block.filter(|_| !checked_periods.is_empty()) {
+                    let (periods, is_miss) = match record? {
+                        Record::Applied { loop_id: id, period, .. } if id == loop_id => (period..period + 1, false),
+                        Record::Missed { loop_id: id, first_period, period_count, .. } if id == loop_id => {
+                            (first_period..first_period + period_count, true)
+                        }
+                        _ => continue,
+                    };
+                    let get_period = |time: Time| timing.get_period(time.saturating_add(block.shift));
+                    let Range { start, end } =
+                        *interval.get_or_insert_with(|| self.get_interval(block.clock.now - block.shift));
+                    let period = periods.start.max(get_period(start)).max(checked_periods.start);
+                    is_past |= periods.start > get_period(end - 1);
+                    if period < periods.end.min(checked_periods.end) && period <= get_period(end - 1) {
+                        first_period.get_or_insert(period);
+                        first_miss = first_miss.or(is_miss.then_some(period));
+                    }
+                }
+                Ok(())
+            })?;
+            is_past |= !has_chunk;
+        }
+        Ok(first_miss.or(first_period).ok_or(TimeNotRecorded(self.clone()))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_notation_names_its_interval() {
+        // 2027-01-08 14:00:00 UTC.
+        let base = 1_799_416_800 * SECOND;
+        let get_interval_ms = |text: &str| {
+            let Range { start, end } = text.parse::<TimeOfDay>().expect(text).get_interval(base);
+            (start - base) / 1_000_000..(end - base) / 1_000_000
+        };
+        for text in ["14:03:07", "15:03:07+01:00", "09:03:07 -05", "2027-01-08t14:03:07z", "2027-01-08 14:03:07 UTC"] {
+            assert_eq!(get_interval_ms(text), 187_000..188_000, "{text}");
+        }
+        assert_eq!(get_interval_ms("14:03"), 180_000..240_000);
+        assert_eq!(get_interval_ms("14:03:07,25"), 187_250..187_260);
+        assert_eq!(get_interval_ms("0:30+01:00"), 34_200_000..34_260_000);
+        assert_eq!(get_interval_ms("13:59:59").start, 86_399_000);
+        for text in ["", "14", "25:00", "14:03 CET", "2027-01-08", "9999-01-08 14:03"] {
+            assert!(text.parse::<TimeOfDay>().is_err(), "{text}");
+        }
+    }
+}
