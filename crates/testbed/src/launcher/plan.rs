@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 /// Cores left for the checker, the recording and the kernel. Polling on every core multiplies the stalls.
 const RESERVED_CORE_COUNT: usize = 4;
-/// A node gets more workers than this only if each of them would exceed its role's loop count.
+/// A node gets more workers than this only if each of them would exceed [`LOOP_COUNT_PER_WORKER`].
 const USUAL_WORKER_COUNT: usize = 4;
-const LOOP_COUNT_PER_REPLICA_WORKER: usize = 100;
-const LOOP_COUNT_PER_DEVICE_WORKER: usize = 500;
+/// A shard's system calls cost a replica as much as about 100 loops; see `journal/device-throughput.md`.
+const LOOP_COUNT_PER_WORKER: usize = 200;
+/// In the built-in scenario, which has a liar.
+const DEFAULT_LOOP_COUNT_PER_WORKER: usize = 100;
 /// Each device costs 4 sends as a sensor node, and 2 verifications as an actuator node.
 const DEVICE_COUNTS_PER_WORKER: [usize; 2] = [16, 8];
 /// For the load on shared cores, each further device counts as this many loops.
@@ -42,13 +44,13 @@ pub struct Plan {
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
         0 => LOOP_COUNT_PER_SHARED_CORE * core_count,
-        worker_count => (LOOP_COUNT_PER_REPLICA_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
+        worker_count => (DEFAULT_LOOP_COUNT_PER_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
 
 /// The workers that a node with `loop_count` loops can use. Even one loop has two, so that one can take over.
-fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usize {
-    loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(loop_count_per_worker))
+fn count_useful_workers(loop_count: usize) -> usize {
+    loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(LOOP_COUNT_PER_WORKER))
 }
 
 /// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
@@ -69,29 +71,32 @@ impl Plan {
         let available_count = core_count.saturating_sub(RESERVED_CORE_COUNT);
         // The baseline with one replica gets the workers of one of four.
         let node_count = scenario.replica_node_count.max(REPLICA_COUNT);
-        let count_device_workers = |core_count: usize| {
-            let useful_count = count_useful_workers(scenario.loop_count, LOOP_COUNT_PER_DEVICE_WORKER);
+        let count_device_workers = |core_count: usize, moved_count: usize| {
+            let useful_count = count_useful_workers(scenario.loop_count);
             let [sensor_count, actuator_count] =
                 DEVICE_COUNTS_PER_WORKER.map(|count| useful_count.max(scenario.device_count.div_ceil(count)));
-            let sensor_count = sensor_count.min(core_count.max(1));
+            let sensor_count = sensor_count.min(core_count.max(1) + moved_count);
             let actuator_count = actuator_count.min(2 * core_count.max(1) - sensor_count);
             [
                 scenario.sensor_worker_count.unwrap_or(sensor_count),
                 scenario.actuator_worker_count.unwrap_or(actuator_count),
             ]
         };
-        let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR).iter().sum();
+        let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR, 0).iter().sum();
         let replica_worker_count = scenario.worker_count.unwrap_or_else(|| {
             let loop_count = (scenario.loop_count * REPLICA_COUNT).div_ceil(node_count);
             // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
-            count_useful_workers(loop_count, LOOP_COUNT_PER_REPLICA_WORKER)
+            count_useful_workers(loop_count)
                 .min(available_count.saturating_sub(device_core_count) / node_count)
                 .max(1 + usize::from(has_slow_steps(scenario)))
         });
-        let [sensor_worker_count, actuator_worker_count] = count_device_workers(
-            (available_count.saturating_sub(node_count * replica_worker_count) / 2)
-                .max(available_count / DEVICE_CORE_DIVISOR),
-        );
+        let share = (available_count.saturating_sub(node_count * replica_worker_count) / 2)
+            .max(available_count / DEVICE_CORE_DIVISOR);
+        // With fewer workers than a replica, the sensor node sends some shards a whole shard's time after the others,
+        // which can exceed the sensor delay. So it may take a quarter of the actuator node's cores.
+        let is_movable = scenario.sensor_worker_count.or(scenario.actuator_worker_count).is_none();
+        let moved_count = replica_worker_count.checked_sub(share).filter(|&count| is_movable && count <= share / 4);
+        let [sensor_worker_count, actuator_worker_count] = count_device_workers(share, moved_count.unwrap_or(0));
         let total_worker_count =
             scenario.replica_node_count * replica_worker_count + sensor_worker_count + actuator_worker_count;
         let can_poll =
