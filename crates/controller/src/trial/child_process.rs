@@ -6,10 +6,13 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 /// Per item, in seconds: the longest period, in processor time, and a limit for code that blocks. Neither depends on
 /// the machine's load in practice.
 const TIMEOUTS_S: [(libc::c_int, libc::time_t); 2] = [(libc::ITIMER_PROF, 1), (libc::ITIMER_REAL, 20)];
+/// Restarting the timers after every quick item would take longer than the items. The timeouts are this much longer.
+const RESTART_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns the last item that `items` yields before it ends, crashes or exceeds a timeout; 0 if there is none.
 /// If no process can be created, it runs in this one.
@@ -40,6 +43,7 @@ pub fn compute_last_item(items: impl Iterator<Item = u64>) -> u64 {
     result
 }
 
+#[expect(clippy::disallowed_methods, reason = "the clock only schedules the timers")]
 fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
     // SAFETY: these calls change only the child, which uses none of the inherited descriptors and handlers.
     unsafe {
@@ -59,9 +63,13 @@ fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
     crate::guard::ARE_PANICS_SILENT.store(true, SeqCst);
     restart_timeouts();
     _ = catch_unwind(AssertUnwindSafe(|| {
+        let mut restarted_at = Instant::now();
         for item in items {
             last_item.store(item, SeqCst);
-            restart_timeouts();
+            if restarted_at.elapsed() >= RESTART_INTERVAL {
+                restarted_at = Instant::now();
+                restart_timeouts();
+            }
         }
     }));
     // SAFETY: `_exit` runs no destructor and flushes no buffer of the parent's.
@@ -70,7 +78,7 @@ fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
 
 fn restart_timeouts() {
     for (timer, tv_sec) in TIMEOUTS_S {
-        let it_value = libc::timeval { tv_sec, tv_usec: 0 };
+        let it_value = libc::timeval { tv_sec, tv_usec: RESTART_INTERVAL.subsec_micros().into() };
         // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
         unsafe { libc::setitimer(timer, &libc::itimerval { it_interval: it_value, it_value }, null_mut()) };
     }
