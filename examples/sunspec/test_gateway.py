@@ -69,7 +69,7 @@ class ObservedEquipment(Equipment):
 
     def repair_faults(self) -> None:
         self.refused_point = self.ignored_point = self.frozen_point = ""
-        self.is_silent = False
+        self.is_silent, self.delay_s = False, 0.0
         for name in ["701.Hz", "704.WSetRvrtTms"]:
             self.set_value(name, INITIAL_VALUES[int(name[:3])][name[4:]])
         self.set_scale_factor(1)
@@ -111,6 +111,8 @@ class ObservedEquipment(Equipment):
     async def handle_request(
         self, _function: int, start: int, address: int, count: int, registers: list[int], values: Sequence[int] | None
     ) -> ExcCodes | None:
+        if self.delay_s:
+            await asyncio.sleep(self.delay_s)
         if self.is_silent:
             await asyncio.sleep(1)
             return ExcCodes.DEVICE_BUSY
@@ -217,8 +219,6 @@ def test_the_manual_leads_to_a_loop_that_drives_the_server_and_fails_safely(tmp_
     with serve_equipment() as equipment:
         # An earlier client has left a setpoint that is not enabled.
         call_between_requests(equipment.set_value, "704.WSet", 2_000_000)
-        assert re.search(r"frequency +60 Hz", deployment.run_command("check-sunspec"))
-        assert not equipment.powers_w
         with deployment.run_nodes():
             metrics = scrape_metrics()
             deployment.run_command("dispatch", "--site=site0", *COMMAND)
@@ -369,6 +369,18 @@ def test_every_point_is_decoded_as_pysunspec2_encodes_it(tmp_path: Path) -> None
         for point in points.values():
             point.value = 0 if point.pdef["type"] == "sunssf" else None
         assert all(name.endswith("_SF") for name in read_points())
+
+
+def test_check_sunspec_writes_nothing_and_reports_equipment_that_is_too_slow(tmp_path: Path) -> None:
+    deployment = Deployment(tmp_path, period_ms=1000, loop_count=1)
+    assert "cannot connect" in deployment.run_command("check-sunspec", expected_status=1)
+    with serve_equipment() as equipment:
+        assert re.search(r"frequency +60 Hz", deployment.run_command("check-sunspec"))
+        text = deployment.path.read_text().replace("period_us = 1000000", "period_us = 2000")
+        deployment.path.write_text(text.replace("delay_bound_us = 100000", "delay_bound_us = 200"))
+        equipment.delay_s = 0.03
+        assert "age limits allow 50 ms" in deployment.run_command("check-sunspec", expected_status=1)
+    assert not equipment.powers_w
 
 
 def test_a_wrong_unit_keeps_a_node_from_starting(tmp_path: Path) -> None:

@@ -3,15 +3,21 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::points::POINTS;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumloop_controller::Description;
 use std::io::Write;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 struct Checker<'a> {
     description: &'a Description,
     output: &'a mut dyn Write,
     error_count: usize,
+}
+
+fn check_poll_duration(duration: Duration, duration_max: Duration) -> Result<String> {
+    let (text, max_ms) = (format!("{:.1} ms", duration.as_secs_f64() * 1e3), duration_max.as_millis());
+    ensure!(duration <= duration_max, "{text}, but the controller's age limits allow {max_ms} ms: increase period_us");
+    Ok(text)
 }
 
 impl Checker<'_> {
@@ -39,8 +45,7 @@ impl Checker<'_> {
             result = result.and(mapping.read_value(connection).await.map(|_| ()));
         }
         if result.is_ok() && !group.channels.is_empty() {
-            let [poll_ms, interval_ms] = [started_at.elapsed(), group.interval].map(|time| time.as_secs_f64() * 1e3);
-            self.write_row("one poll", Ok(format!("{poll_ms:.1} ms, with interval_ms = {interval_ms}")))?;
+            self.write_row("one poll", check_poll_duration(started_at.elapsed(), group.poll_duration_max))?;
         }
         Ok(())
     }

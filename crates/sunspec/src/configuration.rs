@@ -52,6 +52,8 @@ pub struct EquipmentGroup {
     /// By the loop's index in the site.
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) interval: Duration,
+    /// Half the least age limit of the channels that the controller uses, so that one poll may be lost.
+    pub(crate) poll_duration_max: Duration,
     request_timeout: Duration,
     heartbeat_timeout: Option<Duration>,
     pub(crate) channels: Vec<ChannelMapping>,
@@ -115,6 +117,7 @@ impl EquipmentGroup {
             site: site.clone(),
             endpoints: list_endpoints(&table, site.loops.len())?,
             interval: Duration::from_millis(interval_ms.into()),
+            poll_duration_max: Duration::MAX,
             request_timeout: Duration::from_millis(timeout_ms.into()),
             heartbeat_timeout: (heartbeat_timeout_s > 0).then(|| Duration::from_secs(heartbeat_timeout_s.into())),
             channels: Vec::new(),
@@ -140,8 +143,11 @@ impl EquipmentGroup {
         let index = find_index(name, channels.iter().map(|channel| &*channel.name))?;
         ensure!(channels[index].feedback_setpoint.is_none(), "it is a feedback channel, which the node fills itself");
         let age_limit = get_age_limit(configuration, index);
+        if program.is_channel_used(index) {
+            self.poll_duration_max = self.poll_duration_max.min(age_limit / 2);
+        }
         ensure!(
-            !program.is_channel_used(index) || 2 * self.interval <= age_limit,
+            self.interval <= self.poll_duration_max,
             "the controller takes it as stale after {} ms, so interval_ms = {} must be at most half of that",
             age_limit.as_millis(),
             self.interval.as_millis()
