@@ -11,7 +11,7 @@ takes milliseconds to seconds, and a device method may take microseconds.
 |---|---|---|
 | Point definitions | The crate `sunspec` has a struct per model, but no names, units or scale factor links at run time, which a mapping by configuration needs. The published JSON files are mostly prose | A table of 205 rows, generated from pysunspec2. One test compares it, and another decodes every point from a server |
 | Hand-over to the worker | With `try_lock`, a preempted I/O thread makes the worker drop a value. Separate atomics can mix two periods' setpoints | `triple_buffer`, which is wait-free and does not allocate |
-| Age | Repeating the last poll until it expires shows age 0 for an old value. An age in the frame changes the wire format | Send each poll once, and NaN otherwise. The existing ages are then right. A lost frame loses a poll, so the interval may be at most half the age limit |
+| Age | Repeating the last poll until it expires shows age 0 for an old value. An age in the frame changes the wire format | Send each poll, and NaN in the periods between, so that the existing ages apply. The interval may be at most half the age limit |
 | Units | A free multiplier is what most gateways have, and a slip in it is a factor of 1,000 | Convert from the declared units. `base` is accepted only for a unit that the gateway does not know |
 | Where the tables are | Under each node, the two lists of addresses could differ in order and cross two loops | Under the site, with one list |
 | A failed write | Only an alarm: the feedback would claim that the setpoint was applied, and the equipment would step to full power on its return. Counting a miss: that blames the replicas, and starts the ride-through latch | Send no feedback (`is_output_confirmed`). The inverter already stands by without it, and ramps up afterwards |
@@ -29,5 +29,8 @@ takes milliseconds to seconds, and a device method may take microseconds.
 - A battery whose heartbeat is already frozen when the sensor node starts is trusted for `heartbeat_timeout_s`.
 - The first run by hand, on an overloaded host without ride-through, showed the power dropping to 0 for one interval whenever
   a cycle sampled a missed period. That is the configured policy, so the manual's example enables ride-through.
+- The first version sent each poll in exactly one frame. On an overloaded host at 20 ms, the replicas declared 4 of 5
+  consecutive frames absent, among them both that carried a poll, and the inverter dropped from 2,500 kW to standby for 2 periods.
+  The fifth frame would have prevented that, so a reading is now repeated twice. The age is then up to 2 periods too low.
 - With 50 ms per request a poll took 105 ms, and the inverter stood by with stale input although no request failed.
   `check-sunspec` now reports that. `docs/sunspec.md` has the measured rates.

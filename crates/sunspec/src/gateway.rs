@@ -3,7 +3,7 @@
 use crate::actuator::GatewayActuator;
 use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
 use crate::connection::Connection;
-use crate::sensor::{GatewaySensor, Poller};
+use crate::sensor::GatewaySensor;
 use anyhow::{Result, ensure};
 use quorumloop_engine::LoopName;
 use quorumloop_operations::{Daemon, DeviceHealth, NodeKind};
@@ -64,6 +64,7 @@ impl Scheduler {
 /// The SunSpec equipment of one node.
 pub struct Gateway {
     groups: Vec<Arc<EquipmentGroup>>,
+    period: Duration,
     /// By channel index. `None` for a channel that the node does not supply.
     age_limits: Arc<[Option<Duration>]>,
 }
@@ -89,7 +90,8 @@ impl Gateway {
             groups.is_empty() || daemon.node.device.is_none(),
             "{name} has both a table `device` and [[site.sunspec]]"
         );
-        Ok((!groups.is_empty()).then(|| Self { groups, age_limits: age_limits.into() }))
+        let period = Duration::from_nanos(configuration.cluster.settings.timing.period_ns as u64);
+        Ok((!groups.is_empty()).then(|| Self { groups, period, age_limits: age_limits.into() }))
     }
 
     /// Runs the node until SIGTERM or SIGINT.
@@ -106,23 +108,20 @@ impl Gateway {
 
     fn run_sensor(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         daemon.run_named_sensor(|name| {
-            let start_poller = |group: &Arc<EquipmentGroup>| {
-                let (readings, output) = triple_buffer::triple_buffer(&Vec::new());
-                let poller = Poller { group: group.clone(), age_limits: self.age_limits.clone(), readings };
-                scheduler.start_cycles(group, name, poller);
-                output
-            };
-            Ok(Box::new(GatewaySensor(self.groups.iter().map(start_poller).collect())))
+            let mut sensor = GatewaySensor::new(self.period);
+            for group in &self.groups {
+                scheduler.start_cycles(group, name, sensor.add_poller(group.clone(), self.age_limits.clone()));
+            }
+            Ok(Box::new(sensor))
         })
     }
 
     fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         let cluster = daemon.configuration.cluster.clone();
-        let period = Duration::from_nanos(cluster.settings.timing.period_ns as u64);
         daemon.run_named_actuator(|name| {
             let mut actuator = GatewayActuator::default();
             for group in self.groups.iter().filter(|group| !group.setpoints.is_empty()) {
-                let writer = actuator.add_writer(group.setpoints.clone(), &cluster.program, period);
+                let writer = actuator.add_writer(group.setpoints.clone(), &cluster.program, self.period);
                 scheduler.start_cycles(group, name, writer);
             }
             Ok(Box::new(actuator))

@@ -1,4 +1,4 @@
-//! Polls equipment, and passes each poll to the engine once.
+//! Polls equipment, and passes each poll to the engine.
 //!
 //! In the periods between two polls the channels are invalid. The controller then keeps their last values and counts
 //! their age, so it sees the time since the last poll.
@@ -10,26 +10,61 @@ use anyhow::Result;
 use quorumloop_engine::SensorDevice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use triple_buffer::{Input, Output};
+use triple_buffer::{Input, Output, triple_buffer};
+
+/// A reading is repeated in this many periods, so that one late frame does not lose a whole poll. The controller then
+/// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
+const REPEAT_COUNT_MAX: u32 = 2;
 
 #[derive(Clone)]
-pub struct Reading {
+struct Reading {
     channel_index: usize,
     value: f32,
-    /// The start of the poll, plus the channel's age limit.
-    expires_at: Instant,
+    polled_at: Instant,
+    age_limit: Duration,
 }
 
-/// One buffer per piece of the loop's equipment.
-pub struct GatewaySensor(pub Vec<Output<Vec<Reading>>>);
+struct Inlet {
+    readings: Output<Vec<Reading>>,
+    /// The periods since the readings were first passed on.
+    repeat_count: u32,
+}
+
+pub struct GatewaySensor {
+    period: Duration,
+    /// One per piece of the loop's equipment.
+    inlets: Vec<Inlet>,
+}
+
+impl GatewaySensor {
+    pub fn new(period: Duration) -> Self {
+        Self { period, inlets: Vec::new() }
+    }
+
+    fn add_inlet(&mut self) -> Input<Vec<Reading>> {
+        let (input, readings) = triple_buffer(&Vec::new());
+        self.inlets.push(Inlet { readings, repeat_count: 0 });
+        input
+    }
+
+    pub fn add_poller(&mut self, group: Arc<EquipmentGroup>, age_limits: Arc<[Option<Duration>]>) -> Poller {
+        Poller { group, age_limits, readings: self.add_inlet() }
+    }
+}
 
 impl SensorDevice for GatewaySensor {
     fn read_channels(&mut self, _period: i64, _applied: &[f32], channels: &mut [f32]) -> bool {
         channels.fill(f32::NAN);
-        for buffer in self.0.iter_mut().filter(|buffer| buffer.updated()) {
-            let now = Instant::now();
-            for reading in buffer.read().iter().filter(|reading| now <= reading.expires_at) {
-                channels[reading.channel_index] = reading.value;
+        for Inlet { readings, repeat_count } in &mut self.inlets {
+            *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
+            if *repeat_count > REPEAT_COUNT_MAX {
+                continue;
+            }
+            let (now, age_limit_min) = (Instant::now(), 4 * *repeat_count * self.period);
+            for reading in readings.output_buffer() {
+                if reading.age_limit >= age_limit_min.max(now - reading.polled_at) {
+                    channels[reading.channel_index] = reading.value;
+                }
             }
         }
         true
@@ -37,23 +72,23 @@ impl SensorDevice for GatewaySensor {
 }
 
 pub struct Poller {
-    pub group: Arc<EquipmentGroup>,
+    group: Arc<EquipmentGroup>,
     /// By channel index. `None` for a channel of another sensor node.
-    pub age_limits: Arc<[Option<Duration>]>,
-    pub readings: Input<Vec<Reading>>,
+    age_limits: Arc<[Option<Duration>]>,
+    readings: Input<Vec<Reading>>,
 }
 
 impl Cycle for Poller {
     /// A point that cannot be read makes only its own channels invalid.
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
         connection.start_cycle().await?;
-        let (started_at, mut result, readings) = (Instant::now(), Ok(()), self.readings.input_buffer_mut());
+        let (polled_at, mut result, readings) = (Instant::now(), Ok(()), self.readings.input_buffer_mut());
         readings.clear();
         for mapping in &self.group.channels {
             let channel_index = mapping.channel_index;
             let Some(age_limit) = self.age_limits[channel_index] else { continue };
             match mapping.read_value(connection).await {
-                Ok(value) => readings.push(Reading { channel_index, value, expires_at: started_at + age_limit }),
+                Ok(value) => readings.push(Reading { channel_index, value, polled_at, age_limit }),
                 Err(error) => result = result.and(Err(error)),
             }
         }
@@ -67,15 +102,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reading_is_passed_on_once_and_not_after_its_age_limit() {
-        let (mut input, output) = triple_buffer::triple_buffer(&Vec::new());
-        let (mut sensor, mut channels) = (GatewaySensor(vec![output]), [0.0; 3]);
-        let create_reading = |channel_index, expires_at| Reading { channel_index, value: 5.0, expires_at };
-        let [past, future] = [Instant::now() - Duration::from_millis(1), Instant::now() + Duration::from_secs(3600)];
-        input.write(vec![create_reading(0, future), create_reading(1, past)]);
-        for expected in [[Some(5.0), None, None], [None; 3]] {
+    fn a_reading_is_valid_in_at_most_three_periods_and_never_beyond_its_age_limit() {
+        let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(100)), [0.0; 5]);
+        let polled_at = Instant::now() - Duration::from_millis(2);
+        let age_limits = [3600.0, 400.0, 200.0, 0.001].map(Duration::from_secs_f64).into_iter().enumerate();
+        let readings =
+            age_limits.map(|(channel_index, age_limit)| Reading { channel_index, value: 5.0, polled_at, age_limit });
+        sensor.add_inlet().write(readings.collect());
+        for valid_count in [3, 2, 1, 0, 0] {
             assert!(sensor.read_channels(0, &[], &mut channels));
-            assert_eq!(channels.map(|value| (!value.is_nan()).then_some(value)), expected);
+            let (valid, invalid) = channels.split_at(valid_count);
+            assert!(
+                valid.iter().all(|&value| value == 5.0) && invalid.iter().all(|value| value.is_nan()),
+                "{channels:?}"
+            );
         }
     }
 }
