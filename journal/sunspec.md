@@ -31,6 +31,6 @@ takes milliseconds to seconds, and a device method may take microseconds.
   a cycle sampled a missed period. That is the configured policy, so the manual's example enables ride-through.
 - The first version sent each poll in exactly one frame. On an overloaded host at 20 ms, the replicas declared 4 of 5
   consecutive frames absent, among them both that carried a poll, and the inverter dropped from 2,500 kW to standby for 2 periods.
-  The fifth frame would have prevented that, so a reading is now repeated twice. The age is then up to 2 periods too low.
+  The one frame that arrived followed a poll, so a reading is now repeated up to twice. The age is then up to 2 periods too low.
 - With 50 ms per request a poll took 105 ms, and the inverter stood by with stale input although no request failed.
   `check-sunspec` now reports that. `docs/sunspec.md` has the measured rates.
