@@ -14,6 +14,8 @@ mod hosts;
 mod incidents;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
+#[path = "deployment/shared_shard.rs"]
+mod shared_shard;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
 
@@ -47,10 +49,17 @@ fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
 
 impl Site {
     fn new(loop_count: usize) -> Self {
+        Self::with_site_count(loop_count, 1)
+    }
+
+    /// The sensor and actuator nodes of site `i` are the hosts `5 + 2 * i` and `6 + 2 * i`.
+    fn with_site_count(loop_count: usize, site_count: usize) -> Self {
         let [high, low] = quorumloop_node::draw_random_bytes().unwrap();
         let subnet = format!("127.{}.{low}", high | 1);
         let site = Self { directory: tempfile::tempdir().unwrap(), subnet: subnet.clone(), processes: BTreeMap::new() };
-        let hosts = format!("--replicas {subnet}.1,{subnet}.2,{subnet}.3,{subnet}.4 --site {subnet}.5,{subnet}.6");
+        let sites =
+            (0..site_count).map(|index| format!(" --site {subnet}.{},{subnet}.{}", 5 + 2 * index, 6 + 2 * index));
+        let hosts = format!("--replicas {subnet}.1,{subnet}.2,{subnet}.3,{subnet}.4{}", String::from_iter(sites));
         site.run_command(&format!("init {hosts} --loop-count {loop_count} --period-us 20000 --delay-bound-us 2500"), 0);
         site.edit_configuration("\naddress", "\npolling = 'sleep'\nworker_count = 1\naddress");
         site.record_continuously();

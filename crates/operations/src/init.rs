@@ -17,6 +17,8 @@ pub const FILE_NAME: &str = "quorumloop.toml";
 const FIRST_PORT: usize = 7400;
 /// Default ports of nodes on one host are a multiple of this apart.
 const PORT_SPACING: usize = 100;
+/// A replica serves the sites of a shard one by one, so larger shards would add latency and save little.
+const SITES_PER_SHARD_MAX: usize = 16;
 
 /// Addresses are `HOST` or `HOST:PORT`.
 pub struct DeploymentParameters {
@@ -67,6 +69,7 @@ impl DeploymentBuilder {
             controller = toml::Value::from(controller.as_str()),
             period_us = period_us,
             delay_bound_us = delay_bound_us,
+            sites_per_shard = (parameters.sites.len() / parameters.replicas.len().max(1)).clamp(1, SITES_PER_SHARD_MAX),
             operator_public_key = self.add_key(OPERATOR_NAME)?,
             data_directory = DEFAULT_DATA_DIRECTORY,
             recording_budget_mib = DEFAULT_RECORDING_BUDGET_MIB,

@@ -4,7 +4,7 @@ use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
 use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
 use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
-use quorumloop_engine::Shard;
+use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -116,10 +116,12 @@ impl Exposition<'_> {
         self.add_value("checkpoints_lost", help, u8::from(report.checkpoint_loss.is_some()));
         let mut stale_counts = BTreeMap::<String, usize>::new();
         for (&id, shard_report) in &report.shards {
-            let site = find_site(self.configuration, &self.configuration.cluster.shards[usize::from(id)]);
-            for (channel, count) in &shard_report.stale_loop_counts {
-                *stale_counts.entry(self.format_site_label(site) + &format_label("channel", channel)).or_default() +=
-                    count;
+            let devices = &self.configuration.cluster.shards[usize::from(id)].devices;
+            for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
+                let site_label = self.format_site_label(find_site(self.configuration, device));
+                for (channel, count) in counts {
+                    *stale_counts.entry(site_label.clone() + &format_label("channel", channel)).or_default() += count;
+                }
             }
         }
         self.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
@@ -172,8 +174,7 @@ impl Exposition<'_> {
         count_loops: fn(usize, VoteCounts) -> usize,
     ) {
         let (configuration, mut counts) = (self.configuration, BTreeMap::<String, usize>::new());
-        for (&id, shard_report) in &report.shards {
-            let shard = &configuration.cluster.shards[usize::from(id)];
+        for (shard, shard_report) in configuration.cluster.get_shards_of(self.node.id).zip(report.shards.values()) {
             for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
                 let labels = format!(",replica=\"{}\"", configuration.get_node(replica).name);
                 *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes);
@@ -211,14 +212,14 @@ impl Exposition<'_> {
     }
 }
 
-fn find_site<'a>(configuration: &'a Configuration, shard: &Shard) -> &'a Site {
-    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= shard.loops.start)]
+fn find_site<'a>(configuration: &'a Configuration, device: &Device) -> &'a Site {
+    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= device.loops.start)]
 }
 
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
-    let mut sites: Vec<_> =
-        configuration.cluster.get_shards_of(node.id).map(|shard| find_site(configuration, shard)).collect();
+    let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| &shard.devices);
+    let mut sites: Vec<_> = devices.map(|device| find_site(configuration, device)).collect();
     sites.dedup_by_key(|site| site.loops.start);
     sites
 }

@@ -75,8 +75,8 @@ pub struct ShardReport {
     pub controlled_loop_count: usize,
     /// The loops for which this replica process has recently signed setpoints.
     pub signing_loop_count: usize,
-    /// By channel name: the loops on which this replica has no recent valid reading of it.
-    pub stale_loop_counts: BTreeMap<String, usize>,
+    /// By device index and channel name: the loops on which this replica has no recent valid reading of it.
+    pub stale_device_loop_counts: Vec<BTreeMap<String, usize>>,
     /// By replica index; only from an actuator node.
     pub votes: Option<[VoteCounts; REPLICA_COUNT]>,
 }

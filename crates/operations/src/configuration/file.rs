@@ -25,6 +25,7 @@ pub struct RootTable {
     pub sensor_delay_us: f64,
     pub step_timeout_us: Option<i64>,
     pub candidate_limit: Option<usize>,
+    pub sites_per_shard: Option<usize>,
     #[serde(default)]
     pub early_votes: bool,
     #[serde(default)]

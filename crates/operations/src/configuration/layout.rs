@@ -18,7 +18,7 @@ pub(crate) fn parse_version_1_layout(text: &str) -> Result<Layout> {
     validation::check_table_counts(&table)?;
     let nodes = list_nodes(&table)?;
     table.site.iter_mut().flat_map(|site| &mut site.sensor).for_each(|sensor| sensor.sources = None);
-    let (sites, shards) = placement::place_sites(&table.site, &nodes, &Description::default())?;
+    let (sites, shards) = placement::place_sites(&table, &nodes, &Description::default())?;
     let public_keys: Vec<_> = nodes.iter().map(|node| node.public_key).collect();
     let period_ns = convert_timing(&table)?.period_ns;
     let controller = ControllerIdentity { name: table.controller, revision: None };

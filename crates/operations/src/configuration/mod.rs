@@ -168,7 +168,7 @@ impl Configuration {
 
         let nodes = list_nodes(&table)?;
         validation::check_identities(&nodes, &table.operator_public_key)?;
-        let (sites, shards) = placement::place_sites(&table.site, &nodes, registration.program.get_description())?;
+        let (sites, shards) = placement::place_sites(&table, &nodes, registration.program.get_description())?;
         let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|node| node.public_key).collect());
         let mode = ExecutionMode::Eager;
         let cluster = Cluster::new(table.cluster_id, program, timing, mode, candidate_limit, shards, public_keys)?;

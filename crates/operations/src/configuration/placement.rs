@@ -1,27 +1,55 @@
 //! Spreads the sites' loops over the replica nodes.
 
-use super::file::SiteTable;
+use super::file::{RootTable, SiteTable};
 use super::validation::check_range;
 use super::{NodeConfiguration, NodeKind, Site};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
-use quorumloop_engine::{DEFAULT_SHARD_SIZE, Device, SHARD_SIZE_MAX, Shard, place_devices};
+use quorumloop_engine::{
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, place_devices,
+};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{HashMap, HashSet};
 
 const LOOP_COUNT_MAX: usize = 100_000;
 
+/// One site's loops, and how they may be divided.
+struct SitePlan {
+    device: Device,
+    shard_size: usize,
+    shard_count: usize,
+}
+
+impl SitePlan {
+    /// True if at least two sites like this one fit a shard.
+    fn is_small(&self) -> bool {
+        self.shard_count == 1 && 2 * self.device.loops.len() <= self.shard_size
+    }
+}
+
+/// `plans` is one site, or consecutive small ones with equal `shard_size`.
+fn place_group(plans: &[SitePlan], sites_per_shard: usize, replicas: &[NodeId]) -> Vec<Shard> {
+    let count_fitting = |SitePlan { device, shard_size, .. }: &SitePlan| {
+        (shard_size / device.loops.len()).min(DEVICE_NODE_COUNT_MAX / device.get_nodes().count())
+    };
+    let site_count_max = plans.iter().map(count_fitting).fold(sites_per_shard, usize::min).max(1);
+    let devices: Vec<_> = plans.iter().map(|plan| plan.device.clone()).collect();
+    place_devices(&devices, plans[0].shard_size, plans[0].shard_count * plans.len().div_ceil(site_count_max), replicas)
+}
+
 /// Each site continues the round robin over the replica nodes where the previous site left it.
 pub fn place_sites(
-    tables: &[SiteTable],
+    root: &RootTable,
     nodes: &[NodeConfiguration],
     description: &Description,
 ) -> Result<(Vec<Site>, Vec<Shard>)> {
+    let (tables, sites_per_shard) = (&root.site, root.sites_per_shard.unwrap_or(1));
+    check_range("sites_per_shard", sites_per_shard, 1..=DEVICE_COUNT_MAX)?;
     let node_ids: HashMap<&str, NodeId> = nodes.iter().map(|node| (&*node.name, node.id)).collect();
     let mut replicas: Vec<_> = nodes.iter().filter(|node| node.kind == NodeKind::Replica).map(|node| node.id).collect();
     // After this many shards, every replica node holds the same number of them.
     let cycle_length = (1..).find(|count| (count * REPLICA_COUNT).is_multiple_of(replicas.len())).unwrap_or(1);
-    let (mut sites, mut shards, mut names) = (Vec::<Site>::new(), Vec::new(), HashSet::new());
+    let (mut sites, mut plans, mut names) = (Vec::<Site>::new(), Vec::new(), HashSet::new());
     for table in tables {
         let name = &table.name;
         ensure!(names.insert(name), "the site name {name:?} is used twice");
@@ -39,12 +67,18 @@ pub fn place_sites(
 
         let loops = first_loop..first_loop + table.loop_count as LoopId;
         let device = Device { loops: loops.clone(), sources: sources.clone(), actuator };
-        let placed = place_devices(&[device], shard_size, shard_count, &replicas);
+        plans.push(SitePlan { device, shard_size, shard_count });
+        sites.push(Site { name: name.clone(), id: id.clone(), loops, sources, actuator });
+    }
+    let mut shards = Vec::new();
+    for group in
+        plans.chunk_by(|left, right| left.is_small() && right.is_small() && left.shard_size == right.shard_size)
+    {
+        let placed = place_group(group, sites_per_shard, &replicas);
         check_range("the number of shards", shards.len() + placed.len(), 1..=ShardId::MAX.into())?;
         let (rotation, first_shard) = (placed.len() * REPLICA_COUNT % replicas.len(), shards.len() as ShardId);
         replicas.rotate_left(rotation);
         shards.extend(placed.into_iter().map(|shard| Shard { id: first_shard + shard.id, ..shard }));
-        sites.push(Site { name: name.clone(), id: id.clone(), loops, sources, actuator });
     }
     ensure!(
         shards.len() * REPLICA_COUNT >= replicas.len(),

@@ -135,6 +135,7 @@ impl SettingsFile {
         let defaults: [(_, Value); _] = [
             ("sensor_delay_us", 0.into()),
             ("candidate_limit", (DEFAULT_CANDIDATE_LIMIT as i64).into()),
+            ("sites_per_shard", 1.into()),
             ("early_votes", false.into()),
             ("short_votes", false.into()),
             ("data_directory", DEFAULT_DATA_DIRECTORY.into()),

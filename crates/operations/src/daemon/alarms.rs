@@ -4,7 +4,7 @@ use crate::Configuration;
 use crate::alarm::format_loops;
 use crate::recording::Severity;
 use crate::report::{NodeReport, Refusal};
-use quorumloop_wire::LoopId;
+use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
 
 const STALL_SUBJECT: &str = "no decisions";
@@ -16,11 +16,10 @@ pub struct AlarmLog {
     initial_state_loops: Vec<LoopId>,
 }
 
-fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<String, String> {
+fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeReport) -> BTreeMap<String, String> {
     let mut alarms = BTreeMap::new();
     let get_name = |node_id| &configuration.get_node(node_id).name;
-    for (&id, shard_report) in &report.shards {
-        let shard = &configuration.cluster.shards[usize::from(id)];
+    for (shard, shard_report) in configuration.cluster.get_shards_of(node_id).zip(report.shards.values()) {
         let loops = format!("on loops {} to {}", shard.loops.start, shard.loops.end - 1);
         for (&peer, refusal) in shard_report.links.iter().filter_map(|(peer, link)| Some((peer, link.refusal?))) {
             let expectation = match refusal {
@@ -61,8 +60,13 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
 
 impl AlarmLog {
     /// `report` must be the node's own. Returns the most severe of the new alarms.
-    pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) -> Option<(Severity, String)> {
-        let alarms = list_alarms(configuration, report);
+    pub fn log_changes(
+        &mut self,
+        configuration: &Configuration,
+        node_id: NodeId,
+        report: &NodeReport,
+    ) -> Option<(Severity, String)> {
+        let alarms = list_alarms(configuration, node_id, report);
         // In this order, the last line about an alarm whose loops or cause have changed says that it is raised.
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
             tracing::info!("cleared: {subject}");

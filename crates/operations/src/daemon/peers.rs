@@ -27,7 +27,7 @@ struct LinkState {
 
 pub struct Peers {
     pub configuration: Arc<Configuration>,
-    node_id: NodeId,
+    pub node_id: NodeId,
     /// By node id.
     addresses: Arc<Mutex<Vec<SocketAddr>>>,
     resolver: Resolver,

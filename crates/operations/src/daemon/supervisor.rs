@@ -72,7 +72,8 @@ pub fn supervise_node(
             if let Some(devices) = actuator_devices {
                 devices.update_alarms(&mut telemetry.observer.lock_observer().alarms);
             }
-            let raised = alarm_log.log_changes(&peers.configuration, &telemetry.observer.create_report());
+            let raised =
+                alarm_log.log_changes(&peers.configuration, peers.node_id, &telemetry.observer.create_report());
             if let Some((severity, subject)) = raised.filter(|_| started_at.elapsed() >= START_DURATION) {
                 telemetry.trigger_incident(severity, subject);
             }

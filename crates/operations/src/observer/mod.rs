@@ -179,7 +179,9 @@ impl Observer {
                 links: state.report_links(clock.monotonic, timeout),
                 controlled_loop_count: count_loops(&|votes| is_within(votes.applied_period, timeout)),
                 signing_loop_count: state.signed_periods.iter().filter(|&&period| is_within(period, timeout)).count(),
-                stale_loop_counts: self.stale_inputs.count_loops(state.shard.loops.clone()),
+                stale_device_loop_counts: (state.shard.devices.iter())
+                    .map(|device| self.stale_inputs.count_loops(device.loops.clone()))
+                    .collect(),
                 votes: (!state.loops.is_empty()).then(|| std::array::from_fn(count_votes)),
             }
         };

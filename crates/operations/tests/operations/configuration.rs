@@ -112,7 +112,13 @@ fn loops_are_spread_evenly_over_distinct_hosts() {
         let cluster = &configuration.cluster;
         for site in &configuration.sites {
             for shard in site.loops.clone().map(|loop_id| cluster.find_shard(loop_id).unwrap()) {
-                assert_eq!((BTreeSet::from_iter(&shard.replicas).len(), shard.devices[0].actuator), (4, site.actuator));
+                assert_eq!(
+                    (
+                        BTreeSet::from_iter(&shard.replicas).len(),
+                        shard.get_device(site.loops.start.max(shard.loops.start)).actuator
+                    ),
+                    (4, site.actuator)
+                );
             }
         }
         let replicas = configuration.nodes.iter().filter(|node| node.kind == NodeKind::Replica);
@@ -130,6 +136,27 @@ fn a_site_has_shards_of_up_to_64_loops_unless_it_sets_shard_size() {
     assert_eq!(configuration.cluster.shards.len(), 8);
     let text = configuration.text.replacen("loop_count = 512", "loop_count = 512\nshard_size = 128", 1);
     assert_eq!(Configuration::parse(&text, &configuration.path, &create_registry()).unwrap().cluster.shards.len(), 4);
+}
+
+#[test]
+fn consecutive_small_sites_share_shards_up_to_sites_per_shard() {
+    let (_directory, configuration) = initialize_directory(&create_blueprint(4, 10, 1));
+    let list_site_counts = |key: &str, edits: &[(&str, &str)]| {
+        let text = configuration.text.replace("sites_per_shard = 2\n", key);
+        let text = edits.iter().fold(text, |text, (old, new)| text.replace(old, new));
+        let cluster = Configuration::parse(&text, &configuration.path, &create_registry())?.cluster;
+        anyhow::Ok(Vec::from_iter(cluster.shards.iter().map(|shard| shard.devices.len())))
+    };
+    assert_eq!(configuration.cluster.shards.len(), 5);
+    assert_eq!(list_site_counts("", &[]).unwrap(), [1; 10]);
+    assert_eq!(list_site_counts("sites_per_shard = 4\n", &[]).unwrap(), [3, 3, 4]);
+    let large_site = ("site3\"\nloop_count = 1", "site3\"\nloop_count = 100");
+    assert_eq!(list_site_counts("sites_per_shard = 32\n", &[large_site]).unwrap(), [3, 1, 1, 6]);
+    assert_eq!(
+        list_site_counts("sites_per_shard = 32\n", &[("loop_count = 1", "loop_count = 16")]).unwrap(),
+        [3, 3, 4]
+    );
+    assert_error_line(list_site_counts("sites_per_shard = 33\n", &[]), "sites_per_shard is 33, expected 1 to 32");
 }
 
 #[test]
