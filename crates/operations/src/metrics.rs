@@ -4,8 +4,8 @@ use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
 use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
 use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
-use quorumloop_engine::Shard;
-use quorumloop_wire::NodeId;
+use quorumloop_engine::Device;
+use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -73,6 +73,12 @@ impl Exposition<'_> {
         if self.node.kind == NodeKind::Replica { format_label("site", &site.name) } else { String::new() }
     }
 
+    fn format_loop_labels(&self, loop_id: LoopId) -> String {
+        let Configuration { sites, cluster, .. } = self.configuration;
+        let site = &sites[sites.partition_point(|site| site.loops.end <= loop_id)];
+        self.format_site_label(site) + &format_label("loop", &cluster.get_loop_name(loop_id).to_string())
+    }
+
     fn add_alarm_metrics(&mut self, report: &NodeReport) {
         let (mut node_samples, mut loop_samples) = (Vec::new(), Vec::new());
         let sites = list_sites(self.configuration, self.node);
@@ -110,13 +116,22 @@ impl Exposition<'_> {
         self.add_value("checkpoints_lost", help, u8::from(report.checkpoint_loss.is_some()));
         let mut stale_counts = BTreeMap::<String, usize>::new();
         for (&id, shard_report) in &report.shards {
-            let site = find_site(self.configuration, &self.configuration.cluster.shards[usize::from(id)]);
-            for (channel, count) in &shard_report.stale_loop_counts {
-                *stale_counts.entry(self.format_site_label(site) + &format_label("channel", channel)).or_default() +=
-                    count;
+            let devices = &self.configuration.cluster.shards[usize::from(id)].devices;
+            for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
+                let site_label = self.format_site_label(find_site(self.configuration, device));
+                for (channel, count) in counts {
+                    *stale_counts.entry(site_label.clone() + &format_label("channel", channel)).or_default() += count;
+                }
             }
         }
         self.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
+        let sources = &self.configuration.cluster.program.get_description().sources;
+        let ages = report.reading_ages_s.iter().map(|(&(loop_id, source), age_s)| {
+            let text = if age_s.is_finite() { age_s.to_string() } else { "+Inf".into() };
+            (self.format_loop_labels(loop_id) + &format_label("source", &sources[source].name), text)
+        });
+        let help = "The age of the source's oldest reading that the controller uses.";
+        self.add_family("reading_age_seconds", help, ages.collect::<Vec<_>>());
     }
 
     fn add_peer_metrics(&mut self, report: &NodeReport) {
@@ -159,8 +174,7 @@ impl Exposition<'_> {
         count_loops: fn(usize, VoteCounts) -> usize,
     ) {
         let (configuration, mut counts) = (self.configuration, BTreeMap::<String, usize>::new());
-        for (&id, shard_report) in &report.shards {
-            let shard = &configuration.cluster.shards[usize::from(id)];
+        for (shard, shard_report) in configuration.cluster.get_shards_of(self.node.id).zip(report.shards.values()) {
             for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
                 let labels = format!(",replica=\"{}\"", configuration.get_node(replica).name);
                 *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes);
@@ -176,6 +190,14 @@ impl Exposition<'_> {
         self.add_vote_family("replica_disagreeing_loops", help, report, |_, votes| votes.contradicting_loop_count);
         self.add_value("applied_periods_total", "Loop periods with setpoints in time.", deadlines.applied_count);
         self.add_value("missed_periods_total", "Loop periods signalled as missed.", deadlines.missed_count);
+        let mut samples = Vec::new();
+        for (&loop_id, values) in &report.setpoints {
+            for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(values) {
+                let labels = [format_label("setpoint", &setpoint.name), format_label("unit", &setpoint.unit)];
+                samples.push((self.format_loop_labels(loop_id) + &labels.concat(), value));
+            }
+        }
+        self.add_family("setpoint", "The value that the loop's actuator last applied or held.", samples);
 
         self.start_family("actuation_latency_seconds", "The time from the tick to the application.");
         let mut count = 0;
@@ -190,14 +212,14 @@ impl Exposition<'_> {
     }
 }
 
-fn find_site<'a>(configuration: &'a Configuration, shard: &Shard) -> &'a Site {
-    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= shard.loops.start)]
+fn find_site<'a>(configuration: &'a Configuration, device: &Device) -> &'a Site {
+    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= device.loops.start)]
 }
 
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
-    let mut sites: Vec<_> =
-        configuration.cluster.get_shards_of(node.id).map(|shard| find_site(configuration, shard)).collect();
+    let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| &shard.devices);
+    let mut sites: Vec<_> = devices.map(|device| find_site(configuration, device)).collect();
     sites.dedup_by_key(|site| site.loops.start);
     sites
 }

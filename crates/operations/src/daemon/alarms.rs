@@ -2,9 +2,12 @@
 
 use crate::Configuration;
 use crate::alarm::format_loops;
+use crate::recording::Severity;
 use crate::report::{NodeReport, Refusal};
-use quorumloop_wire::LoopId;
+use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
+
+const STALL_SUBJECT: &str = "no decisions";
 
 #[derive(Default)]
 pub struct AlarmLog {
@@ -13,11 +16,10 @@ pub struct AlarmLog {
     initial_state_loops: Vec<LoopId>,
 }
 
-fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<String, String> {
+fn list_alarms(configuration: &Configuration, node_id: NodeId, report: &NodeReport) -> BTreeMap<String, String> {
     let mut alarms = BTreeMap::new();
     let get_name = |node_id| &configuration.get_node(node_id).name;
-    for (&id, shard_report) in &report.shards {
-        let shard = &configuration.cluster.shards[usize::from(id)];
+    for (shard, shard_report) in configuration.cluster.get_shards_of(node_id).zip(report.shards.values()) {
         let loops = format!("on loops {} to {}", shard.loops.start, shard.loops.end - 1);
         for (&peer, refusal) in shard_report.links.iter().filter_map(|(peer, link)| Some((peer, link.refusal?))) {
             let expectation = match refusal {
@@ -42,7 +44,7 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
         }
     }
     if !report.stalled_loops.is_empty() {
-        alarms.insert("no decisions".into(), format_loops(&report.stalled_loops));
+        alarms.insert(STALL_SUBJECT.into(), format_loops(&report.stalled_loops));
     }
     for alarm in &report.alarms {
         // The subject of an alarm about loops is its whole text, so that a further loop or cause is logged too.
@@ -57,9 +59,14 @@ fn list_alarms(configuration: &Configuration, report: &NodeReport) -> BTreeMap<S
 }
 
 impl AlarmLog {
-    /// `report` must be the node's own.
-    pub fn log_changes(&mut self, configuration: &Configuration, report: &NodeReport) {
-        let alarms = list_alarms(configuration, report);
+    /// `report` must be the node's own. Returns the most severe of the new alarms.
+    pub fn log_changes(
+        &mut self,
+        configuration: &Configuration,
+        node_id: NodeId,
+        report: &NodeReport,
+    ) -> Option<(Severity, String)> {
+        let alarms = list_alarms(configuration, node_id, report);
         // In this order, the last line about an alarm whose loops or cause have changed says that it is raised.
         for subject in self.alarms.keys().filter(|subject| !alarms.contains_key(*subject)) {
             tracing::info!("cleared: {subject}");
@@ -67,6 +74,13 @@ impl AlarmLog {
         for (subject, details) in alarms.iter().filter(|(subject, _)| !self.alarms.contains_key(*subject)) {
             tracing::warn!("{subject}{}{details}", if details.is_empty() { "" } else { ": " });
         }
+        let get_severity = |subject: &String| {
+            let is_about_loops =
+                report.alarms.iter().any(|alarm| !alarm.loops.is_empty() && alarm.to_string() == *subject);
+            if is_about_loops || subject == STALL_SUBJECT { Severity::Major } else { Severity::Minor }
+        };
+        let new_subjects = alarms.keys().filter(|subject| !self.alarms.contains_key(*subject));
+        let raised = new_subjects.map(|subject| (get_severity(subject), format!("alarm: {subject}"))).max();
         self.alarms = alarms;
         let mut started_loops = report.initial_state_loops.clone();
         started_loops.retain(|loop_id| self.initial_state_loops.binary_search(loop_id).is_err());
@@ -74,5 +88,6 @@ impl AlarmLog {
             tracing::info!("started without stored state or commands: {}", format_loops(&started_loops));
         }
         self.initial_state_loops.clone_from(&report.initial_state_loops);
+        raised
     }
 }

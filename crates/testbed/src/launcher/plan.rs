@@ -1,16 +1,22 @@
 //! Fits a scenario to this machine's cores.
 
-use crate::scenario::{ACTUATOR_NODE, FaultKind, SENSOR_NODE, Scenario};
+use crate::scenario::{FaultKind, Scenario};
 use quorumloop_node::Polling;
-use quorumloop_wire::{NodeId, REPLICA_COUNT};
+use quorumloop_wire::REPLICA_COUNT;
 use serde::{Deserialize, Serialize};
 
 /// Cores left for the checker, the recording and the kernel. Polling on every core multiplies the stalls.
 const RESERVED_CORE_COUNT: usize = 4;
-/// A node gets more workers than this only if each of them would exceed its role's loop count.
+/// A node gets more workers than this only if each of them would exceed [`LOOP_COUNT_PER_WORKER`].
 const USUAL_WORKER_COUNT: usize = 4;
-const LOOP_COUNT_PER_REPLICA_WORKER: usize = 100;
-const LOOP_COUNT_PER_DEVICE_WORKER: usize = 500;
+/// A shard's system calls cost a replica as much as about 100 loops; see `journal/device-throughput.md`.
+const LOOP_COUNT_PER_WORKER: usize = 200;
+/// In the built-in scenario, which has a liar.
+const DEFAULT_LOOP_COUNT_PER_WORKER: usize = 100;
+/// Each device costs 4 sends as a sensor node, and 2 verifications as an actuator node.
+const DEVICE_COUNTS_PER_WORKER: [usize; 2] = [16, 8];
+/// For the load on shared cores, each further device counts as this many loops.
+const DEVICE_WEIGHT: usize = 4;
 /// If the cores do not suffice, the sensor node and the actuator node each keep one in this many.
 const DEVICE_CORE_DIVISOR: usize = 7;
 /// The loops at 500 Hz that sleeping workers can run on each core with time to spare.
@@ -38,20 +44,21 @@ pub struct Plan {
 pub fn get_default_loop_count(core_count: usize) -> usize {
     match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
         0 => LOOP_COUNT_PER_SHARED_CORE * core_count,
-        worker_count => (LOOP_COUNT_PER_REPLICA_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
+        worker_count => (DEFAULT_LOOP_COUNT_PER_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
     }
 }
 
 /// The workers that a node with `loop_count` loops can use. Even one loop has two, so that one can take over.
-fn count_useful_workers(loop_count: usize, loop_count_per_worker: usize) -> usize {
-    loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(loop_count_per_worker))
+fn count_useful_workers(loop_count: usize) -> usize {
+    loop_count.clamp(2, USUAL_WORKER_COUNT).max(loop_count.div_ceil(LOOP_COUNT_PER_WORKER))
 }
 
 /// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
 fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
     let has_flood =
         scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }));
-    let step_rate_hz = scenario.loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
+    let loop_count = scenario.loop_count + DEVICE_WEIGHT * (scenario.device_count - 1);
+    let step_rate_hz = loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
     !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
 }
 
@@ -64,23 +71,32 @@ impl Plan {
         let available_count = core_count.saturating_sub(RESERVED_CORE_COUNT);
         // The baseline with one replica gets the workers of one of four.
         let node_count = scenario.replica_node_count.max(REPLICA_COUNT);
-        let count_device_workers = |core_count: usize| {
-            let default =
-                count_useful_workers(scenario.loop_count, LOOP_COUNT_PER_DEVICE_WORKER).min(core_count.max(1));
-            [scenario.sensor_worker_count, scenario.actuator_worker_count].map(|count| count.unwrap_or(default))
+        let count_device_workers = |core_count: usize, moved_count: usize| {
+            let useful_count = count_useful_workers(scenario.loop_count);
+            let [sensor_count, actuator_count] =
+                DEVICE_COUNTS_PER_WORKER.map(|count| useful_count.max(scenario.device_count.div_ceil(count)));
+            let sensor_count = sensor_count.min(core_count.max(1) + moved_count);
+            let actuator_count = actuator_count.min(2 * core_count.max(1) - sensor_count);
+            [
+                scenario.sensor_worker_count.unwrap_or(sensor_count),
+                scenario.actuator_worker_count.unwrap_or(actuator_count),
+            ]
         };
-        let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR).iter().sum();
+        let device_core_count = count_device_workers(available_count / DEVICE_CORE_DIVISOR, 0).iter().sum();
         let replica_worker_count = scenario.worker_count.unwrap_or_else(|| {
             let loop_count = (scenario.loop_count * REPLICA_COUNT).div_ceil(node_count);
             // A slow step is executed eagerly only if another worker can run the agreement meanwhile.
-            count_useful_workers(loop_count, LOOP_COUNT_PER_REPLICA_WORKER)
+            count_useful_workers(loop_count)
                 .min(available_count.saturating_sub(device_core_count) / node_count)
                 .max(1 + usize::from(has_slow_steps(scenario)))
         });
-        let [sensor_worker_count, actuator_worker_count] = count_device_workers(
-            (available_count.saturating_sub(node_count * replica_worker_count) / 2)
-                .max(available_count / DEVICE_CORE_DIVISOR),
-        );
+        let share = (available_count.saturating_sub(node_count * replica_worker_count) / 2)
+            .max(available_count / DEVICE_CORE_DIVISOR);
+        // With fewer workers than a replica, the sensor node sends some shards a whole shard's time after the others,
+        // which can exceed the sensor delay. So it may take a quarter of the actuator node's cores.
+        let is_movable = scenario.sensor_worker_count.or(scenario.actuator_worker_count).is_none();
+        let moved_count = replica_worker_count.checked_sub(share).filter(|&count| is_movable && count <= share / 4);
+        let [sensor_worker_count, actuator_worker_count] = count_device_workers(share, moved_count.unwrap_or(0));
         let total_worker_count =
             scenario.replica_node_count * replica_worker_count + sensor_worker_count + actuator_worker_count;
         let can_poll =
@@ -95,14 +111,6 @@ impl Plan {
             polling,
             is_real_time: polling == Polling::Sleep && is_light_load(scenario, core_count),
             reports_scheduling: true,
-        }
-    }
-
-    pub fn get_worker_count(&self, node_id: NodeId) -> usize {
-        match node_id {
-            SENSOR_NODE => self.sensor_worker_count,
-            ACTUATOR_NODE => self.actuator_worker_count,
-            _ => self.replica_worker_count,
         }
     }
 }

@@ -17,14 +17,17 @@ fn the_worker_counts_follow_the_loops_and_the_cores() {
         ("loop_count = 200", 16, [2, 2, 2]),
         ("loop_count = 200", 2, [1, 1, 1]),
         ("execution = 'unreplicated'", 32, [4, 4, 4]),
-        ("loop_count = 2000", 32, [5, 4, 4]),
+        ("loop_count = 800", 32, [4, 4, 4]),
+        ("loop_count = 1000", 32, [5, 5, 3]),
+        ("loop_count = 3000", 32, [5, 5, 3]),
+        ("loop_count = 1000", 64, [5, 5, 5]),
         ("loop_count = 4000", 64, [11, 8, 8]),
         ("loop_count = 2000\nsensor_worker_count = 1\nactuator_worker_count = 3", 32, [6, 1, 3]),
         ("replica_node_count = 8", 32, [2, 4, 4]),
         ("replica_node_count = 16", 32, [1, 4, 4]),
     ] {
         let plan = Plan::new(&parse_scenario(text), core_count);
-        let counts = [get_replica_node(0), SENSOR_NODE, ACTUATOR_NODE].map(|node| plan.get_worker_count(node));
+        let counts = [plan.replica_worker_count, plan.sensor_worker_count, plan.actuator_worker_count];
         assert_eq!(counts, expected, "{text} on {core_count} cores");
     }
 }
