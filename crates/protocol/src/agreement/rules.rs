@@ -255,7 +255,7 @@ impl Agreement {
     }
 
     /// Repeats this replica's votes in `slots`, other than `DECIDED`. For an open slot it adds the readings of the value
-    /// that `find_missing_value` returns, or else those of the observation.
+    /// that `find_missing_value` returns if all are here, or else those of the observation, which they would replace.
     pub fn resend_votes(
         &self,
         recipient: usize,
@@ -270,7 +270,9 @@ impl Agreement {
         self.send_messages(recipients, observed, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
         self.send_own_commits(recipients, observed & self.commits.present[own], send);
         self.resend_recovery_votes(recipient, observed, send);
-        let get_value = |slot| find_missing_value(slot).unwrap_or(*self.get_observation(slot));
+        let is_here = |slot, value: &Value| self.frames.get_input(get_loop_index(slot), value).1;
+        let get_value =
+            |slot| find_missing_value(slot).filter(|value| is_here(slot, value)).unwrap_or(*self.get_observation(slot));
         self.send_messages(recipients, observed & self.masks.open, send, |slot| {
             self.create_readings(slot, &get_value(slot))
         });

@@ -46,13 +46,20 @@ struct Attempt {
 #[derive(Clone, Default)]
 pub struct EpochChange {
     pub reports: Reports,
-    /// The last value that rule N chose for the open slot, whose readings are needed.
-    pub carried_value: Option<Value>,
+    /// The last value that rule N chose, and the last decided slot at that time.
+    carried_value: Option<(CheckpointId, Value)>,
     /// The periods for which attempts have been allowed.
     attempt_periods: Period,
     /// The last decided slot when `local_values` were retained.
     idle_head: Option<CheckpointId>,
     local_values: [Value; STORED_FRAME_PERIODS],
+}
+
+impl EpochChange {
+    /// Returns the value whose readings rule N needs in the slot after `head`.
+    pub fn find_carried_value(&self, head: CheckpointId) -> Option<Value> {
+        self.carried_value.filter(|carried| carried.0 == head).map(|(_, value)| value)
+    }
 }
 
 impl Replica {
@@ -125,8 +132,7 @@ impl Replica {
         if !is_idle || execution.position != head || recovery.epoch_change.idle_head.replace(head) == Some(head) {
             return;
         }
-        (recovery.epoch_change.local_values, recovery.epoch_change.carried_value) =
-            (self.agreement.frames.get_local_values(index), None);
+        recovery.epoch_change.local_values = self.agreement.frames.get_local_values(index);
         // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
         if let (Some(period), state) = &execution.previous {
             recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, *period, state);
@@ -211,7 +217,7 @@ impl Replica {
         let (histories, restarted, claimants) = (std::array::from_fn(find_history), attempt.restarted, attempt.members);
         let value =
             self.agreement.choose_carried_value(slot, &CarryContext { histories, restarted, claimants, local_values });
-        *carried_value = value.or(*carried_value);
+        *carried_value = value.map(|value| (head.position, value)).or(*carried_value);
         let state = match value {
             None => &self.executor.loops[index].current.state,
             Some(value) => self.execute_carried_value(index, &value, effects)?,
@@ -317,7 +323,8 @@ impl Replica {
         self.raise_voting_fence(index, period);
         let (execution, recovery) = (&self.executor.loops[index], &mut self.recoveries[index]);
         let is_signed = |state: &&[u8]| Digest::compute(&[state]) == state_digest;
-        let carried = recovery.epoch_change.carried_value.as_ref().and_then(|value| {
+        let carried_value = recovery.epoch_change.find_carried_value(head);
+        let carried = carried_value.as_ref().and_then(|value| {
             let (state, result) = execution.find_eager_result(value).filter(|(state, _)| is_signed(state))?;
             Some(Execution {
                 evidence: None,

@@ -79,7 +79,8 @@ impl Replica {
                 progress.fetch_interval =
                     (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
                 let (slot, recovery) = (self.agreement.get_open_slot(index), &self.recoveries[index]);
-                let missing_value = self.agreement.find_missing_value(slot, recovery.epoch_change.carried_value);
+                let missing_value =
+                    self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });
                 self.send_message(self.get_peers(), index, body, effects);
             }

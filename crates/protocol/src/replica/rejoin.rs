@@ -156,7 +156,6 @@ impl Replica {
         (progress.opened_at, progress.was_timely, self.needs_agreement) = (self.clock.monotonic, false, true);
         self.undecided_loops.set_member(index, period < self.period);
         self.early_voted_loops.set_member(index, false);
-        self.recoveries[index].epoch_change.carried_value = None;
     }
 
     pub(super) fn restart_loop(&mut self, index: usize, cause: RestartCause, effects: &mut impl Effects) {
