@@ -21,8 +21,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub const TABLE_HEADER: &str = "\
-| Case | Missed ppm | In a row | Stale ppm | p50 | p99 | p99.9 | Stages p50 | Rejoin | Cores | Work | Node MiB | Stolen % | Probe ppm | Misses in probe stalls | Largest attribution |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+| Case | Missed ppm | In a row | Stale ppm | p50 | p99 | p99.9 | Stages p50 | Rejoin | Cores | Work | us per loop | Node MiB | Stolen % | Probe ppm | Misses in probe stalls | Largest attribution |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 /// The memory of a run is summarized by its peak in each of this many equal intervals.
 const MEMORY_INTERVAL_COUNT: usize = 6;
 
@@ -166,6 +166,7 @@ impl Measurement {
             row.rejoin_periods.to_string(),
             row.cpu_cores.to_string(),
             row.work_cores.to_string(),
+            row.loop_work_us.to_string(),
             row.node_mib.to_string(),
             row.stolen_percent.to_string(),
             self.probe.as_ref().map_or("-".into(), |probe| format!("{:.0}", probe.stalled_ppm)),

@@ -26,6 +26,9 @@ pub struct Row {
     pub total_mib: f64,
     pub stolen_percent: f64,
     pub violations: u64,
+    /// The work of one replica per loop and period. Files of earlier versions lack it.
+    #[serde(default)]
+    pub loop_work_us: f64,
 }
 
 fn round_decimals(value: f64, decimal_count: i32) -> f64 {
@@ -59,6 +62,7 @@ impl Row {
             node_mib: sites.iter().map(|site| site.report.memory_mib_max).fold(0.0, f64::max).round(),
             total_mib: get_sum(get_total_memory_mib).round(),
             stolen_percent: round_decimals(100.0 * get_mean(|site| site.resources.stolen_ratio), 1),
+            loop_work_us: round_decimals(get_mean(|site| site.resources.loop_work_us), 2),
             violations: sites.iter().map(|site| site.report.violation_count).sum(),
         }
     }

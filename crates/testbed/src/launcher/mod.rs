@@ -17,7 +17,7 @@ use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
 use crate::orchestration::{self, ProcessAction};
 use crate::report::Report;
-use crate::scenario::{Disk, FaultKind, Scenario};
+use crate::scenario::{Disk, FaultKind, Scenario, get_replica_node};
 use anyhow::{Context, Result};
 use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
@@ -234,8 +234,9 @@ impl Supervisor<'_> {
             process.sample_usage()?;
             process.cpu_s = 0.0;
         }
-        let (measured_at, machine_time, work_time) =
-            (read_monotonic_time(), MachineTime::read_from_kernel(), sum_work_time(rings));
+        let (measured_at, machine_time) = (read_monotonic_time(), MachineTime::read_from_kernel());
+        let replica_rings = &rings[usize::from(get_replica_node(0))..][..1];
+        let work_times = [rings, replica_rings].map(|rings| (rings, sum_work_time(rings)));
 
         for (at, node, action) in orchestration::plan_process_actions(self.scenario) {
             if self.wait_until(origin + at)? {
@@ -246,11 +247,15 @@ impl Supervisor<'_> {
             self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
             self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
         }
-        let work_core_count = (sum_work_time(rings) - work_time) as f64 / (read_monotonic_time() - measured_at) as f64;
+        let duration = (read_monotonic_time() - measured_at) as f64;
+        let [work_core_count, replica_core_count] =
+            work_times.map(|(rings, time)| (sum_work_time(rings) - time) as f64 / duration);
+        let replica_loop_count = self.scenario.loop_count * 4 / self.scenario.replica_node_count.max(4);
+        let loop_work_us = replica_core_count * timing.period_ns as f64 / 1e3 / replica_loop_count.max(1) as f64;
         let stolen_ratio = MachineTime::read_from_kernel().get_stolen_ratio(machine_time);
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
-        Ok(Resources { work_core_count, stolen_ratio, memory: self.memory })
+        Ok(Resources { work_core_count, loop_work_us, stolen_ratio, memory: self.memory })
     }
 
     fn send_entry(&self, entry: Entry<'static>) {

@@ -13,6 +13,8 @@ const MEMORY_SAMPLE_COUNT_MAX: Time = 1000;
 pub struct Resources {
     /// The mean number of workers in a poll that found work.
     pub work_core_count: f64,
+    /// That time of `replica0`, per loop and period.
+    pub loop_work_us: f64,
     /// The share of the machine's CPU time in which a hypervisor ran something else.
     pub stolen_ratio: f64,
     pub memory: MemorySeries,
