@@ -4,7 +4,7 @@ use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, StepFailure};
 use quorumloop_protocol::{EVIDENCE_PERIODS, READINGS_PERIODS};
-use quorumloop_wire::{Period, REPLICA_COUNT};
+use quorumloop_wire::{LoopId, Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
@@ -47,6 +47,11 @@ pub enum Family {
     LastingFault,
     /// Steps that fail in every way on all replicas or on some, beside one faulty replica.
     FailingSteps,
+    /// Stops, floods, wrong clocks and bad links of one device among several, beside one faulty replica. The loops of the
+    /// other devices may miss no deadline.
+    FaultyDevice,
+    /// As `timeline`, `outage` or `devices`, with several devices in a shard, which also stop one by one.
+    SeveralDevices,
 }
 
 impl Family {
@@ -61,11 +66,15 @@ pub struct Case {
     pub text: String,
     /// No deadline may be missed from this period on.
     pub first_reliable_period: Period,
+    /// These may miss no deadline at all.
+    pub reliable_loops: Vec<LoopId>,
 }
 
 struct Generator {
     random: Random,
     loop_count: usize,
+    device_count: usize,
+    reliable_loops: Vec<LoopId>,
     worker_count: usize,
     sensor_delay_us: i64,
     replica_node_count_max: usize,
@@ -96,6 +105,8 @@ impl Case {
             Family::MovingFault => generator.add_moving_fault(),
             Family::ExcessInput => generator.add_excess_input(),
             Family::LastingFault => generator.add_lasting_fault(),
+            Family::FaultyDevice => generator.add_faulty_device(),
+            Family::SeveralDevices => generator.add_several_devices(),
             Family::SensorDelay => generator.add_sensor_delay(),
         }
         let is_within_limit = family.is_within_fault_limit();
@@ -106,7 +117,11 @@ impl Case {
         generator.add_tight_timing();
         let recovered_period = generator.lead_periods + recovered_period;
         let text = generator.format_scenario(seed, recovered_period + TRAILING_PERIODS);
-        Self { text, first_reliable_period: if is_within_limit { 0 } else { recovered_period } }
+        Self {
+            text,
+            first_reliable_period: if is_within_limit { 0 } else { recovered_period },
+            reliable_loops: generator.reliable_loops,
+        }
     }
 }
 
@@ -116,6 +131,7 @@ impl Generator {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = match family {
             Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, quorumloop_wire::BATCH_SIZE_MAX]),
+            Family::FaultyDevice | Family::SeveralDevices => random.draw_item(&[2, 2, 3, 4, 4, 7]),
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };
@@ -123,6 +139,8 @@ impl Generator {
         Self {
             random,
             loop_count,
+            device_count: 1,
+            reliable_loops: Vec::new(),
             worker_count,
             sensor_delay_us: 0,
             replica_node_count_max: usize::MAX,
@@ -335,6 +353,51 @@ impl Generator {
         }
     }
 
+    fn add_faulty_device(&mut self) {
+        self.device_count = self.loop_count;
+        let index = self.random.draw_index(self.device_count);
+        self.reliable_loops = (0..self.loop_count as LoopId).filter(|&loop_id| loop_id != index as LoopId).collect();
+        let nodes = [format!("'sensor{index}'"), format!("'actuator{index}'")];
+        for _ in 0..=self.random.draw_index(5) {
+            let node = &nodes[self.random.draw_index(2)];
+            self.add_fault(0..60, |random| match random.draw_index(6) {
+                0 | 1 => draw_stop(random, node),
+                // The shard follows an actuator node that jumps to the next tick, which can cost the others a period.
+                2 | 3 => {
+                    let offset_us = draw_clock_offset_us(random);
+                    format_clock_step(
+                        node,
+                        if node == &nodes[1] { offset_us + offset_us.signum() * 4000 } else { offset_us },
+                    )
+                }
+                4 => format!("kind = 'flood', node = {node}, rate_per_s = {}", random.draw_item(&[10_000, 200_000])),
+                _ => format!("{}, {} = [{node}]", draw_impairment(random), random.draw_item(&["from", "to"])),
+            });
+        }
+        // An actuator node whose timeline is ahead alone needs a restart.
+        self.add_fault(self.end_period..self.end_period + 1, |random| draw_restart(random, &nodes[1]));
+        if self.random.draw_chance(70) {
+            self.add_faulty_replica(0..100);
+        }
+    }
+
+    fn add_several_devices(&mut self) {
+        self.device_count = self.loop_count.min(self.random.draw_item(&[2, 3, 7]));
+        match self.random.draw_index(4) {
+            0 => self.add_outage(),
+            1 => self.add_device_faults(),
+            _ => self.add_timeline_faults(),
+        }
+        // An actuator node that starts alone with its clock ahead would need another restart.
+        let has_step = self.faults.iter().any(|keys| keys.contains("'clock_offset'"));
+        let starts = if has_step { self.end_period..self.end_period + 40 } else { 0..100 };
+        for _ in 0..self.random.draw_index(4) {
+            let role = self.random.draw_item(&["sensor", "actuator", "actuator"]);
+            let node = format!("'{role}{}'", self.random.draw_index(self.device_count));
+            self.add_fault(starts.clone(), |random| draw_stop(random, &node));
+        }
+    }
+
     fn add_clock_faults(&mut self) {
         let [stepped, stopped, ..] = &self.draw_replicas().map(format_replica);
         self.add_fault(0..60, |random| draw_clock_step(random, stepped));
@@ -403,6 +466,7 @@ impl Generator {
             ("period_us", PERIOD_US.to_string()),
             ("delay_bound_us", (PERIOD_US / 10).to_string()),
             ("loop_count", self.loop_count.to_string()),
+            ("device_count", self.device_count.to_string()),
             ("worker_count", self.worker_count.to_string()),
             ("sensor_delay_us", self.sensor_delay_us.to_string()),
             ("controller", random.draw_item(&["'droop'", "'droop'", "'inverter'"]).into()),

@@ -10,6 +10,8 @@ pub use generator::{Case, Family};
 
 use crate::seeds::run_seeds;
 use quorumloop_controller::Registry;
+use quorumloop_engine::{Block, Record};
+use quorumloop_files::entry::Entry;
 use quorumloop_testbed::report::Report;
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
@@ -45,9 +47,22 @@ pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summ
 
 fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
     let scenario = Scenario::parse(&case.text, "the generated scenario", registry).map_err(|x| x.to_string())?;
-    let report = catch_unwind(AssertUnwindSafe(|| Simulator::new(&scenario, registry)?.run_and_check(None, |_| ())))
-        .map_err(|_| "the simulation panicked")?
-        .map_err(|error| format!("{error:#}"))?;
+    let (mut has_started, mut unexpected_miss) = (false, None);
+    let observe_entry = |entry: &Entry| match *entry {
+        Entry::Start { .. } => has_started = true,
+        Entry::Block { bytes, .. } if has_started && !case.reliable_loops.is_empty() => {
+            for record in Block::parse(bytes).into_iter().flatten().flatten() {
+                if let Record::Missed { loop_id, .. } = record {
+                    unexpected_miss = unexpected_miss.or(case.reliable_loops.contains(&loop_id).then_some(loop_id));
+                }
+            }
+        }
+        _ => {}
+    };
+    let report =
+        catch_unwind(AssertUnwindSafe(|| Simulator::new(&scenario, registry)?.run_and_check(None, observe_entry)))
+            .map_err(|_| "the simulation panicked")?
+            .map_err(|error| format!("{error:#}"))?;
     let (first_period, mut missed_periods) = (case.first_reliable_period, report.missed_periods.iter());
     let reason = if report.violation_count > 0 {
         "a promise was violated".into()
@@ -55,6 +70,8 @@ fn run_case(case: &Case, registry: &Registry) -> Result<Report, String> {
         "checks lacked their records".into()
     } else if let Some(missed) = missed_periods.find(|missed| missed.period >= first_period) {
         format!("period {} was missed, expected no miss from period {first_period} on", missed.period)
+    } else if let Some(loop_id) = unexpected_miss {
+        format!("loop {loop_id} missed a period, although its device has no fault")
     } else {
         return Ok(report);
     };
