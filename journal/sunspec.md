@@ -32,5 +32,7 @@ takes milliseconds to seconds, and a device method may take microseconds.
 - The first version sent each poll in exactly one frame. On an overloaded host at 20 ms, the replicas declared 4 of 5
   consecutive frames absent, among them both that carried a poll, and the inverter dropped from 2,500 kW to standby for 2 periods.
   The one frame that arrived followed a poll, so a reading is now repeated up to twice. The age is then up to 2 periods too low.
+- At 2 ms with polls every 40 ms, the MPC's output alternated between 492 and 509 kW for a command of 500 kW. It corrects
+  with a high gain from a reading that is up to 20 periods old. `droop` held 500 kW, so the manual uses that.
 - With 50 ms per request a poll took 105 ms, and the inverter stood by with stale input although no request failed.
   `check-sunspec` now reports that. `docs/sunspec.md` has the measured rates.

@@ -131,12 +131,16 @@ class ObservedEquipment(Equipment):
 class Deployment:
     """Follows docs/sunspec.md."""
 
-    def __init__(self, directory: Path, period_ms: int, loop_count: int, settings: str = "") -> None:
+    def __init__(
+        self, directory: Path, period_ms: int, loop_count: int, settings: str = "", controller: str = "inverter"
+    ) -> None:
         self.directory, self.processes = directory, dict[str, subprocess.Popen[bytes]]()
         self.path = directory / "quorumloop.toml"
         self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
         hosts = ["--replicas", ",".join([HOST] * 4), "--site", f"{HOST},{HOST}"]
-        self.run_command("init", f"--period-us={period_ms}000", f"--loop-count={loop_count}", *hosts)
+        self.run_command(
+            "init", f"--period-us={period_ms}000", f"--loop-count={loop_count}", f"--controller={controller}", *hosts
+        )
         addresses = json.dumps([f"{HOST}:{FIRST_PORT + index}" for index in range(loop_count)])
         mapping = (EXAMPLE_DIRECTORY / "inverter.toml").read_text()
         text = self.path.read_text() + mapping.replace('["127.0.0.1:5020"]', f"{addresses}\n{settings}")
@@ -215,7 +219,8 @@ def check_alert(directory: Path, before: dict[str, str], after: dict[str, str]) 
 
 
 def test_the_manual_leads_to_a_loop_that_drives_the_server_and_fails_safely(tmp_path: Path) -> None:
-    deployment = Deployment(tmp_path, period_ms=50, loop_count=1)
+    deployment = Deployment(tmp_path, period_ms=50, loop_count=1, controller="droop")
+    deployment.path.write_text(deployment.path.read_text() + "[ride_through]\n")
     with serve_equipment() as equipment:
         # An earlier client has left a setpoint that is not enabled.
         call_between_requests(equipment.set_value, "704.WSet", 2_000_000)
