@@ -196,6 +196,11 @@ impl Monitor {
         Ok(())
     }
 
+    /// Leaves the CPU time of compression to the checks. The report says that the recording is truncated.
+    pub(crate) fn stop_recording(&self) {
+        self.output.iter().for_each(|output| output.recorder.stop_recording());
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.shards.iter().map(|shard| shard.checker.get_progress()).fold(Progress::default(), |sum, part| Progress {
             applied_count: sum.applied_count + part.applied_count,

@@ -68,6 +68,11 @@ impl Recorder {
         self.queue.lock_state().stop_reason.is_some()
     }
 
+    /// Ends the recording after the chunks that are queued.
+    pub fn stop_recording(&self) {
+        self.queue.lock_state().stop_reason.get_or_insert(StopReason::Backlog);
+    }
+
     /// Blocks while the queue is full.
     pub fn push_entry(&mut self, entry: &Entry) -> Result<()> {
         self.compressor.push_entry(entry);

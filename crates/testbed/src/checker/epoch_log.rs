@@ -7,11 +7,10 @@ use super::votes::hash_output;
 use crate::faults::step_failure::find_common_failure;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
-use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, StepContext};
+use arrayvec::ArrayVec;
+use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
 use quorumloop_engine::{Decision, hash_state, truncate_digest};
-use quorumloop_wire::{
-    CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, encode_floats,
-};
+use quorumloop_wire::{CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time};
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::num::NonZeroU32;
@@ -84,6 +83,9 @@ impl Slot {
     }
 }
 
+/// Little-endian `f32`.
+type Setpoints = ArrayVec<[u8; 4], SETPOINT_COUNT_MAX>;
+
 /// A state and the slot after which the loop had it.
 pub struct Snapshot {
     pub slot: SlotIndex,
@@ -105,8 +107,6 @@ pub struct EpochLog {
     executed: Snapshot,
     /// A certified state that re-execution has not reached.
     checkpoint: Option<Snapshot>,
-    setpoints: Vec<f32>,
-    setpoint_bytes: Vec<u8>,
 }
 
 impl EpochLog {
@@ -120,8 +120,6 @@ impl EpochLog {
             evicted_slot: 0,
             executed: Snapshot { slot: 0, period: epoch, state: None },
             checkpoint: None,
-            setpoints: Vec::new(),
-            setpoint_bytes: Vec::new(),
         }
     }
 
@@ -246,7 +244,7 @@ impl EpochLog {
             .clone()
             .filter(|_| self.executed.slot + 1 == slot && context.controller_match == ControllerMatch::Same)?;
         let step = create_step_context(slot, outcome.period, self.executed.period, context);
-        repeat_step(&step, &readings, &mut state, &mut Vec::new(), context);
+        repeat_step(&step, &readings, &mut state, context);
         Some(hash_state(&state))
     }
 
@@ -260,14 +258,15 @@ impl EpochLog {
         }
         let mut command = CommandFrame::new();
         let readings = find_input(&outcome, frames, &mut command, context);
-        let mut reexecution = Reexecution::Skipped;
+        let (mut reexecution, mut setpoints) = (Reexecution::Skipped, Setpoints::new());
         if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
             let step = create_step_context(index, period, previous_period, context);
-            repeat_step(&step, &readings, state, &mut self.setpoints, context);
-            self.setpoint_bytes.clear();
-            encode_floats(&self.setpoints, &mut self.setpoint_bytes);
-            let expected =
-                Outcome { output_hash: hash_output(&self.setpoint_bytes), state_hash: hash_state(state), ..outcome };
+            setpoints = repeat_step(&step, &readings, state, context);
+            let expected = Outcome {
+                output_hash: hash_output(setpoints.as_flattened()),
+                state_hash: hash_state(state),
+                ..outcome
+            };
             reexecution = Reexecution::Reproduced;
             if context.controller_match == ControllerMatch::Unknown {
                 reexecution =
@@ -288,7 +287,7 @@ impl EpochLog {
             position: CheckpointId { epoch: self.epoch, slot: index },
             outcome: self.slots[position].outcome,
             readings: readings.unwrap_or_default().map(<[u8]>::to_vec),
-            setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { self.setpoint_bytes.clone() },
+            setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { setpoints.concat() },
             reexecution,
         });
         // A reproduced slot is needed again only to reach a later one whose records came out of order.
@@ -350,16 +349,16 @@ fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut 
     frame
 }
 
-/// Executes a step as the replicas did, with any failure that the scenario injects into all of them. `setpoints` is empty
+/// Executes a step as the replicas did, with any failure that the scenario injects into all of them. The result is empty
 /// after a failure.
-fn repeat_step(step: &StepContext, frames: &[&[u8]], state: &mut [u8], setpoints: &mut Vec<f32>, context: &Context) {
+fn repeat_step(step: &StepContext, frames: &[&[u8]], state: &mut [u8], context: &Context) -> Setpoints {
     let program = &context.cluster.program;
-    setpoints.resize(context.cluster.settings.setpoint_count, 0.0);
+    let setpoints = &mut [0.0; SETPOINT_COUNT_MAX][..context.cluster.settings.setpoint_count];
     let failure = find_common_failure(context.scenario, step.loop_id, step.period - context.periods.start);
     if failure.is_some_and(|failure| !failure.is_abort()) {
         program.execute_failed_step(step, frames, state);
-        setpoints.clear();
-    } else if program.execute_step(step, frames, state, setpoints).is_err() {
-        setpoints.clear();
+    } else if program.execute_step(step, frames, state, setpoints).is_ok() {
+        return setpoints.iter().map(|value| value.to_le_bytes()).collect();
     }
+    Setpoints::new()
 }

@@ -25,8 +25,8 @@ pub struct ReplicaState {
     unconfirmed_slot_count: u8,
     /// Slots up to this period confirm nothing: a replay can pass them before it repeats the corrupted one.
     corrupted_period: Period,
-    /// A decision of a replica with an untrusted state, until a correct one records that slot.
-    claim: Option<(CheckpointId, Outcome)>,
+    /// A decision of a replica with an untrusted state, until a correct one records that slot. It is rare and large.
+    claim: Option<Box<(CheckpointId, Outcome)>>,
 }
 
 impl ReplicaState {
@@ -101,13 +101,13 @@ impl ReplicaState {
         if outcome.period <= self.corrupted_period {
             return;
         }
-        let (claimed_position, claimed) = *self.claim.get_or_insert((position, outcome));
+        let (claimed_position, claimed) = **self.claim.get_or_insert_with(|| Box::new((position, outcome)));
         match history.find_slot(claimed_position) {
             Some(slot) if slot.outcome == claimed => self.unconfirmed_slot_count -= 1,
             Some(_) => self.unconfirmed_slot_count = CLEAN_SLOT_COUNT,
             None if position.epoch == claimed_position.epoch && position.slot - claimed_position.slot < 64 => return,
             None => {}
         }
-        self.claim = (claimed_position != position).then_some((position, outcome));
+        self.claim = (claimed_position != position).then(|| Box::new((position, outcome)));
     }
 }

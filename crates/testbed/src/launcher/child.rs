@@ -7,7 +7,7 @@ use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
 use crate::orchestration::{Origin, find_disk_fault, get_scenario_time};
-use crate::scenario::FaultKind;
+use crate::scenario::{Disk, FaultKind};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
 use quorumloop_engine::Worker;
@@ -69,6 +69,10 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize) -> Result<Assembl
     };
     let mut open_node = OpenNode::open(settings, RecordRings::open(rings_file, cluster, node_id)?)?;
     let host = open_node.host.clone();
+    // A scenario that tests the disks has the interval of `simulate`, and any other that of a deployment.
+    if !setup.scenario.faults.iter().any(|fault| involves_disk(&fault.kind)) {
+        host.get_store().set_save_interval(None);
+    }
 
     let mailbox_host = host.clone();
     let origin: Origin = Arc::new(move || {
@@ -128,4 +132,11 @@ fn start_replica(
     open_node.start_threads(workers, scheduling, inject_disk_fault, move |alarm| {
         host.get_rings().get_mailbox()[DISK_ALARM_WORD].fetch_add(alarm.is_some().into(), Relaxed);
     })
+}
+
+fn involves_disk(kind: &FaultKind) -> bool {
+    match kind {
+        FaultKind::Restart(disk) => *disk != Disk::Empty,
+        _ => matches!(kind, FaultKind::Crash | FaultKind::FullDisk | FaultKind::SlowDisk(_)),
+    }
 }

@@ -19,6 +19,27 @@ const BATCH_PERIODS: Period = 20;
 const BATCH_DURATION_MAX: Time = 40_000_000;
 /// Batches of a backlog that the threads divide at once. With several, few shards keep all threads busy.
 const ROUND_BATCH_COUNT_MAX: Time = 4;
+/// Half of what a ring holds.
+const OVERLOAD_LAG_PERIODS: Period = 256;
+/// A stall makes one round slow, and a lack of CPU time all of them.
+const OVERLOAD_ROUND_COUNT: u32 = 3;
+
+/// Tells when the rings will overflow unless the recording ends. A complete check is worth more than a recording with gaps.
+struct OverloadDetector {
+    lag_max: Time,
+    previous_lag: Time,
+    /// Consecutive rounds after which the lag was too high and had grown.
+    slow_round_count: u32,
+}
+
+impl OverloadDetector {
+    /// `lag` is how far the drained blocks are behind the clock after a round. Returns true on overload.
+    fn note_round(&mut self, lag: Time) -> bool {
+        let is_slow = lag > std::mem::replace(&mut self.previous_lag, lag).max(self.lag_max);
+        self.slow_round_count = if is_slow { self.slow_round_count + 1 } else { 0 };
+        self.slow_round_count >= OVERLOAD_ROUND_COUNT
+    }
+}
 
 /// One node's ring for one shard, with its next block.
 struct Cursor {
@@ -84,6 +105,7 @@ pub struct Collector<'a> {
     batch_duration: Time,
     /// The monotonic time up to which all shards are drained.
     drained_until: Time,
+    overload_detector: OverloadDetector,
 }
 
 impl<'a> Collector<'a> {
@@ -96,7 +118,9 @@ impl<'a> Collector<'a> {
             }
         }
         let batch_duration = cluster.settings.timing.get_tick(BATCH_PERIODS).min(BATCH_DURATION_MAX);
-        Self { rings, shards, batch_duration, drained_until: read_system_clock().monotonic }
+        let lag_max = cluster.settings.timing.get_tick(OVERLOAD_LAG_PERIODS);
+        let overload_detector = OverloadDetector { lag_max, previous_lag: 0, slow_round_count: 0 };
+        Self { rings, shards, batch_duration, overload_detector, drained_until: read_system_clock().monotonic }
     }
 
     pub fn have_loops_started(&self) -> bool {
@@ -118,12 +142,16 @@ impl<'a> Collector<'a> {
                 (1..=batch_count).map(|count| self.drained_until + count * self.batch_duration).collect();
             self.drained_until += batch_count * self.batch_duration;
             self.drain_batches(&cutoffs, monitor)?;
+            if self.overload_detector.note_round(read_system_clock().monotonic - self.drained_until) {
+                monitor.stop_recording();
+            }
         }
         Ok(())
     }
 
     /// Passes all remaining blocks to `monitor`. The nodes must have stopped.
     pub fn finish(mut self, monitor: &mut Monitor) -> Result<()> {
+        self.overload_detector.lag_max = Time::MAX;
         self.drain_rings(read_system_clock().monotonic, monitor)?;
         self.drain_batches(&[Time::MAX], monitor)
     }
@@ -187,6 +215,16 @@ mod tests {
         let report = collect_simulation(keys, BATCH_DURATION_MAX);
         assert_eq!((report.applied_count, report.lost_block_count, report.unverified_count), (1200, 0, 0));
         assert!(report.rejoin_periods_max > 0);
+    }
+
+    #[test]
+    fn a_growing_lag_is_an_overload_and_a_stall_is_not() {
+        let find_overload = |lags: &[Time]| {
+            let mut detector = OverloadDetector { lag_max: 256, previous_lag: 0, slow_round_count: 0 };
+            lags.iter().position(|&lag| detector.note_round(lag))
+        };
+        assert_eq!(find_overload(&[100, 200, 250, 270, 290, 310]), Some(5));
+        assert_eq!(find_overload(&[20, 480, 490, 430, 370, 400, 340, 280, 220]), None);
     }
 
     #[test]
