@@ -45,7 +45,7 @@ impl RecordRings {
             512 + shard.loops.len() * loop_size
         };
         let ring_size = (SLACK_PERIODS * shards.clone().map(get_period_size).max().unwrap_or(0)).next_multiple_of(4096);
-        let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC)?);
+        let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         file.set_len((HEADER_WORD_COUNT * 8 + shards.count() * ring_size) as u64)?;
         Self::open(file, cluster, node_id)
     }
