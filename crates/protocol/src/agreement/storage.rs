@@ -78,7 +78,9 @@ impl Agreement {
 
     #[inline]
     fn store_commit_value(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
-        if self.commits.accepts_vote(sender, slot, ballot) {
+        // A settled slot runs no ballot, so it must keep the `DECIDED`s that it waits for the readings of.
+        let is_final = self.masks.settled.contains(slot) && self.masks.announced[sender].contains(slot);
+        if self.commits.accepts_vote(sender, slot, ballot) && !is_final {
             let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
             self.commits.store_vote(sender, slot, vote);
             self.masks.announced[sender].set_member(slot, ballot == DECIDED_BALLOT);
@@ -94,7 +96,8 @@ impl Agreement {
                 }
                 let resolved = pending[sender] & self.observations.present[sender];
                 pending[sender] -= resolved;
-                for slot in resolved - self.commits.present[sender].keep_if(ballot == 0) {
+                let settled = self.masks.settled & self.masks.announced[sender];
+                for slot in resolved - if ballot == 0 { self.commits.present[sender] } else { settled } {
                     let observation = self.observations.find_vote(sender, slot).expect("the observation is present");
                     self.commits.store_vote(sender, slot, Vote { ballot, ..observation });
                 }

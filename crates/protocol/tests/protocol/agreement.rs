@@ -1,11 +1,11 @@
 //! Rules D, K, O, C, S and V at one replica.
 
-use crate::fixture::{EPOCH, Node, TIMING, create_input};
+use crate::fixture::{EPOCH, Node, TIMING, create_input, create_value, encode_status};
 use quorumloop_wire::{Body, History, Status};
 
 fn start_observing() -> Node {
     let mut node = Node::start_voting(0);
-    node.replica.store_frame(EPOCH + 1, 0, b"true").unwrap();
+    node.receive_frame(EPOCH + 1, b"true");
     node.apply_rules();
     assert!(node.has_voted(1));
     node
@@ -14,11 +14,16 @@ fn start_observing() -> Node {
 #[test]
 fn repeated_votes_of_one_peer_count_once() {
     let (mut node, input) = (start_observing(), create_input(EPOCH + 1, b"true"));
-    for body in [Body::Observation(input), Body::Commit(0, input.compute_value()), Body::Logged(input)] {
+    for body in [
+        Body::Prepare(0, input.compute_value()),
+        Body::CommitObserved,
+        Body::Commit(0, input.compute_value()),
+        Body::Logged(input),
+    ] {
         node.receive_message(&[3, 3, 3], 1, body);
     }
     node.apply_rules();
-    assert!(!node.has_sent(1, |body| matches!(body, Body::Commit(..))));
+    assert!(!node.has_committed(1));
     assert_eq!(node.recorder.executions, []);
 
     node.receive_message(&[2], 1, Body::Decided(input.compute_value()));
@@ -47,9 +52,9 @@ fn a_replica_commits_after_two_peers_have_decided() {
     let (mut node, input) = (start_observing(), create_input(EPOCH + 1, b"true"));
     node.receive_decision(1, EPOCH + 1);
     node.apply_rules();
-    node.receive_message(&[1, 2], 1, Body::Observation(input));
+    node.receive_observation(&[1, 2], 1, input);
     node.apply_rules();
-    assert!(node.has_sent(1, |body| body == Body::Commit(0, input.compute_value())));
+    assert!(node.has_sent(1, |body| body == Body::CommitObserved));
 }
 
 /// Decides a contested slot 1 at `lateness` after the start of the last hop of its period, then offers the next frame.
@@ -60,7 +65,7 @@ fn decide_contested_slot(lateness: i64) -> Node {
     node.receive_decision(1, EPOCH + 1);
     node.apply_rules();
     node.set_time(EPOCH + 2, 1);
-    node.replica.store_frame(EPOCH + 2, 0, b"true").unwrap();
+    node.receive_frame(EPOCH + 2, b"true");
     node.apply_rules();
     node
 }
@@ -84,7 +89,7 @@ fn a_contested_decided_slot_keeps_its_timer() {
     let (mut node, value) = (start_observing(), create_input(EPOCH + 1, b"true").compute_value());
     node.receive_message(&[1, 2, 3], 1, Body::Commit(0, value));
     node.apply_rules();
-    assert_eq!(node.replica.get_wake_time(), TIMING.get_hop_time(EPOCH + 2, 1));
+    assert_eq!(node.replica.get_wake_time(), TIMING.get_tick(EPOCH + 2));
     node.receive_message(&[1], 1, Body::Contested);
     node.apply_rules();
     assert!(node.replica.get_wake_time() <= TIMING.get_hop_time(EPOCH + 1, 3));
@@ -107,7 +112,7 @@ fn a_decision_waits_for_its_readings() {
     node.receive_message(&[1, 2], 1, Body::Decided(input.compute_value()));
     node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"fake")));
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0.slot, 0);
+    assert_eq!(node.replica.get_head(0).0.slot, 0);
     node.receive_message(&[3], 1, Body::Readings(input));
     node.apply_rules();
     assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
@@ -119,12 +124,12 @@ fn a_prepare_waits_for_its_readings() {
     let (mut node, ballot) = (start_observing(), EPOCH + 1);
     let (input, mut status) = (create_input(ballot, b"else"), Vec::new());
     History { observation: input.compute_value(), ..History::default() }.encode(&mut status);
-    let status = Status::parse(&status).unwrap();
+    let status = Status::from_bytes(&status);
     node.set_time(ballot, 3);
     node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, status));
-    (1..4).for_each(|origin| node.receive_message(&[1, 2, 3], 1, Body::Relay { ballot, origin, status: Some(status) }));
+    node.receive_message(&[1, 2, 3], 1, Body::Relay(ballot, [Some(status); 2]));
     node.apply_rules();
-    assert!(!node.has_sent(1, |body| matches!(body, Body::Prepare(..))));
+    assert!(!node.has_sent(1, |body| matches!(body, Body::Prepare(1.., _))));
     node.receive_message(&[1], 1, Body::Readings(input));
     node.apply_rules();
     assert!(node.has_sent(1, |body| body == Body::Prepare(ballot, input.compute_value())));
@@ -140,22 +145,18 @@ fn a_late_status_repeats_the_choice() {
         History { observation, commit, ..History::default() }.encode(&mut bytes);
         bytes
     });
-    let statuses = [None, Some(&true_status), None, Some(&false_status)].map(|x| x.map(|x| Status::parse(x).unwrap()));
+    let [first, third] = [&true_status, &false_status].map(|bytes| Status::from_bytes(bytes));
     node.set_time(ballot, 5);
-    for (origin, status) in statuses.into_iter().enumerate() {
-        status.iter().for_each(|&status| node.receive_message(&[origin], 1, Body::Status(ballot, status)));
-        node.receive_message(&[1, 3], 1, Body::Relay { ballot, origin, status });
+    for (sender, status, copies) in [(1, first, [None, Some(third)]), (3, third, [Some(first), None])] {
+        node.receive_message(&[sender], 1, Body::Status(ballot, status));
+        node.receive_message(&[sender], 1, Body::Relay(ballot, copies));
     }
-    let get_prepares = |node: &Node| {
-        let bodies = node.get_sent_messages().map(|message| message.body);
-        Vec::from_iter(bodies.filter_map(|body| if let Body::Prepare(_, value) = body { Some(value) } else { None }))
-    };
     node.apply_rules();
-    assert_eq!(get_prepares(&node), []);
+    assert_eq!(node.get_prepares(), []);
     for _ in 0..2 {
-        node.receive_message(&[2], 1, Body::Status(ballot, Status::parse(&true_status).unwrap()));
+        node.receive_message(&[2], 1, Body::Status(ballot, Status::from_bytes(&true_status)));
         node.apply_rules();
-        assert_eq!(get_prepares(&node), [observation]);
+        assert_eq!(node.get_prepares(), [observation]);
     }
 }
 
@@ -172,15 +173,89 @@ fn a_true_decision_counts_after_a_false_one() {
     assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
 }
 
-/// The false one is never replaced, so only a recovery ballot can collect its sender's true vote.
 #[test]
 fn conflicting_decisions_contest_the_slot() {
     let mut node = start_observing();
-    for (readings, is_contested) in [(b"fake", false), (b"true", true)] {
-        node.receive_message(&[3], 1, Body::Logged(create_input(EPOCH + 1, readings)));
+    for (sender, readings, is_contested) in [(3, b"fake", false), (1, b"true", true)] {
+        node.receive_message(&[sender], 1, Body::Logged(create_input(EPOCH + 1, readings)));
         node.apply_rules();
         assert_eq!(node.has_sent(1, |body| body == Body::Contested), is_contested);
     }
+}
+
+/// After 2 equal `DECIDED`s the replica takes part in no ballot, so it must decide once the readings arrive.
+#[test]
+fn a_faulty_peer_cannot_withdraw_the_second_decided() {
+    let [input, forged] = [b"else", b"fake"].map(|readings| create_input(EPOCH + 1, readings));
+    for lie in [Body::Decided(forged.compute_value()), Body::Logged(forged), Body::DecidedObserved] {
+        let mut node = start_observing();
+        node.receive_message(&[3], 1, Body::Prepare(0, forged.compute_value()));
+        node.receive_message(&[1, 3], 1, Body::Decided(input.compute_value()));
+        node.apply_rules();
+        node.receive_message(&[3], 1, lie);
+        node.apply_rules();
+        node.receive_message(&[1], 1, Body::Readings(input));
+        node.apply_rules();
+        assert_eq!(node.recorder.values, [(0, input.compute_value())], "lie={lie:?}");
+    }
+}
+
+/// A `DECIDED` counts as a `COMMIT` of any ballot, but does not join those of two ballots.
+#[test]
+fn a_decided_completes_only_the_commits_of_one_ballot() {
+    let value = create_input(EPOCH + 1, b"true").compute_value();
+    for (announcer, committers) in [(1, [2, 3]), (3, [1, 2])] {
+        let mut node = start_observing();
+        node.receive_message(&[announcer], 1, Body::Decided(value));
+        for (committer, ballot, decision_count) in [(0, 0, 0), (1, EPOCH + 1, 0), (0, EPOCH + 1, 1)] {
+            node.receive_message(&[committers[committer]], 1, Body::Commit(ballot, value));
+            node.apply_rules();
+            assert_eq!(node.recorder.values.len(), decision_count, "announcer={announcer}, ballot={ballot}");
+        }
+    }
+}
+
+/// Each new value of replica 3 takes an entry of the slot's table of values, which is reused once it is full.
+#[test]
+fn a_full_table_of_values_keeps_the_votes_the_choice_and_the_decision() {
+    let (mut node, ballot) = (start_observing(), EPOCH + 1);
+    let flood_values = |node: &mut Node| {
+        for number in 0..64_u32 {
+            node.receive_message(&[3], 1, Body::Decided(create_value(ballot, &number.to_le_bytes())));
+            node.apply_rules();
+        }
+    };
+    let (input, status) = (create_input(ballot, b"else"), encode_status(create_value(ballot, b"else")));
+    node.set_time(ballot, 3);
+    node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::from_bytes(&status)));
+    node.receive_message(&[1, 2, 3], 1, Body::Relay(ballot, [Some(Status::from_bytes(&status)); 2]));
+    node.apply_rules();
+    flood_values(&mut node);
+    node.receive_message(&[1], 1, Body::Readings(input));
+    node.apply_rules();
+    assert_eq!(node.get_prepares(), [input.compute_value()]);
+    flood_values(&mut node);
+    node.advance_time(ballot + 1, 0);
+    let is_true = |history: History| {
+        history.observation == create_value(ballot, b"true") && history.supports_commit(ballot, &input.compute_value())
+    };
+    assert!(
+        node.has_sent(
+            1,
+            |body| matches!(body, Body::Status(_, status) if status.decode_history().is_some_and(is_true))
+        )
+    );
+
+    // The votes for the decision are replaced before the slot is contested.
+    let (mut node, input) = (start_observing(), create_input(ballot, b"else"));
+    node.receive_message(&[1], 1, Body::Readings(input));
+    node.receive_message(&[1, 2, 3], 1, Body::Commit(0, input.compute_value()));
+    node.apply_rules();
+    node.receive_message(&[1, 2], 1, Body::Commit(ballot, create_value(ballot, b"true")));
+    flood_values(&mut node);
+    node.receive_message(&[3], 1, Body::Contested);
+    node.apply_rules();
+    assert!(node.has_sent(1, |body| body == Body::Decided(input.compute_value())));
 }
 
 /// Ten million distinct slots, ballots and values from one peer.
@@ -194,21 +269,21 @@ fn a_flood_of_distinct_votes_allocates_nothing_and_adds_no_candidate() {
             value.frames[0].0[..4].copy_from_slice(&readings);
             let (input, ballot) = (create_input(EPOCH + 1, &readings), 1 + round % (2 * EPOCH));
             let body = match number % 8 {
-                0 => Body::Observation(input),
+                0 => Body::Prepare(0, value),
                 1 => Body::Prepare(ballot, value),
                 2 => Body::Commit(ballot, value),
                 3 => Body::Decided(value),
                 4 => Body::Status(ballot, Status::UNKNOWN),
-                5 => Body::Relay { ballot, origin: 1, status: None },
+                5 => Body::Relay(ballot, [None, Some(Status::UNKNOWN)]),
                 6 => Body::Logged(input),
                 _ => Body::Readings(input),
             };
-            node.receive_message(&[3], if round % 3 == 0 { round % 40 } else { round }, body);
+            node.receive_message(&[3], [round % 40, round % 4, round][round as usize % 3], body);
         }
     });
     assert_eq!(allocations.count_total, 0);
     node.apply_rules();
-    node.receive_message(&[1, 2], 1, Body::Observation(true_input));
+    node.receive_observation(&[1, 2], 1, true_input);
     node.receive_message(&[1, 2], 1, Body::Commit(0, true_input.compute_value()));
     node.apply_rules();
     assert_eq!((node.recorder.output_periods, node.step_count), (vec![EPOCH + 1], 1));

@@ -1,45 +1,25 @@
 //! When a recovery ballot starts, whom its rounds wait for, and what it prepares after a late hop.
 
-use crate::fixture::{EPOCH, Node, create_input};
+use crate::fixture::{EPOCH, Node, create_input, create_value, encode_status};
 use quorumloop_protocol::STALL_PERIODS;
-use quorumloop_wire::{Ballot, Body, History, Period, Status, Value};
+use quorumloop_wire::{Ballot, Body, Status, Value};
 
 const BALLOT: Ballot = EPOCH + 1;
-
-fn get_value(period: Period, readings: &[u8; 4]) -> Value {
-    create_input(period, readings).compute_value()
-}
-
-fn encode_status(readings: &[u8; 4]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    History { observation: get_value(BALLOT, readings), ..History::default() }.encode(&mut bytes);
-    bytes
-}
 
 /// Replica 0 observes "true" in slot 1, and then receives the observations of `peers`.
 fn start_with_observations(peers: &[(usize, &[u8; 4])]) -> Node {
     let mut node = Node::start_voting(0);
-    node.replica.store_frame(BALLOT, 0, b"true").unwrap();
+    node.receive_frame(BALLOT, b"true");
     node.apply_rules();
     for &(peer, readings) in peers {
-        node.receive_message(&[peer], 1, Body::Observation(create_input(BALLOT, readings)));
+        node.receive_observation(&[peer], 1, create_input(BALLOT, readings));
     }
     node.apply_rules();
     node
 }
 
-fn advance_time(node: &mut Node, period: Period, hop_count: i64) {
-    node.set_time(period, hop_count);
-    node.apply_rules();
-}
-
 fn has_started(node: &Node, ballot: Ballot) -> bool {
     node.has_sent(1, |body| matches!(body, Body::Status(sent, _) if sent == ballot))
-}
-
-fn get_prepares(node: &Node) -> Vec<Value> {
-    let bodies = node.get_sent_messages().map(|message| message.body);
-    bodies.filter_map(|body| if let Body::Prepare(1.., value) = body { Some(value) } else { None }).collect()
 }
 
 #[test]
@@ -54,7 +34,7 @@ fn one_differing_observation_does_not_start_a_ballot_before_three_hops() {
         let mut node = start_with_observations(peers);
         node.receive_message(&[3], 1, Body::Status(BALLOT, Status::UNKNOWN));
         for hop_count in 0..=3 {
-            advance_time(&mut node, BALLOT, hop_count);
+            node.advance_time(BALLOT, hop_count);
             assert_eq!(has_started(&node, BALLOT), hop_count == 3, "peers={peers:?}, hop_count={hop_count}");
         }
     }
@@ -63,14 +43,14 @@ fn one_differing_observation_does_not_start_a_ballot_before_three_hops() {
 #[test]
 fn a_later_ballot_starts_at_its_tick() {
     let mut node = start_with_observations(&[(3, b"fake")]);
-    advance_time(&mut node, BALLOT + 1, 0);
+    node.advance_time(BALLOT + 1, 0);
     assert!(has_started(&node, BALLOT + 1));
 }
 
 #[test]
 fn a_replica_that_missed_the_first_round_only_follows_a_peer() {
     let mut node = start_with_observations(&[(3, b"fake")]);
-    advance_time(&mut node, BALLOT, 4);
+    node.advance_time(BALLOT, 4);
     assert!(!has_started(&node, BALLOT));
     node.receive_message(&[1], 1, Body::Status(BALLOT, Status::UNKNOWN));
     node.apply_rules();
@@ -86,7 +66,7 @@ fn a_round_does_not_wait_for_a_replica_that_is_not_a_voter() {
         node.receive_message(&[1, 2], 1, Body::Status(ballot, Status::UNKNOWN));
         node.apply_rules();
         assert!(has_started(&node, ballot), "age={age}");
-        assert_eq!(node.has_sent(1, |body| matches!(body, Body::Relay { .. })), !is_voter, "age={age}");
+        assert_eq!(node.has_sent(1, |body| matches!(body, Body::Relay(..))), !is_voter, "age={age}");
     }
 }
 
@@ -96,11 +76,11 @@ fn a_round_does_not_wait_for_a_replica_that_is_not_a_voter() {
 fn a_late_quorum_of_observations_is_prepared_only_after_the_timeout_of_its_own_ballot() {
     for (ballot, hop_count, is_prepared) in [(BALLOT, 4, false), (BALLOT, 5, true), (BALLOT + 1, 5, false)] {
         let mut node = start_with_observations(&[(1, b"true"), (3, b"fake")]);
-        advance_time(&mut node, ballot, 3);
-        node.receive_message(&[2], 1, Body::Observation(create_input(BALLOT, b"true")));
-        advance_time(&mut node, ballot, hop_count);
-        let expected = Vec::from_iter(is_prepared.then(|| get_value(BALLOT, b"true")));
-        assert_eq!(get_prepares(&node), expected, "ballot={ballot}, hop_count={hop_count}");
+        node.advance_time(ballot, 3);
+        node.receive_observation(&[2], 1, create_input(BALLOT, b"true"));
+        node.advance_time(ballot, hop_count);
+        let expected = Vec::from_iter(is_prepared.then(|| create_value(BALLOT, b"true")));
+        assert_eq!(node.get_prepares(), expected, "ballot={ballot}, hop_count={hop_count}");
     }
 }
 
@@ -109,18 +89,17 @@ fn a_late_quorum_of_observations_is_prepared_only_after_the_timeout_of_its_own_b
 #[test]
 fn the_retry_omits_a_status_that_the_relays_contradict() {
     let mut node = start_with_observations(&[(1, b"left"), (3, b"fake")]);
-    let statuses = [b"true", b"left", b"rite"].map(encode_status);
-    let [own, left, rite] = statuses.each_ref().map(|bytes| Status::parse(bytes).unwrap());
+    let statuses = [b"true", b"left", b"rite"].map(|readings| encode_status(create_value(BALLOT, readings)));
+    let [own, left, rite] = statuses.each_ref().map(|bytes| Status::from_bytes(bytes));
     node.receive_message(&[1], 1, Body::Status(BALLOT, left));
     node.receive_message(&[3], 1, Body::Status(BALLOT, own));
-    for (sender, origin, status) in [(1, 2, None), (1, 3, Some(left)), (3, 1, None), (3, 2, None)] {
-        node.receive_message(&[sender], 1, Body::Relay { ballot: BALLOT, origin, status });
-    }
-    advance_time(&mut node, BALLOT, 5);
-    assert_eq!(get_prepares(&node), []);
+    node.receive_message(&[1], 1, Body::Relay(BALLOT, [None, Some(left)]));
+    node.receive_message(&[3], 1, Body::Relay(BALLOT, [None, None]));
+    node.advance_time(BALLOT, 5);
+    assert_eq!(node.get_prepares(), []);
     node.receive_message(&[2], 1, Body::Status(BALLOT, rite));
     node.apply_rules();
-    assert_eq!(get_prepares(&node), [Value::create_empty(BALLOT)]);
+    assert_eq!(node.get_prepares(), [Value::create_empty(BALLOT)]);
 }
 
 /// Slot 2 is contested and decided a period late, after a slot 1 that was timely or late.
@@ -150,14 +129,16 @@ fn run_late_rounds(observers: &[usize], contested_sender: usize) -> [bool; 5] {
     };
     [1, 4, 7, 10, 13].map(|slot| {
         node.set_time(EPOCH + slot, 1);
-        node.replica.store_frame(EPOCH + slot, 0, b"true").unwrap();
-        node.receive_message(observers, slot, Body::Observation(create_input(EPOCH + slot, b"true")));
+        node.receive_frame(EPOCH + slot, b"true");
+        node.receive_observation(observers, slot, create_input(EPOCH + slot, b"true"));
         node.apply_rules();
         decide_slot(&mut node, slot);
         node.set_time(EPOCH + slot + 2, 4);
         decide_slot(&mut node, slot + 1);
         let has_joined = node.has_voted(slot + 2);
         decide_slot(&mut node, slot + 2);
+        // A replica that has skipped the period observes the decided value.
+        node.receive_message(&[contested_sender], slot + 2, Body::Prepare(0, create_value(EPOCH + slot + 2, b"true")));
         has_joined
     })
 }
@@ -174,12 +155,12 @@ fn the_late_join_budget_is_refilled_only_while_no_running_replica_skips() {
 fn after_a_discarded_observation_a_short_step_does_not_run_on_the_next() {
     for (is_wide, needs_ballot, expected_step_count) in [(false, true, 0), (false, false, 1), (true, true, 1)] {
         let mut node = start_with_observations(if needs_ballot { &[(1, b"left"), (2, b"rite")] } else { &[] });
-        node.replica.set_speculation(is_wide);
+        node.replica.set_speculation(0, is_wide);
         node.receive_message(&[1, 2], 1, Body::Logged(create_input(BALLOT, b"left")));
         node.apply_rules();
-        advance_time(&mut node, BALLOT + 1, 0);
+        node.advance_time(BALLOT + 1, 0);
         node.step_count = 0;
-        node.replica.store_frame(BALLOT + 1, 0, b"true").unwrap();
+        node.receive_frame(BALLOT + 1, b"true");
         node.apply_rules();
         assert!(node.has_voted(2));
         assert_eq!(node.step_count, expected_step_count, "is_wide={is_wide}, needs_ballot={needs_ballot}");

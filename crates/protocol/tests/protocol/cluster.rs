@@ -1,6 +1,6 @@
 //! Failures that need several real replicas. Every hop takes Δ.
 
-use crate::fixture::{EPOCH, Node, create_input, decode_message};
+use crate::fixture::{EPOCH, Node, create_input, decode_message, get_slot_id};
 use quorumloop_wire::{Ballot, Body, Period, ReplicaSet, Value};
 
 struct Cluster {
@@ -26,24 +26,28 @@ impl Cluster {
             for (index, node) in self.nodes.iter_mut().enumerate() {
                 self.cursors[index] = node.recorder.sent.len();
                 node.set_time(period, hop);
-                node.replica.store_frame(period, 0, self.readings[index]).unwrap();
+                node.receive_frame(period, self.readings[index]);
                 for (sender, messages) in sent.iter().enumerate() {
                     let messages = messages.iter().filter(|(recipients, _)| recipients.contains(index));
                     let messages = messages.map(|(_, bytes)| decode_message(bytes));
                     for message in messages.filter(|message| is_delivered(sender, index, message.body)) {
-                        _ = node.replica.store_message(sender, &message);
+                        node.receive_named_message(&[sender], message.slot, message.body);
                     }
                 }
                 node.apply_rules();
-                ReplicaSet::ALL.iter().for_each(|peer| node.replica.answer_request(peer, &mut node.recorder));
+                ReplicaSet::ALL
+                    .iter()
+                    .for_each(|peer| node.replica.answer_requests(peer, usize::MAX, &mut node.recorder));
             }
             self.hop_count += 1;
         }
     }
 
     fn find_first_commit(&self, index: usize) -> Option<(Ballot, Value)> {
-        self.nodes[index].get_sent_messages().find_map(|message| match message.body {
-            Body::Commit(ballot, value) if message.slot == 1 => Some((ballot, value)),
+        let mut messages = self.nodes[index].get_sent_messages().filter(|message| message.slot == get_slot_id(1));
+        messages.find_map(|message| match message.body {
+            Body::Commit(ballot, value) => Some((ballot, value)),
+            Body::CommitObserved => Some((0, get_first_value(self.readings[index]))),
             _ => None,
         })
     }
@@ -66,10 +70,12 @@ fn get_first_value(readings: &[u8; 4]) -> Value {
 fn conflicting_locks_are_resolved_without_the_faulty_replica() {
     let mut cluster = Cluster::new([b"left", b"left", b"rite", b"rite"]);
     // Replica 3 equivocates, so only replica 0 commits in ballot 0. The others then merge without it.
-    cluster.nodes[0].receive_message(&[3], 1, Body::Observation(create_input(EPOCH + 1, b"left")));
+    cluster.nodes[0].receive_observation(&[3], 1, create_input(EPOCH + 1, b"left"));
     cluster.run_hops(2, |_, _, _| true);
     cluster.run_hops(6, |sender, recipient, body| {
-        sender != 0 && recipient != 0 && (recipient == 1 || !matches!(body, Body::Prepare(..) | Body::Commit(..)))
+        sender != 0
+            && recipient != 0
+            && (recipient == 1 || !matches!(body, Body::Prepare(1.., _) | Body::Commit(..) | Body::CommitObserved))
     });
     assert_eq!(cluster.find_first_commit(0), Some((0, get_first_value(b"left"))));
     assert_eq!(cluster.find_first_commit(1), Some((EPOCH + 1, get_first_value(b"rite"))));

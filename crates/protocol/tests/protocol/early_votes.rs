@@ -2,7 +2,7 @@
 
 use crate::fixture::{EPOCH, Node, create_clock, create_input, create_settings};
 use quorumloop_protocol::{Action, Actuator, Rejection, Settings};
-use quorumloop_wire::{Body, OutputStatement, Period, SlotIndex};
+use quorumloop_wire::{OutputStatement, Period, SlotIndex};
 
 const PERIOD: Period = EPOCH + 1;
 
@@ -53,12 +53,12 @@ fn an_actuator_without_the_setting_rejects_early_votes() {
 /// Slot `slot` of an undisturbed log gets its frame and the observations of `peers`.
 fn receive_observations(node: &mut Node, slot: SlotIndex, peers: &[usize]) {
     node.set_time(EPOCH + slot, 1);
-    node.replica.store_frame(EPOCH + slot, 0, b"true").unwrap();
-    node.receive_message(peers, slot, Body::Observation(create_input(EPOCH + slot, b"true")));
+    node.receive_frame(EPOCH + slot, b"true");
+    node.receive_observation(peers, slot, create_input(EPOCH + slot, b"true"));
 }
 
 fn take_early_vote(node: &mut Node) -> Option<(Option<SlotIndex>, Period)> {
-    node.replica.take_early_output().map(|output| (output.early_slot, output.period))
+    node.replica.take_early_output(0).map(|output| (output.early_slot, output.period))
 }
 
 #[test]
@@ -82,9 +82,9 @@ fn an_early_vote_waits_for_the_step_and_is_dropped_by_the_decision() {
     let mut node = Node::start_voting(0);
     receive_observations(&mut node, 1, &[1, 2]);
     node.replica.apply_rules(&mut node.recorder);
-    assert!(node.has_sent(1, |body| matches!(body, Body::Commit(0, _))) && !node.replica.has_early_output());
+    assert!(node.has_committed(1) && node.replica.get_early_output_loops().is_empty());
     node.apply_rules();
-    assert!(node.replica.has_early_output());
+    assert!(node.replica.get_early_output_loops().contains(0));
     node.run_slots(1..=1);
     assert_eq!(take_early_vote(&mut node), None);
 }
@@ -95,7 +95,7 @@ fn a_replica_that_is_not_voting_offers_no_early_vote() {
     node.run_slots(1..=3);
     receive_observations(&mut node, 4, &[1, 2]);
     node.apply_rules();
-    assert!(node.has_sent(4, |body| matches!(body, Body::Commit(0, _))) && !node.replica.is_voting());
+    assert!(node.has_committed(4) && !node.replica.is_voting(0));
     assert_eq!(take_early_vote(&mut node), None);
 }
 
@@ -104,12 +104,12 @@ fn a_replica_that_is_not_voting_offers_no_early_vote() {
 fn a_result_from_the_state_before_the_previous_slot_is_not_offered() {
     let (mut node, period) = (Node::start_voting(0), EPOCH + 2);
     node.set_time(period, 1);
-    node.replica.store_frame(period, 0, b"true").unwrap();
+    node.receive_frame(period, b"true");
     node.apply_rules();
     node.receive_decision(1, EPOCH + 1);
     receive_observations(&mut node, 2, &[1, 2]);
     node.replica.apply_rules(&mut node.recorder);
-    assert!(node.step_count == 1 && node.has_sent(2, |body| matches!(body, Body::Commit(0, _))));
+    assert!(node.step_count == 1 && node.has_committed(2));
     assert_eq!(take_early_vote(&mut node), None);
     node.apply_rules();
     assert_eq!((take_early_vote(&mut node), node.step_count), (Some((Some(2), period)), 3));

@@ -2,7 +2,7 @@
 
 use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input};
 use quorumloop_protocol::STALL_PERIODS;
-use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Message, Period, ReplicaSet, Report, Status};
+use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
 
 /// The first period in which a loop that stalled at the start can have a `RESET`.
 const RESET_PERIOD: Period = EPOCH + STALL_PERIODS + 8;
@@ -28,18 +28,18 @@ fn receive_report(node: &mut Node, peer: Peer, period: Period) {
     let value = input.map(|input| input.compute_value());
     History { observation: value.unwrap_or_default(), commit: value.map(|value| (0, value)), ..History::default() }
         .encode(&mut bytes);
-    let status = if peer.is_restarted { Status::UNKNOWN } else { Status::parse(&bytes).unwrap() };
+    let status = if peer.is_restarted { Status::UNKNOWN } else { Status::from_bytes(&bytes) };
     let (base, state_digest) = (create_checkpoint(0).id, create_checkpoint(peer.proposed_state).state_digest);
     let report = Report {
         status,
+        is_voting: !peer.is_restarted,
         certified: base,
         proposal: Some(EpochProposal { base, state_digest }),
         checkpoints: &[],
         period,
     };
-    let voters = if peer.is_restarted { ReplicaSet::EMPTY } else { ReplicaSet::ALL };
     for body in input.map(Body::Readings).into_iter().chain([Body::Report(report)]) {
-        node.replica.store_message(peer.index, &Message { loop_id: 0, voters, epoch: EPOCH, slot: 1, body }).unwrap();
+        node.receive_message(&[peer.index], 1, body);
     }
 }
 
@@ -49,7 +49,7 @@ fn run_stall(node: &mut Node, peers: &[Peer]) -> Option<Checkpoint> {
         node.set_time(period, 0);
         peers.iter().for_each(|&peer| receive_report(node, peer, period - peer.report_age));
         node.apply_rules();
-        node.replica.take_unsigned_checkpoint().filter(Checkpoint::is_reset)
+        node.take_unsigned_checkpoint().filter(Checkpoint::is_reset)
     })
 }
 
@@ -66,7 +66,7 @@ fn a_reset_fences_the_old_epoch() {
     node.set_time(reset.period + 1, 1);
     (1..=8).for_each(|slot| node.receive_decision(slot, EPOCH + slot));
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0.slot, 8);
+    assert_eq!(node.replica.get_head(0).0.slot, 8);
     assert!(!node.has_voted(9));
 }
 
@@ -89,7 +89,7 @@ fn a_report_counts_only_within_its_lifetime() {
 fn a_voter_signs_no_state_without_its_own_commit() {
     for (proposed_state, expected) in [(0, None), (1, Some(1))] {
         let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"true"));
-        node.receive_message(&[1, 2, 3], 1, Body::Observation(input));
+        node.receive_observation(&[1, 2, 3], 1, input);
         node.apply_rules();
         let peers = [Peer { proposed_state, ..VOTER }, Peer { proposed_state, ..RESTARTED }];
         assert_eq!(find_signed_state(&mut node, &peers), expected);
@@ -102,7 +102,7 @@ fn the_commit_of_one_peer_is_carried_only_if_the_frames_came_from_the_source() {
     for (commit, expected) in [(b"true", Some(1)), (b"fake", None)] {
         let mut node = Node::start_voting(0);
         node.set_time(EPOCH + 2, 0);
-        node.replica.store_frame(EPOCH + 1, 0, b"true").unwrap();
+        node.receive_frame(EPOCH + 1, b"true");
         let peers =
             [Peer { commit: Some(commit), proposed_state: 1, ..VOTER }, Peer { proposed_state: 1, ..RESTARTED }];
         assert_eq!(find_signed_state(&mut node, &peers), expected);
@@ -119,19 +119,39 @@ fn a_replica_that_stops_voting_checkpoints_its_last_slot() {
         node.apply_rules();
     }
     assert!(!node.has_voted(4));
-    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(3)));
+    assert_eq!(node.take_unsigned_checkpoint(), Some(create_checkpoint(3)));
+}
+
+/// Peers would send the readings of that value in place of those that the open slot needs.
+#[test]
+fn a_later_slot_does_not_fetch_the_carried_value() {
+    let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"true"));
+    node.receive_observation(&[1, 2, 3], 1, input);
+    node.apply_rules();
+    assert_eq!(run_stall(&mut node, &[VOTER, RESTARTED]), None);
+    node.receive_decision(1, EPOCH + 1);
+    node.receive_decision(2, RESET_PERIOD - 1);
+    node.receive_decision(RESET_PERIOD - EPOCH, RESET_PERIOD);
+    node.apply_rules();
+    let slot = RESET_PERIOD - EPOCH + 1;
+    node.advance_time(RESET_PERIOD + 1, 1);
+    node.receive_decision(slot, RESET_PERIOD + 1);
+    node.apply_rules();
+    node.recorder.sent.clear();
+    [0, 2, 4, 6].into_iter().for_each(|hop_count| node.advance_time(RESET_PERIOD + 4, hop_count));
+    assert!(node.has_sent(slot + 1, |body| matches!(body, Body::Fetch(request) if request.missing_value.is_none())));
 }
 
 /// A save confirms the checkpoint's commands, and the earlier process may have signed a `RESET` without them.
 #[test]
 fn a_restarted_replica_saves_no_checkpoint_from_before_its_restart() {
     let mut node = Node::start_at(0, EPOCH + 20, 0);
-    node.replica.save_certificate(|_| true);
+    node.replica.save_certificates(|_, _| true);
     node.set_time(EPOCH + 40, 0);
     for (slot, is_expected) in [(16, false), (32, true)] {
         let mut is_saved = false;
         node.receive_certificate(&[1, 2], &create_certificate(slot));
-        node.replica.save_certificate(|_| !std::mem::replace(&mut is_saved, true));
+        node.replica.save_certificates(|_, _| !std::mem::replace(&mut is_saved, true));
         assert_eq!(is_saved, is_expected, "slot={slot}");
     }
 }

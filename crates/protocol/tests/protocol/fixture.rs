@@ -1,15 +1,19 @@
 //! One replica whose peers a test plays.
 
 use quorumloop_protocol::{
-    Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, OpenedCertificate, Replica, Settings, StepJob, Timing,
+    Clock, Effects, Event, Evidence, Execution, ExecutionMode, FrameLayout, OpenedCertificate, Priority, Replica,
+    Settings, StepJob, Timing,
 };
 use quorumloop_wire::{
-    Body, Certificate, Checkpoint, CheckpointId, Digest, Input, LoopId, Message, Period, Reader, ReplicaSet, SlotIndex,
-    Time,
+    Body, Certificate, Checkpoint, CheckpointId, Digest, GroupWriter, History, Input, LoopId, Message, MessageGroup,
+    Period, ReplicaSet, Request, Sample, SlotId, SlotIndex, Time, Value,
 };
+use std::ops::Range;
 
 pub const TIMING: Timing = Timing::new(2_000_000, 250_000);
 /// The fixture's epoch. Slot `n` of an undisturbed log decides period `EPOCH + n`.
+///
+/// A `slot` argument names the slot that follows period `EPOCH + slot - 1`, whatever its index in the log.
 pub const EPOCH: Period = 1024;
 pub const PROOF: [u8; 66] = [1; _];
 
@@ -20,7 +24,6 @@ pub fn create_settings() -> Settings {
         mode: ExecutionMode::Eager,
         candidate_limit: 4,
         early_votes: true,
-        readings_periods: u32::MAX,
         frame_layout: FrameLayout::new(&[4], 1),
         state_size: 8,
         setpoint_count: 1,
@@ -34,6 +37,25 @@ pub fn create_clock(period: Period, hop_count: i64) -> Clock {
 
 pub fn create_input(period: Period, readings: &[u8; 4]) -> Input<'_> {
     Input { period, frames: [readings, &[], &[], &[], &[]] }
+}
+
+pub fn create_value(period: Period, readings: &[u8; 4]) -> Value {
+    create_input(period, readings).compute_value()
+}
+
+pub fn get_slot_id(slot: SlotIndex) -> SlotId {
+    SlotId { epoch: EPOCH, previous_period: EPOCH + slot - 1 }
+}
+
+pub fn create_fetch(certified: CheckpointId) -> Body<'static> {
+    Body::Fetch(Request { certified, missing_value: None })
+}
+
+/// The status of a replica that has only observed `observation`.
+pub fn encode_status(observation: Value) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    History { observation, ..History::default() }.encode(&mut bytes);
+    bytes
 }
 
 /// The state counts the steps, so after slot `slot` it is `slot`.
@@ -53,7 +75,7 @@ pub fn create_certificate(slot: SlotIndex) -> Vec<u8> {
 }
 
 pub fn decode_message(bytes: &[u8]) -> Message<'_> {
-    Message::decode(&mut Reader::new(bytes)).unwrap()
+    MessageGroup::decode_all(bytes).flat_map(MessageGroup::get_messages).next().unwrap()
 }
 
 #[derive(Default)]
@@ -62,6 +84,9 @@ pub struct Recorder {
     /// Slot, period and the state after it.
     pub executions: Vec<(SlotIndex, Period, i64)>,
     pub output_periods: Vec<Period>,
+    /// Loop and decided value.
+    pub values: Vec<(LoopId, Value)>,
+    pub evidence: Vec<Evidence>,
     pub install_count: usize,
     pub stall_alarm_count: usize,
 }
@@ -76,6 +101,8 @@ impl Effects for Recorder {
     fn report_execution(&mut self, execution: &Execution) {
         let state = i64::from_le_bytes(execution.state.try_into().unwrap());
         self.executions.push((execution.position.slot, execution.value.period, state));
+        self.values.push((execution.loop_id, *execution.value));
+        self.evidence.extend(execution.evidence);
         self.output_periods.extend(execution.is_output.then_some(execution.value.period));
     }
 
@@ -89,26 +116,37 @@ pub struct Node {
     pub replica: Replica,
     pub recorder: Recorder,
     pub step_count: usize,
+    /// The loops that get the frames and messages, and whose messages are inspected. At first, all.
+    pub loop_ids: Range<LoopId>,
+    clock: Clock,
+    writer: GroupWriter,
 }
 
 impl Node {
     /// A new process with the epoch's first certificate on its disk.
     pub fn start_at(index: usize, period: Period, hop_count: i64) -> Self {
-        Self::start_with_readings_periods(index, period, hop_count, u32::MAX)
+        Self::start_shard(0..1, index, create_clock(period, hop_count))
     }
 
-    pub fn start_with_readings_periods(index: usize, period: Period, hop_count: i64, readings_periods: u32) -> Self {
-        let settings = Settings { readings_periods, ..create_settings() };
-        let mut replica = Replica::new(&settings, 0, index, 0, &[0; 8], create_clock(period, hop_count));
-        replica.store_certificate(None, OpenedCertificate::parse(&create_certificate(0)).unwrap()).unwrap();
-        let mut node = Self { replica, recorder: Recorder::default(), step_count: 0 };
+    fn start_shard(loop_ids: Range<LoopId>, index: usize, clock: Clock) -> Self {
+        let mut replica = Replica::new(&create_settings(), loop_ids.clone(), index, 0, |_, state| state.fill(0), clock);
+        for loop_id in loop_ids.clone() {
+            let certificate = encode_certificate(&Checkpoint { loop_id, ..create_checkpoint(0) }, &[0; 8]);
+            replica.store_certificate(None, OpenedCertificate::parse(&certificate).unwrap()).unwrap();
+        }
+        let (recorder, writer) = Default::default();
+        let mut node = Self { replica, recorder, step_count: 0, loop_ids, clock, writer };
         node.apply_rules();
         node
     }
 
     /// A replica that votes in slot 1, at the tick of its period.
     pub fn start_voting(index: usize) -> Self {
-        let mut node = Self::start_at(index, EPOCH - 2, 0);
+        Self::start_voting_shard(0..1, index)
+    }
+
+    pub fn start_voting_shard(loop_ids: Range<LoopId>, index: usize) -> Self {
+        let mut node = Self::start_shard(loop_ids, index, create_clock(EPOCH - 2, 0));
         node.set_time(EPOCH + 1, 0);
         node
     }
@@ -119,15 +157,42 @@ impl Node {
 
     pub fn set_late_time(&mut self, period: Period, hop_count: i64, lateness: Time) {
         let Clock { now, monotonic } = create_clock(period, hop_count);
-        self.replica.set_clock(Clock { now: now + lateness, monotonic: monotonic + lateness }, &mut self.recorder);
+        self.clock = Clock { now: now + lateness, monotonic: monotonic + lateness };
+        self.replica.set_clock(self.clock, &mut self.recorder);
+    }
+
+    pub fn advance_time(&mut self, period: Period, hop_count: i64) {
+        self.set_time(period, hop_count);
+        self.apply_rules();
+    }
+
+    pub fn receive_frame(&mut self, period: Period, values: &[u8; 4]) {
+        for loop_id in self.loop_ids.clone() {
+            self.replica.store_frame(&Sample { loop_id, period, source: 0, values }).unwrap();
+        }
     }
 
     pub fn receive_message(&mut self, senders: &[usize], slot: SlotIndex, body: Body) {
+        self.receive_named_message(senders, get_slot_id(slot), body);
+    }
+
+    /// Does not allocate.
+    pub fn receive_named_message(&mut self, senders: &[usize], slot: SlotId, body: Body) {
         for &sender in senders {
-            _ = self
-                .replica
-                .store_message(sender, &Message { loop_id: 0, voters: ReplicaSet::ALL, epoch: EPOCH, slot, body });
+            let mut store_payload = |payload: &[u8]| {
+                MessageGroup::decode_all(payload).for_each(|group| _ = self.replica.store_messages(sender, &group));
+            };
+            for loop_id in self.loop_ids.clone() {
+                self.writer.push_message(&Message { loop_id, slot, body }, &mut store_payload);
+            }
+            self.writer.finish_group(store_payload);
         }
+    }
+
+    /// An observation and its readings.
+    pub fn receive_observation(&mut self, senders: &[usize], slot: SlotIndex, input: Input) {
+        self.receive_message(senders, slot, Body::Prepare(0, input.compute_value()));
+        self.receive_message(senders, slot, Body::Readings(input));
     }
 
     pub fn receive_certificate(&mut self, senders: &[usize], bytes: &[u8]) {
@@ -145,13 +210,33 @@ impl Node {
     pub fn apply_rules(&mut self) {
         let mut job = StepJob::new(&create_settings());
         self.replica.apply_rules(&mut self.recorder);
-        while self.replica.claim_step(&mut job) {
+        while let Some(index) = self.replica.get_waiting_loops(Priority::Alternative).into_iter().next() {
+            if !self.replica.claim_step(index, &mut job) {
+                continue;
+            }
             let state = job.get_arguments().1;
             state.copy_from_slice(&(i64::from_le_bytes(state[..].try_into().unwrap()) + 1).to_le_bytes());
             self.step_count += 1;
             self.replica.complete_step(&mut job);
             self.replica.apply_rules(&mut self.recorder);
         }
+    }
+
+    /// Observes "true" in the period of `slot`, at the cutoff for frames.
+    pub fn observe_slot(&mut self, slot: SlotIndex) {
+        self.set_time(EPOCH + slot, 1);
+        self.receive_frame(EPOCH + slot, b"true");
+        self.apply_rules();
+    }
+
+    /// Advances the clock to the signing time, if a checkpoint is unsigned.
+    pub fn take_unsigned_checkpoint(&mut self) -> Option<Checkpoint> {
+        let (signing_at, mut unsigned) =
+            (Some(self.replica.get_signing_time()).filter(|&time| time < Time::MAX)?, None);
+        let delay = (signing_at - self.clock.monotonic).max(0);
+        self.set_late_time(0, 0, self.clock.now + delay);
+        self.replica.take_unsigned_checkpoints(|checkpoint| unsigned = Some(checkpoint));
+        unsigned
     }
 
     /// Decides and executes the slots in their own periods.
@@ -164,14 +249,25 @@ impl Node {
     }
 
     pub fn get_sent_messages(&self) -> impl Iterator<Item = Message<'_>> {
-        self.recorder.sent.iter().map(|(_, bytes)| decode_message(bytes))
+        let messages = self.recorder.sent.iter().map(|(_, bytes)| decode_message(bytes));
+        messages.filter(|message| self.loop_ids.contains(&message.loop_id))
     }
 
     pub fn has_sent(&self, slot: SlotIndex, is_match: impl Fn(Body) -> bool) -> bool {
-        self.get_sent_messages().any(|message| message.slot == slot && is_match(message.body))
+        self.get_sent_messages().any(|message| message.slot == get_slot_id(slot) && is_match(message.body))
     }
 
     pub fn has_voted(&self, slot: SlotIndex) -> bool {
-        self.has_sent(slot, |body| matches!(body, Body::Observation(_)) || body.get_ballot().is_some())
+        self.has_sent(slot, |body| body.get_ballot().is_some())
+    }
+
+    pub fn has_committed(&self, slot: SlotIndex) -> bool {
+        self.has_sent(slot, |body| matches!(body, Body::Commit(..) | Body::CommitObserved))
+    }
+
+    /// The values of the replica's `PREPARE`s in recovery ballots.
+    pub fn get_prepares(&self) -> Vec<Value> {
+        let bodies = self.get_sent_messages().map(|message| message.body);
+        bodies.filter_map(|body| if let Body::Prepare(1.., value) = body { Some(value) } else { None }).collect()
     }
 }

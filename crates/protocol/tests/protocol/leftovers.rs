@@ -1,6 +1,8 @@
 //! What a faulty peer leaves behind must not help the next one.
 
-use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, encode_certificate};
+use crate::fixture::{
+    EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_fetch, create_input, encode_certificate,
+};
 use quorumloop_protocol::{EVIDENCE_PERIODS, OFFER_PERIODS};
 use quorumloop_wire::{Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX};
 
@@ -17,7 +19,7 @@ fn a_certificate_from_one_peer_is_not_installed() {
 
     node.receive_certificate(&[2], &certificate);
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0, id);
+    assert_eq!(node.replica.get_head(0).0, id);
 }
 
 #[test]
@@ -26,10 +28,10 @@ fn an_offer_ends_with_time_or_when_its_sender_names_an_older_checkpoint() {
         let mut node = Node::start_at(0, EPOCH + 20, 0);
         node.receive_certificate(&[3], &create_certificate(16));
         node.set_time(EPOCH + 20 + delay, 0);
-        node.receive_message(&[3], 1, Body::Fetch(create_checkpoint(fetched_slot).id));
+        node.receive_message(&[3], 1, create_fetch(create_checkpoint(fetched_slot).id));
         node.receive_certificate(&[2], &create_certificate(16));
         node.apply_rules();
-        assert_eq!(node.replica.get_head().0.slot, expected_slot, "delay={delay}, fetched_slot={fetched_slot}");
+        assert_eq!(node.replica.get_head(0).0.slot, expected_slot, "delay={delay}, fetched_slot={fetched_slot}");
     }
 }
 
@@ -47,7 +49,7 @@ fn a_signature_for_a_distant_slot_does_not_block_its_signer() {
         node.replica.store_signature(peer, checkpoint, &PROOF).unwrap();
     }
     node.apply_rules();
-    assert!(!node.replica.is_voting(), "the replica has not noticed that its state differs");
+    assert!(!node.replica.is_voting(0), "the replica has not noticed that its state differs");
 }
 
 #[test]
@@ -60,7 +62,7 @@ fn signatures_that_are_far_apart_make_no_pair() {
         node.set_time(EPOCH + 16 + delay, 1);
         node.replica.store_signature(2, checkpoint, &PROOF).unwrap();
         node.apply_rules();
-        assert_eq!(node.replica.is_voting(), is_voting, "delay={delay}");
+        assert_eq!(node.replica.is_voting(0), is_voting, "delay={delay}");
     }
 }
 
@@ -75,7 +77,7 @@ fn a_vote_in_a_slot_that_stays_open_expires() {
         }
         node.receive_message(&[2], 1, vote);
         node.apply_rules();
-        assert_eq!(node.replica.get_head().0.slot, expected_slot, "last_period={last_period}");
+        assert_eq!(node.replica.get_head(0).0.slot, expected_slot, "last_period={last_period}");
     }
 }
 
@@ -87,21 +89,19 @@ fn a_vote_for_a_slot_that_cannot_have_opened_is_dropped() {
     node.set_time(EPOCH + 5, 1);
     node.receive_message(&[2], 5, vote);
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0.slot, 4);
+    assert_eq!(node.replica.get_head(0).0.slot, 4);
 }
 
+/// Slot 9 of the log decides period `EPOCH + 20`, and so has the name of slot 20 of an undisturbed one.
 #[test]
 fn the_end_of_a_stall_drops_the_votes_for_distant_slots() {
     let (mut node, vote) = (Node::start_voting(0), Body::Logged(create_input(EPOCH + 20, b"fake")));
     node.set_time(EPOCH + 12, 1);
-    node.receive_message(&[3], 9, vote);
-    for slot in 1..=8 {
-        node.set_time(EPOCH + 11 + slot, 1);
-        node.receive_decision(slot, EPOCH + 11 + slot);
-        node.apply_rules();
-    }
+    [9, 20].into_iter().for_each(|slot| node.receive_message(&[3], slot, vote));
+    node.receive_decision(1, EPOCH + 12);
+    node.run_slots(13..=19);
     node.set_time(EPOCH + 20, 1);
-    node.receive_message(&[2], 9, vote);
+    node.receive_message(&[2], 20, vote);
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0.slot, 8);
+    assert_eq!(node.replica.get_head(0).0.slot, 8);
 }

@@ -1,31 +1,19 @@
-//! Observations as digests, and the push of their readings.
+//! Who gets the readings that votes name by digest, and for how long a replica holds them.
 
-use crate::fixture::{EPOCH, Node, create_input, decode_message};
-use quorumloop_wire::{Body, SlotIndex, Value};
+use crate::fixture::{
+    EPOCH, Node, create_checkpoint, create_input, create_value, decode_message, encode_status, get_slot_id,
+};
+use quorumloop_wire::{Body, Request, SlotIndex, Status, Value};
 
-const READINGS_PERIODS: u32 = 2;
-
-pub fn observe_slot(node: &mut Node, slot: SlotIndex) {
-    node.set_time(EPOCH + slot, 1);
-    node.replica.store_frame(EPOCH + slot, 0, b"true").unwrap();
-    node.apply_rules();
+fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
+    create_value(EPOCH + slot, readings)
 }
 
-/// Returns a replica that is old enough to send digests, before it has observed.
-pub fn start_with_digests() -> Node {
-    let mut node = Node::start_with_readings_periods(0, EPOCH - 2, 0, READINGS_PERIODS);
-    (EPOCH - 1..=EPOCH + 1).for_each(|period| node.set_time(period, 0));
-    node
-}
-
-pub fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
-    create_input(EPOCH + slot, readings).compute_value()
-}
-
-/// A peer occurs once for each observation with readings that was sent to it.
-pub fn get_readings_recipients(node: &Node, slot: SlotIndex) -> Vec<usize> {
+/// A peer occurs once for each time that readings were sent to it.
+fn get_readings_recipients(node: &Node, slot: SlotIndex) -> Vec<usize> {
     let sent = node.recorder.sent.iter().map(|(recipients, bytes)| (recipients, decode_message(bytes)));
-    let sent = sent.filter(|(_, message)| message.slot == slot && matches!(message.body, Body::Observation(_)));
+    let sent =
+        sent.filter(|(_, message)| message.slot == get_slot_id(slot) && matches!(message.body, Body::Readings(_)));
     sent.flat_map(|(recipients, _)| recipients.iter()).collect()
 }
 
@@ -36,10 +24,18 @@ fn decide_slot(node: &mut Node, slot: SlotIndex) {
     assert_eq!(node.recorder.output_periods.last(), Some(&(EPOCH + slot)));
 }
 
+/// Returns whether the reply to a `FETCH` for `missing_value` has `readings`.
+fn fetch_readings(node: &mut Node, missing_value: Option<Value>, readings: &[u8; 4]) -> bool {
+    node.receive_message(&[3], 1, Body::Fetch(Request { certified: create_checkpoint(0).id, missing_value }));
+    node.recorder.sent.clear();
+    node.replica.answer_requests(3, 1, &mut node.recorder);
+    node.has_sent(1, |body| body == Body::Readings(create_input(EPOCH + 1, readings)))
+}
+
 #[test]
 fn an_uncontested_slot_is_decided_without_readings() {
-    let mut node = start_with_digests();
-    observe_slot(&mut node, 1);
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
     decide_slot(&mut node, 1);
     assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"true"))));
     assert_eq!(get_readings_recipients(&node, 1), []);
@@ -47,8 +43,8 @@ fn an_uncontested_slot_is_decided_without_readings() {
 
 #[test]
 fn a_dissenter_gets_the_readings_once() {
-    let mut node = start_with_digests();
-    observe_slot(&mut node, 1);
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
     node.receive_message(&[1], 1, Body::Prepare(0, get_value(1, b"true")));
     for _ in 0..2 {
         node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"else")));
@@ -58,13 +54,13 @@ fn a_dissenter_gets_the_readings_once() {
 }
 
 #[test]
-fn a_differing_observer_gets_readings_for_readings_periods() {
-    let mut node = start_with_digests();
-    node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"else")));
-    for slot in 1..=4 {
-        observe_slot(&mut node, slot);
+fn a_differing_observer_gets_the_readings_in_each_such_slot() {
+    let mut node = Node::start_voting(0);
+    for slot in 1..=6 {
+        node.observe_slot(slot);
+        node.receive_message(&[3], slot, Body::Prepare(0, get_value(slot, if slot <= 4 { b"else" } else { b"true" })));
         decide_slot(&mut node, slot);
-        let expected: &[usize] = if slot <= 1 + i64::from(READINGS_PERIODS) { &[3] } else { &[] };
+        let expected: &[usize] = if slot <= 4 { &[3] } else { &[] };
         assert_eq!(get_readings_recipients(&node, slot), expected, "slot={slot}");
     }
 }
@@ -72,8 +68,8 @@ fn a_differing_observer_gets_readings_for_readings_periods() {
 /// It skipped the period, so it never dissents, and may lack a frame of the decision.
 #[test]
 fn a_peer_without_an_observation_gets_the_readings_of_a_contested_slot() {
-    let mut node = start_with_digests();
-    observe_slot(&mut node, 1);
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
     node.receive_message(&[3], 1, Body::Contested);
     node.apply_rules();
     assert_eq!(get_readings_recipients(&node, 1), []);
@@ -83,23 +79,97 @@ fn a_peer_without_an_observation_gets_the_readings_of_a_contested_slot() {
 
 #[test]
 fn a_dissenter_decides_once_the_readings_are_pushed() {
-    let mut node = start_with_digests();
-    observe_slot(&mut node, 1);
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
     node.receive_message(&[1, 2, 3], 1, Body::Prepare(0, get_value(1, b"else")));
     node.receive_message(&[1, 2, 3], 1, Body::Commit(0, get_value(1, b"else")));
     node.apply_rules();
     assert_eq!(node.recorder.output_periods, []);
-    node.receive_message(&[1], 1, Body::Observation(create_input(EPOCH + 1, b"else")));
+    node.receive_observation(&[1], 1, create_input(EPOCH + 1, b"else"));
     node.apply_rules();
     assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
+}
+
+/// The replica is stopped between storing a peer's digests and applying its rules, until the frames are replaced.
+#[test]
+fn readings_that_no_vote_carried_are_lost_with_the_local_frames() {
+    let mut node = Node::start_voting(0);
+    node.apply_rules();
+    node.receive_frame(EPOCH + 1, b"true");
+    node.receive_message(&[1], 1, Body::Prepare(0, get_value(1, b"true")));
+    node.set_time(EPOCH + 9, 0);
+    node.receive_frame(EPOCH + 9, b"next");
+    node.receive_message(&[1, 2, 3], 1, Body::Commit(0, get_value(1, b"true")));
+    node.apply_rules();
+    assert_eq!(node.recorder.executions, []);
+}
+
+#[test]
+fn the_readings_of_the_observation_outlast_the_local_frames() {
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
+    (2..=10).for_each(|slot| node.observe_slot(slot));
+    assert!(fetch_readings(&mut node, None, b"true"));
+}
+
+/// The value may be decided, and only its preparers are known to hold its readings.
+#[test]
+fn prepared_readings_outlast_the_next_ones_from_their_sender() {
+    let (mut node, bytes) = (Node::start_voting(0), encode_status(get_value(1, b"else")));
+    node.observe_slot(1);
+    node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"else")));
+    node.receive_message(&[1, 2, 3], 1, Body::Status(EPOCH + 1, Status::from_bytes(&bytes)));
+    node.receive_message(&[1, 2, 3], 1, Body::Relay(EPOCH + 1, [Some(Status::from_bytes(&bytes)); 2]));
+    node.advance_time(EPOCH + 1, 3);
+    assert_eq!(node.get_prepares(), [get_value(1, b"else")]);
+    node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"fake")));
+    assert!(fetch_readings(&mut node, Some(get_value(1, b"else")), b"else"));
+}
+
+/// Each slot has room for the frames of 3 periods that it has not observed.
+#[test]
+fn prepared_readings_are_freed_with_their_slot() {
+    let mut node = Node::start_voting(0);
+    for slot in 1..=5 {
+        let (ballot, bytes) = (EPOCH + slot, encode_status(get_value(slot, b"else")));
+        node.observe_slot(slot);
+        node.receive_message(&[3], slot, Body::Readings(create_input(ballot, b"else")));
+        node.receive_message(&[1, 2, 3], slot, Body::Status(ballot, Status::from_bytes(&bytes)));
+        node.receive_message(&[1, 2, 3], slot, Body::Relay(ballot, [Some(Status::from_bytes(&bytes)); 2]));
+        node.advance_time(ballot, 3);
+        node.receive_message(&[1, 2], slot, Body::Decided(get_value(slot, b"else")));
+        node.apply_rules();
+    }
+    assert_eq!(node.get_prepares(), [1, 2, 3, 4, 5].map(|slot| get_value(slot, b"else")));
+}
+
+#[test]
+fn late_readings_of_the_decided_slot_do_not_replace_those_of_the_open_one() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=1);
+    node.observe_slot(2);
+    node.receive_message(&[1], 2, Body::Readings(create_input(EPOCH + 2, b"else")));
+    node.receive_message(&[1], 1, Body::Readings(create_input(EPOCH + 1, b"late")));
+    node.receive_message(&[1, 2], 2, Body::Decided(get_value(2, b"else")));
+    node.apply_rules();
+    assert_eq!(node.recorder.output_periods, [EPOCH + 1, EPOCH + 2]);
+}
+
+#[test]
+fn a_fetch_names_the_value_whose_readings_are_missing() {
+    let (mut node, value) = (Node::start_voting(0), get_value(1, b"else"));
+    node.observe_slot(1);
+    node.receive_message(&[1, 2, 3], 1, Body::Commit(0, value));
+    node.advance_time(EPOCH + 1, 3);
+    assert!(node.has_sent(1, |body| matches!(body, Body::Fetch(request) if request.missing_value == Some(value))));
 }
 
 /// The readings are equal, but a peer that gets them computes another value than the digests name.
 #[test]
 fn the_digest_of_another_period_is_not_adopted() {
-    let mut node = start_with_digests();
+    let mut node = Node::start_voting(0);
     node.receive_message(&[3], 1, Body::Prepare(0, Value { period: EPOCH + 1, ..get_value(0, b"true") }));
-    node.receive_message(&[3], 1, Body::Observation(create_input(EPOCH, b"true")));
-    observe_slot(&mut node, 1);
+    node.receive_observation(&[3], 1, create_input(EPOCH, b"true"));
+    node.observe_slot(1);
     assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"true"))));
 }

@@ -1,18 +1,18 @@
 //! When a restarted replica may vote again.
 
-use crate::fixture::{EPOCH, Node, PROOF, create_checkpoint, create_input};
+use crate::fixture::{EPOCH, Node, PROOF, create_checkpoint, create_input, get_slot_id};
 use quorumloop_protocol::Rejection;
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, Message, ReplicaSet};
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, SlotId};
 
 /// Peers may still need a third voter in the last decided slot.
 #[test]
 fn a_replica_votes_once_neither_running_slot_is_fenced() {
     let mut node = Node::start_at(0, EPOCH + 1, 0);
     node.run_slots(1..=3);
-    assert!(!node.replica.is_voting());
+    assert!(!node.replica.is_voting(0));
     assert!(!(1..=3).any(|slot| node.has_voted(slot)));
     node.run_slots(4..=4);
-    assert!(node.replica.is_voting());
+    assert!(node.replica.is_voting(0));
     assert_eq!(node.recorder.output_periods, [EPOCH + 4]);
 }
 
@@ -23,7 +23,7 @@ fn an_epoch_needs_three_distinct_signers() {
     for (signer, expected_epoch) in [(1, EPOCH), (1, EPOCH), (2, EPOCH), (2, EPOCH), (3, period)] {
         node.replica.store_signature(signer, reset, &PROOF).unwrap();
         node.apply_rules();
-        assert_eq!(node.replica.get_head().0.epoch, expected_epoch);
+        assert_eq!(node.replica.get_head(0).0.epoch, expected_epoch);
     }
 }
 
@@ -32,15 +32,24 @@ fn a_catch_up_target_from_one_peer_is_ignored() {
     let (mut node, number_max) = (Node::start_at(0, EPOCH + 5, 0), (1 << 62) - 1);
     let input = create_input(number_max, b"fake");
     let far_id = CheckpointId { epoch: number_max, slot: number_max };
-    for body in [Body::Logged(input), Body::Observation(input), Body::Commit(number_max, input.compute_value())] {
-        for CheckpointId { epoch, slot } in [far_id, CheckpointId { epoch: EPOCH, slot: 1 }] {
-            _ = node.replica.store_message(3, &Message { loop_id: 0, voters: ReplicaSet::ALL, epoch, slot, body });
+    for body in [
+        Body::Logged(input),
+        Body::Readings(input),
+        Body::Prepare(0, input.compute_value()),
+        Body::Commit(number_max, input.compute_value()),
+    ] {
+        for slot in [
+            SlotId { epoch: number_max, previous_period: number_max },
+            SlotId { epoch: number_max, ..get_slot_id(1) },
+            get_slot_id(1),
+        ] {
+            node.receive_named_message(&[3], slot, body);
         }
     }
     let far_checkpoint = Checkpoint { id: far_id, period: number_max, ..create_checkpoint(0) };
     assert_eq!(node.replica.store_signature(3, far_checkpoint, &PROOF), Err(Rejection::OutOfRange));
     node.apply_rules();
-    assert_eq!(node.replica.get_head(), (create_checkpoint(0).id, EPOCH));
+    assert_eq!(node.replica.get_head(0), (create_checkpoint(0).id, EPOCH));
 
     (1..=5).for_each(|slot| node.receive_decision(slot, EPOCH + slot));
     node.run_slots(6..=8);
@@ -58,5 +67,5 @@ fn decisions_for_old_periods_do_not_postpone_the_stall_alarm() {
         }
         node.apply_rules();
     }
-    assert_eq!((node.replica.get_head().0.slot, node.recorder.stall_alarm_count), (5, 1));
+    assert_eq!((node.replica.get_head(0).0.slot, node.recorder.stall_alarm_count), (5, 1));
 }

@@ -1,22 +1,24 @@
 //! Checkpoints that are false, stale, early or lost.
 
-use crate::fixture::{EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_input, encode_certificate};
+use crate::fixture::{
+    EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_fetch, create_input, encode_certificate,
+};
 use quorumloop_protocol::{OpenedCertificate, Rejection};
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, CheckpointPart, History, Message, ReplicaSet, Status};
+use quorumloop_wire::{Body, Checkpoint, CheckpointId, CheckpointPart, History, Status};
 
 #[test]
 fn only_signed_fields_of_a_transfer_are_adopted() {
     let (mut node, certificate) = (Node::start_at(0, EPOCH + 20, 0), create_certificate(16));
-    let body = Body::Checkpoint(CheckpointPart { index: 0, total_size: certificate.len() as u16, bytes: &certificate });
-    let false_label = Message { loop_id: 0, voters: ReplicaSet::ALL, epoch: 2 * EPOCH, slot: 999, body };
-    node.replica.store_message(3, &false_label).unwrap();
+    let false_id = CheckpointId { epoch: 2 * EPOCH, slot: 999 };
+    let part = CheckpointPart { id: false_id, index: 0, total_size: certificate.len() as u16, bytes: &certificate };
+    node.receive_message(&[3], 999, Body::Checkpoint(part));
     node.apply_rules();
-    assert_eq!(node.replica.get_head().0.slot, 0, "nothing is adopted before the verification");
+    assert_eq!(node.replica.get_head(0).0.slot, 0, "nothing is adopted before the verification");
 
-    let received = node.replica.take_unverified_certificate(3).unwrap().to_vec();
+    let received = node.replica.take_unverified_certificate(3).unwrap().1.to_vec();
     node.receive_certificate(&[1, 2], &received);
     node.apply_rules();
-    assert_eq!(node.replica.get_head(), (create_checkpoint(16).id, EPOCH + 16));
+    assert_eq!(node.replica.get_head(0), (create_checkpoint(16).id, EPOCH + 16));
 }
 
 #[test]
@@ -24,7 +26,7 @@ fn a_certificate_for_another_loop_or_state_is_rejected() {
     let (mut node, checkpoint) = (Node::start_at(0, EPOCH + 20, 0), create_checkpoint(16));
     let other_loop = encode_certificate(&Checkpoint { loop_id: 1, ..checkpoint }, &16_i64.to_le_bytes());
     let other_loop = OpenedCertificate::parse(&other_loop).unwrap();
-    assert_eq!(node.replica.store_certificate(Some(1), other_loop), Err(Rejection::Malformed));
+    assert_eq!(node.replica.store_certificate(Some(1), other_loop), Err(Rejection::OutOfRange));
     assert!(OpenedCertificate::parse(&encode_certificate(&checkpoint, &17_i64.to_le_bytes())).is_err());
 }
 
@@ -60,15 +62,17 @@ fn a_checkpoint_and_a_decision_for_one_slot_make_one_transition() {
     }
 }
 
-/// The replica is voting but far behind. It keeps the observations and commits of the slots in its window.
+/// The replica is voting but far behind. It keeps the messages of later slots.
 #[test]
 fn votes_that_arrive_before_the_checkpoint_still_decide() {
     let (mut node, period) = (Node::start_voting(0), EPOCH + 17);
     let (input, mut status) = (create_input(period, b"true"), Vec::new());
     History { observation: input.compute_value(), ..History::default() }.encode(&mut status);
     node.set_time(period, 6);
-    let (status, value) = (Status::parse(&status).unwrap(), input.compute_value());
-    for body in [Body::Observation(input), Body::Status(period, status), Body::Prepare(period, value)] {
+    let (status, value) = (Status::from_bytes(&status), input.compute_value());
+    for body in
+        [Body::Prepare(0, value), Body::Readings(input), Body::Status(period, status), Body::Prepare(period, value)]
+    {
         node.receive_message(&[1, 2, 3], 17, body);
     }
     node.receive_message(&[1, 2, 3], 17, Body::Commit(period, value));
@@ -82,11 +86,11 @@ fn votes_that_arrive_before_the_checkpoint_still_decide() {
 fn a_checkpoint_needs_two_distinct_signers() {
     let mut node = Node::start_voting(0);
     node.run_slots(1..=16);
-    node.replica.save_certificate(|_| true);
+    node.replica.save_certificates(|_, _| true);
     let mut certified = Vec::new();
     for signer in [3, 3, 0] {
         node.replica.store_signature(signer, create_checkpoint(16), &PROOF).unwrap();
-        node.replica.save_certificate(|_| {
+        node.replica.save_certificates(|_, _| {
             certified.push(signer);
             true
         });
@@ -99,10 +103,10 @@ fn a_checkpoint_needs_two_distinct_signers() {
 fn a_lost_checkpoint_signature_is_repeated_on_request() {
     let mut node = Node::start_voting(0);
     node.run_slots(1..=16);
-    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
+    assert_eq!(node.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
     node.run_slots(17..=19);
-    assert_eq!(node.replica.take_unsigned_checkpoint(), None);
-    node.receive_message(&[3], 1, Body::Fetch(CheckpointId::default()));
-    node.replica.answer_request(3, &mut node.recorder);
-    assert_eq!(node.replica.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
+    assert_eq!(node.take_unsigned_checkpoint(), None);
+    node.receive_message(&[3], 1, create_fetch(CheckpointId::default()));
+    node.replica.answer_requests(3, usize::MAX, &mut node.recorder);
+    assert_eq!(node.take_unsigned_checkpoint(), Some(create_checkpoint(16)));
 }

@@ -231,25 +231,25 @@ fn old_or_slow_messages_do_not_move_a_follower() {
 fn a_new_process_stays_fenced_until_the_actuator_or_two_unshifted_peers_confirm_its_clock() {
     for is_actuator_heard in [false, true] {
         let (settings, clock) = (&create_settings(), create_clock(START, 0));
-        let replicas = [Replica::new(settings, 0, 0, 0, &vec![0; settings.state_size], clock)];
+        let replica = Replica::new(settings, 0..1, 0, 0, |_, state| state.fill(0), clock);
         let (mut guard, mut follower) = (FenceGuard::new(settings, clock), create_follower(0));
         let (_, request) = follower.take_request(clock, || 0).unwrap();
         guard.note_peer(3, true, clock.now, clock);
         guard.note_peer(2, true, clock.now + 2 * PERIOD, clock);
         for period in START + 1..START + 10 {
-            assert!(guard.needs_renewal(&follower, create_clock(period, 0), &replicas));
+            assert!(guard.needs_renewal(&follower, create_clock(period, 0), &replica));
         }
         let clock = create_clock(START + 10, 0);
         match is_actuator_heard {
             true => follower.store_message(0, &ClockMessage { time: clock.now, ..request }, clock),
             false => guard.note_peer(1, true, clock.now, clock),
         }
-        assert!(guard.needs_renewal(&follower, clock, &replicas));
-        assert!(!guard.needs_renewal(&follower, create_clock(START + 11, 0), &replicas));
+        assert!(guard.needs_renewal(&follower, clock, &replica));
+        assert!(!guard.needs_renewal(&follower, create_clock(START + 11, 0), &replica));
         // The peers' word was for the clock before this step.
         for period in START + 12..START + 15 {
             let clock = Clock { now: TIMING.get_tick(period - 5), ..create_clock(period, 0) };
-            assert!(guard.needs_renewal(&follower, clock, &replicas) || is_actuator_heard);
+            assert!(guard.needs_renewal(&follower, clock, &replica) || is_actuator_heard);
         }
     }
 }

@@ -1,0 +1,103 @@
+//! Which statuses and relays a ballot uses, and how much room they have.
+
+use crate::fixture::{EPOCH, Node, create_value, encode_status};
+use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_TIMEOUT_PERIODS};
+use quorumloop_wire::{Ballot, Body, LoopId, STATUS_SIZE_MAX, Status};
+
+const BALLOT: Ballot = EPOCH + 1;
+
+fn start_contested(loop_count: LoopId) -> Node {
+    let mut node = Node::start_voting_shard(0..loop_count, 0);
+    node.receive_message(&[1], 1, Body::Contested);
+    node.observe_slot(1);
+    node
+}
+
+fn has_relayed(node: &Node, ballot: Ballot) -> bool {
+    node.has_sent(1, |body| matches!(body, Body::Relay(sent, _) if sent == ballot))
+}
+
+/// A status of an earlier ballot lacks the commits that its sender has cast since.
+#[test]
+fn a_status_counts_only_in_its_own_ballot() {
+    for (period, ballot, is_counted) in [(0, 0, false), (1, 0, false), (1, 2, false), (1, 1, true), (0, 1, true)] {
+        let mut node = start_contested(1);
+        node.set_time(BALLOT + period, 2);
+        node.receive_message(&[1, 2, 3], 1, Body::Status(BALLOT + ballot, Status::UNKNOWN));
+        node.advance_time(BALLOT + 1, 4);
+        assert_eq!(has_relayed(&node, BALLOT + 1), is_counted, "period={period}, ballot={ballot}");
+    }
+}
+
+#[test]
+fn a_relay_counts_only_in_its_own_ballot() {
+    let bytes = encode_status(create_value(BALLOT, b"true"));
+    let status = Status::from_bytes(&bytes);
+    for (period, ballot, is_counted) in [(0, 0, false), (1, 0, false), (1, 2, false), (1, 1, true), (0, 1, true)] {
+        let mut node = start_contested(1);
+        node.set_time(BALLOT + period, 2);
+        node.receive_message(&[1, 2, 3], 1, Body::Relay(BALLOT + ballot, [Some(status); 2]));
+        node.set_time(BALLOT + 1, 3);
+        node.receive_message(&[1, 2, 3], 1, Body::Status(BALLOT + 1, status));
+        node.apply_rules();
+        assert_eq!(node.get_prepares().len(), usize::from(is_counted), "period={period}, ballot={ballot}");
+    }
+}
+
+/// A status that arrives after the relay is not in it, so the peers cannot count this replica's copy.
+#[test]
+fn a_repeated_relay_equals_the_first() {
+    let mut node = start_contested(1);
+    node.receive_message(&[1, 2], 1, Body::Status(BALLOT, Status::UNKNOWN));
+    node.advance_time(BALLOT, 4);
+    node.receive_message(&[3], 1, Body::Status(BALLOT, Status::UNKNOWN));
+    node.receive_message(&[1], 1, Body::Fetch(Default::default()));
+    node.recorder.sent.clear();
+    node.replica.answer_requests(1, 1, &mut node.recorder);
+    assert!(node.has_sent(1, |body| body == Body::Relay(BALLOT, [Some(Status::UNKNOWN), None])));
+}
+
+#[test]
+fn the_statuses_of_a_long_ballot_outlast_those_of_short_ones() {
+    let (mut node, ballot) = (start_contested(2), EPOCH + LONG_BALLOT_INTERVAL);
+    let bytes = encode_status(create_value(BALLOT, b"true"));
+    node.set_time(ballot, 1);
+    node.loop_ids = 1..2;
+    node.receive_decision(1, ballot);
+    node.apply_rules();
+    node.loop_ids = 0..1;
+    node.receive_message(&[1], 1, Body::Status(ballot, Status::from_bytes(&bytes)));
+    node.loop_ids = 1..2;
+    for period in ballot + 1..=ballot + LONG_TIMEOUT_PERIODS {
+        node.set_time(period, 1);
+        let filler = Status::from_bytes(&[0; STATUS_SIZE_MAX]);
+        node.receive_message(&[1], ballot - EPOCH + 1, Body::Status(period, filler));
+        node.receive_message(&[1], ballot - EPOCH + 1, Body::Relay(period, [Some(filler); 2]));
+    }
+    node.loop_ids = 0..1;
+    node.receive_message(&[1], 1, Body::Relay(ballot, [Some(Status::from_bytes(&[0; 40])); 2]));
+    node.receive_message(&[2], 1, Body::Status(ballot, Status::UNKNOWN));
+    node.advance_time(ballot + LONG_TIMEOUT_PERIODS, 4);
+    assert!(
+        node.has_sent(1, |body| body == Body::Relay(ballot, [Some(Status::from_bytes(&bytes)), Some(Status::UNKNOWN)]))
+    );
+}
+
+/// Replica 3 fills its own buffer, and the correct peers relay its status in every loop.
+#[test]
+fn statuses_of_the_largest_size_from_a_liar_delay_no_loop() {
+    let (mut node, value) = (start_contested(100), create_value(BALLOT, b"true"));
+    let bytes = encode_status(value);
+    let (status, lie) = (Status::from_bytes(&bytes), Status::from_bytes(&[1; STATUS_SIZE_MAX]));
+    for ballot in BALLOT..BALLOT + 3 {
+        node.set_time(ballot, 5);
+        node.recorder.sent.clear();
+        node.receive_message(&[3], 1, Body::Status(ballot, lie));
+        node.receive_message(&[3], 1, Body::Relay(ballot, [Some(lie); 2]));
+        node.receive_message(&[1, 2], 1, Body::Status(ballot, status));
+        node.receive_message(&[1, 2], 1, Body::Relay(ballot, [Some(status), Some(lie)]));
+        node.apply_rules();
+        assert_eq!(node.get_prepares(), [value; 100], "ballot={ballot}");
+        assert!(node.has_sent(1, |body| body == Body::Relay(ballot, [Some(status), Some(lie)])));
+    }
+}
