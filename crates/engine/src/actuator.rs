@@ -4,7 +4,7 @@ use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
-use crate::timeline::{ClockOutbox, OwnedTimeline, select_roles};
+use crate::timeline::{ClockOutbox, OwnedTimeline};
 use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
 use crate::{
     BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
@@ -110,12 +110,23 @@ impl ActuatorService {
         links & links.wrapping_neg()
     }
 
-    fn select_surplus_links(&self, lane: &Lane<ActuatorShard>, lane_index: usize, links: LinkSet) -> LinkSet {
+    /// Returns the links whose votes are not needed, and those that send more than a correct replica does.
+    fn select_surplus_links(
+        &self,
+        context: &WorkerContext<ActuatorShard>,
+        lane_index: usize,
+        links: LinkSet,
+        now: Time,
+    ) -> LinkSet {
         if links == 0 {
             return 0;
         }
-        let demand = &self.shared[lane_index].demand;
-        links & select_roles(lane, |role| matches!(role, Role::Replica(replica) if !demand.needs_replica(replica)))
+        let (demand, period_ns) =
+            (&self.shared[lane_index].demand, context.pool.node.cluster.settings.timing.period_ns);
+        let surplus = context.pool.lanes[lane_index].get_replica_links().filter(|&(index, replica, link)| {
+            links >> index & 1 == 1 && (!demand.needs_replica(replica) || link.budget.get_debt(now) > 2 * period_ns)
+        });
+        surplus.map(|(index, ..)| 1 << index).sum()
     }
 
     /// Fills the inbox from one of `links`. Returns false if none had anything to read.
@@ -364,7 +375,7 @@ impl Service for ActuatorService {
     ) -> bool {
         let lane = &context.pool.lanes[lane_index];
         let links = host.poll_links(lane.shard.id);
-        self.surplus_links[lane_index] = self.select_surplus_links(lane, lane_index, links);
+        self.surplus_links[lane_index] = self.select_surplus_links(context, lane_index, links, now);
         if !self.receive_votes(context, lane_index, links & !self.surplus_links[lane_index], now, host) {
             if !context.pool.lanes[lane_index].is_due(now) {
                 return false;

@@ -1,6 +1,7 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
-use crate::budget::{Budget, DATAGRAM_COST, HASH_COST, MESSAGE_COST, VERIFICATION_COST};
+use crate::budget::{Budget, DATAGRAM_COST, REPLY_COST, VERIFICATION_COST, get_input_rate};
+use crate::link::select_links;
 use crate::timeline::PublishedTimeline;
 use crate::vote_verifier::get_vote_datagram_rate;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard};
@@ -24,11 +25,16 @@ pub struct Link {
     pub role: Role,
     /// The index of the peer's device in the lane's shard; 0 for a replica.
     pub device_index: usize,
-    /// For all work that the peer causes. Beyond it the peer's datagrams stay in its own socket buffer, until an idle
-    /// worker discards them.
+    /// Both ends are replicas.
+    pub is_replica_pair: bool,
+    /// For the peer's input. Beyond it the peer's datagrams stay in its own socket buffer, until an idle worker discards
+    /// them. See [`Lane::refund_common_work`].
     pub budget: Budget,
-    /// The tokens of this duration are kept for a replica's votes. Replies and verifications take only the others.
-    reserve: Time,
+    /// For the work that a replica causes in the background: replies to `FETCH`, and verifying certificates.
+    pub background_budget: Budget,
+    /// The monotonic time from which a replica's waiting datagrams are discarded; [`Time::MAX`] if none has had to wait
+    /// since the socket was empty. A correct replica waits only until another has sent as much.
+    pub discard_at: AtomicI64,
     /// In reads that discard datagrams.
     pub discard_budget: Budget,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
@@ -45,6 +51,8 @@ pub struct Lane<State> {
     pub shard: Shard,
     /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
     pub links: Vec<Link>,
+    /// The links whose ends are both replicas.
+    pub replica_pairs: LinkSet,
     pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
     /// See [`Self::try_claim_input`].
@@ -66,19 +74,23 @@ fn create_link_budget(node: &Node, shard: &Shard, role: Role) -> Budget {
     let get_datagram_cost = |loop_size: usize| DATAGRAM_COST * (24 + loop_count * loop_size / PAYLOAD_SIZE_MAX);
     let rate = match (shard.find_role(node.get_id()), role) {
         (Some(Role::Actuator), _) => DATAGRAM_COST * get_vote_datagram_rate(settings, shard),
-        // A correct peer stays under this with a recovery ballot and a reply to `FETCH` in every loop. The burst lets a
-        // replica that rejoins verify all its certificates.
         (Some(Role::Replica(_)), Role::Replica(_)) => {
-            let verification_cost = VERIFICATION_COST * shard.get_batch_count();
-            let rate = get_datagram_cost(1000 + 2 * row_size + settings.state_size / 4)
-                + loop_count * (16 * MESSAGE_COST + 2 * HASH_COST)
-                + verification_cost;
-            return Budget::new(rate, period_ns, 2 * rate + 8 * verification_cost);
+            return Budget::new(get_input_rate(loop_count), period_ns, get_input_rate(loop_count));
         }
         // A worker may repeat the frames.
         _ => get_datagram_cost(4 * (row_size + 64)),
     };
     Budget::new(rate, period_ns, 8 * rate)
+}
+
+/// It suffices for a reply to `FETCH` in every loop and period. The burst lets a replica that rejoins verify all its
+/// certificates.
+fn create_background_budget(node: &Node, shard: &Shard) -> Budget {
+    let settings = &node.cluster.settings;
+    let reply_size = 2000 + 4 * settings.frame_layout.get_total_size() + settings.state_size / 4;
+    let verification_cost = VERIFICATION_COST * shard.get_batch_count();
+    let rate = REPLY_COST * (24 + shard.loops.len() * reply_size / PAYLOAD_SIZE_MAX) + verification_cost;
+    Budget::new(rate, settings.timing.period_ns, rate + 8 * verification_cost)
 }
 
 impl Link {
@@ -92,27 +104,18 @@ impl Link {
             role,
             device_index: device_index.unwrap_or(0),
             budget: create_link_budget(node, shard, role),
-            reserve: node.cluster.settings.timing.period_ns,
+            is_replica_pair: matches!(role, Role::Replica(_)) && shard.replicas.contains(&node.get_id()),
+            background_budget: create_background_budget(node, shard),
+            discard_at: AtomicI64::new(Time::MAX),
             discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         }
     }
 
-    /// The monotonic time from which the budget has more than its reserve.
-    #[inline]
-    pub fn get_surplus_time(&self) -> Time {
-        self.budget.get_ready_time() + self.reserve
-    }
-
-    /// Charges `token_count` and returns true, unless the budget has only its reserve.
-    pub fn try_spend_surplus(&self, token_count: usize, now: Time) -> bool {
-        (now >= self.get_surplus_time()).then(|| self.budget.spend_tokens(token_count, now)).is_some()
-    }
-
-    /// Only a faulty peer sends an invalid signature, so it loses its burst.
-    pub fn revoke_surplus(&self, now: Time) {
-        self.budget.empty_bucket(self.reserve * 3 / 4, now);
+    /// The monotonic time from which an idle worker may discard datagrams that are over the budget.
+    pub fn get_discard_time(&self) -> Time {
+        if self.is_replica_pair { self.discard_at.load(Relaxed) } else { Time::MIN }
     }
 
     /// True if the peer is the sensor node of the source of `frame`, for its loop. `shard` is the lane's.
@@ -126,9 +129,16 @@ impl Link {
 impl<State> Lane<State> {
     pub fn new(node: &Node, shard: &Shard, state: State) -> Self {
         let period_ns = node.cluster.settings.timing.period_ns;
+        let links: Vec<_> =
+            shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect();
         Self {
             shard: shard.clone(),
-            links: shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect(),
+            replica_pairs: links
+                .iter()
+                .enumerate()
+                .map(|(index, link)| LinkSet::from(link.is_replica_pair) << index)
+                .sum(),
+            links,
             timeline: node.timelines[usize::from(shard.id)].clone(),
             state: SpinMutex::new(state).into(),
             claimed_until: AtomicI64::new(Time::MIN).into(),
@@ -147,6 +157,19 @@ impl<State> Lane<State> {
         links.filter_map(
             |(index, link)| if let Role::Replica(peer) = link.role { Some((index, peer, link)) } else { None },
         )
+    }
+
+    /// Refunds to every peer of a replica the work that 2 of them have caused, one of which is correct. Contested slots,
+    /// replies and backlogs load all links alike, so a budget limits only what one peer sends beyond the others.
+    #[inline]
+    pub fn refund_common_work(&self, now: Time) {
+        let links = select_links(self, self.replica_pairs).map(|(_, link)| link);
+        let debts = links.clone().map(|link| link.budget.get_debt(now));
+        let (_, common_debt) =
+            debts.fold((0, 0), |(highest, second), debt: Time| (debt.max(highest), debt.min(highest).max(second)));
+        if common_debt > 0 {
+            links.for_each(|link| link.budget.refund_debt(common_debt));
+        }
     }
 
     /// Returns the links to the actuator nodes of `devices`, whose bit `i` represents device `i`. This node must not be

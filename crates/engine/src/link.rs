@@ -1,6 +1,6 @@
 //! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
 
-use crate::budget::DATAGRAM_COST;
+use crate::budget::{DATAGRAM_COST, READ_COST, compute_payload_cost};
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
@@ -101,13 +101,24 @@ impl Inbox {
         self.clear();
         self.polled_at = now;
         let is_backlog = now - lane.visited_at.load(Relaxed) > LOG_LENGTH * node.cluster.settings.timing.period_ns;
+        for (_, link) in select_links(lane, lane.replica_pairs & !links) {
+            if link.discard_at.load(Relaxed) != Time::MAX {
+                link.discard_at.store(Time::MAX, Relaxed);
+            }
+        }
+        if links & lane.replica_pairs != 0 {
+            lane.refund_common_work(now);
+        }
         let mut read_links: LinkSet = 0;
         for (link_index, link) in select_links(lane, links) {
             let ready_at = link.budget.get_ready_time();
             if is_backlog {
                 self.discard_backlog(lane, link, host);
             } else if now < ready_at {
-                self.throttled_until = Some(self.throttled_until.map_or(ready_at, |time| time.min(ready_at)));
+                link.discard_at.fetch_min(now + node.cluster.settings.timing.period_ns, Relaxed);
+                let retry_at =
+                    Some(link.get_discard_time()).filter(|&time| time > now).unwrap_or(ready_at).min(ready_at);
+                self.throttled_until = Some(self.throttled_until.map_or(retry_at, |time| time.min(retry_at)));
             } else {
                 read_links |= LinkSet::from(self.read_link(node, lane, link_index, host)) << link_index;
             }
@@ -125,7 +136,7 @@ impl Inbox {
     /// the socket, they would delay the peer's messages for dozens of periods after it has been repaired.
     #[cold]
     pub fn discard_excess<State>(&mut self, lane: &Lane<State>, now: Time, host: &mut dyn Host) -> bool {
-        let is_over_budget = |link: &Link| now < link.budget.get_ready_time();
+        let is_over_budget = |link: &Link| now < link.budget.get_ready_time() && now >= link.get_discard_time();
         if !lane.links.iter().any(is_over_budget) {
             return false;
         }
@@ -169,11 +180,15 @@ impl Inbox {
         let datagram_count = reception.size.div_ceil(segment_size).max(1);
         self.used_size = end;
         self.read_counts[link_index] += datagram_count;
-        link.budget.spend_tokens(DATAGRAM_COST * datagram_count, self.polled_at);
+        let read_cost = if link.is_replica_pair { READ_COST } else { 0 };
+        link.budget.spend_tokens(read_cost + DATAGRAM_COST * datagram_count, self.polled_at);
         for offset in (start..end).step_by(segment_size) {
             if let Err(reason) = self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size)) {
                 lane.count_drops(link, reason, 1);
             }
+        }
+        if link.is_replica_pair {
+            lane.refund_common_work(self.polled_at);
         }
         true
     }
@@ -197,6 +212,13 @@ impl Inbox {
             || self.datagrams.len() == self.datagrams.capacity()
         {
             return Err(DropReason::Malformed);
+        }
+        if link.is_replica_pair {
+            // A read may overdraw the budget, so that a correct peer's largest send is never cut short.
+            if link.budget.is_overdrawn(self.polled_at) {
+                return Err(DropReason::OverBudget);
+            }
+            link.budget.spend_tokens(compute_payload_cost(kind, payload), self.polled_at);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
         self.datagrams.push((link_index, kind, start..start + payload.len()));
@@ -230,7 +252,7 @@ impl Inbox {
 
 /// Returns each of `links` with its index.
 #[inline]
-pub fn select_links<State>(lane: &Lane<State>, mut links: LinkSet) -> impl Iterator<Item = (usize, &Link)> {
+pub fn select_links<State>(lane: &Lane<State>, mut links: LinkSet) -> impl Iterator<Item = (usize, &Link)> + Clone {
     std::iter::from_fn(move || {
         let index = links.trailing_zeros() as usize;
         links &= links.wrapping_sub(1);

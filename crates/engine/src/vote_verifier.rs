@@ -132,8 +132,8 @@ impl VoteVerifier {
         let result = self.roots.verify_root(node, link.peer, &root, Some(&budget.roots), host);
         // Only a faulty replica sends an invalid signature, so it loses its burst.
         if result == Err(DropReason::InvalidSignature) {
-            budget.roots.empty_bucket(0, now);
-            budget.votes.empty_bucket(0, now);
+            budget.roots.empty_bucket(now);
+            budget.votes.empty_bucket(now);
         }
         result
     }

@@ -7,7 +7,7 @@ use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, W
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet,
-    SignedBatch,
+    SignedBatch, Time,
 };
 use std::ops::Range;
 
@@ -103,7 +103,9 @@ impl Verifier {
     ) {
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
             let link = &lane.links[datagram.link_index];
-            if let Err(reason) = self.verify_signature_batch(node, &lane.shard, link, datagram.payload, host) {
+            if let Err(reason) =
+                self.verify_signature_batch(node, &lane.shard, link, datagram.payload, inbox.polled_at, host)
+            {
                 reject_signature(lane, link, reason, host);
             }
         }
@@ -115,18 +117,18 @@ impl Verifier {
         shard: &Shard,
         link: &Link,
         payload: &[u8],
+        polled_at: Time,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
-        let (now, statement_count) = (host.read_clock().monotonic, batch.get_statements().len());
-        if !link.try_spend_surplus(HASH_COST * (statement_count + 1), now) {
-            return Err(DropReason::OverBudget);
-        }
-        host.note_work(Work::Hashes(statement_count));
+        host.note_work(Work::Hashes(batch.get_statements().len()));
         let root = batch.compute_root(&mut self.opener.tree)?;
         if !self.opener.roots.has_root(link.peer, &root) {
-            link.budget.spend_tokens(VERIFICATION_COST, now);
+            if link.budget.is_overdrawn(polled_at) {
+                return Err(DropReason::OverBudget);
+            }
+            link.budget.spend_tokens(VERIFICATION_COST, polled_at);
         }
         self.opener.roots.verify_root(node, link.peer, &root, None, host)?;
         self.split_batch(shard, signer, &batch)
@@ -185,11 +187,12 @@ impl Verifier {
         let link = &lane.links[link_index];
         let Role::Replica(sender) = link.role else { return self.certificates.clear() };
         self.certificate_sender = sender;
-        link.budget.spend_tokens(4 * HASH_COST * self.certificates.len(), host.read_clock().monotonic);
+        link.background_budget.spend_tokens(4 * HASH_COST * self.certificates.len(), host.read_clock().monotonic);
         for (received, state) in self.certificates.iter_mut().zip(&mut self.states) {
             let loop_id = lane.shard.loops.start + received.loop_index as LoopId;
             let may_verify = &mut || {
-                let has_budget = link.try_spend_surplus(VERIFICATION_COST, host.read_clock().monotonic);
+                let has_budget =
+                    link.background_budget.try_spend_tokens(VERIFICATION_COST, host.read_clock().monotonic);
                 has_budget.then(|| host.note_work(Work::Verify)).is_some()
             };
             let bytes = &self.certificate_bytes[received.bytes.clone()];
@@ -206,7 +209,8 @@ impl Verifier {
 
 fn reject_signature<State>(lane: &Lane<State>, link: &Link, reason: DropReason, host: &mut dyn Host) {
     if reason == DropReason::InvalidSignature {
-        link.revoke_surplus(host.read_clock().monotonic);
+        // Only a faulty peer sends one, so it loses its burst.
+        link.background_budget.empty_bucket(host.read_clock().monotonic);
     }
     lane.count_drops(link, reason, 1);
 }

@@ -37,7 +37,7 @@ struct QueueHost {
     queues: HashMap<NodeId, VecDeque<Vec<u8>>>,
     hash_count: usize,
     verification_count: usize,
-    over_budget_count: usize,
+    message_count: usize,
 }
 
 impl QueueHost {
@@ -74,13 +74,7 @@ impl Host for QueueHost {
 
     fn send_datagrams(&mut self, _: ShardId, _: NodeId, _: &[u8]) {}
 
-    fn record_block(&mut self, _: ShardId, block: &[u8]) {
-        for record in Block::parse(block).unwrap() {
-            if let Record::Dropped { reason: DropReason::OverBudget, count, .. } = record.unwrap() {
-                self.over_budget_count += count as usize;
-            }
-        }
-    }
+    fn record_block(&mut self, _: ShardId, _: &[u8]) {}
 
     fn save_certificate(&mut self, _: LoopId, _: &[u8]) -> bool {
         true
@@ -89,6 +83,7 @@ impl Host for QueueHost {
     fn note_work(&mut self, work: Work) {
         match work {
             Work::Hashes(count) => self.hash_count += count,
+            Work::Messages(count) => self.message_count += count,
             Work::Verify => self.verification_count += 1,
             _ => {}
         }
@@ -223,16 +218,18 @@ fn a_replica_hashes_only_3_checkpoints_per_loop_and_period_of_a_peer() {
     assert!((50 * 20..=3 * 50 * 24).contains(&host.hash_count), "hash_count={}", host.hash_count);
 }
 
+/// Only the first frame of a source and period is hashed, so the others cost little more than their datagrams.
 #[test]
-fn a_replica_hashes_only_3_frames_per_source_and_period() {
+fn a_replica_reads_only_8_frames_per_source_and_period() {
     let host = flood_replica(SENSORS, |sender, period, buffer| {
         for (source, declared) in sender.cluster.program.get_description().sources.iter().enumerate() {
-            for key in (0..50).map(|loop_id| (loop_id, period, source)) {
+            for key in (0..4 * 50).map(|index| (index % 50, period, source)) {
                 Sample::encode_in_buffer(buffer, Kind::Frames, key, declared.channel_indexes.len(), |_| ());
             }
         }
     });
     let usual_count = 50 * create_cluster(1).shards[0].devices[0].sources.len();
-    let hashed_count = 10 * 20 * usual_count - host.over_budget_count;
-    assert!((20 * usual_count..=3 * 24 * usual_count).contains(&hashed_count), "hashed_count={hashed_count}");
+    // The burst is that of 8 periods.
+    let expected = 20 * usual_count..=8 * 28 * usual_count;
+    assert!(expected.contains(&host.message_count), "message_count={}, expected={expected:?}", host.message_count);
 }

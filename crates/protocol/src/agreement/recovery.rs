@@ -102,6 +102,16 @@ impl Agreement {
         (first & (second | third) | second & third) - (waiting - self.get_timed_out_slots(round, context.now))
     }
 
+    /// The peers from which a message of `slot` may have been lost. If a round of a ballot waits for only one, the others
+    /// would repeat what is here, in every loop of the shard at once.
+    pub fn select_fetch_recipients(&self, slot: usize) -> ReplicaSet {
+        let (statuses, own, peers) = (&self.statuses, self.replica_index, self.get_peers());
+        let received = if statuses.has_relay[own].contains(slot) { &statuses.has_relay } else { &statuses.has_status };
+        let missing: ReplicaSet = peers.iter().filter(|&peer| !received[peer].contains(slot)).collect();
+        let is_in_round = statuses.has_status[own].contains(slot) && !statuses.has_vector.contains(slot);
+        if is_in_round && missing.len() == 1 && !self.masks.settled.contains(slot) { missing } else { peers }
+    }
+
     /// Rule R.
     fn send_relays(&mut self, running: SlotSet, context: &Context, send: &mut impl MessageSink) -> SlotSet {
         let complete = self.get_complete_rounds(&self.statuses.has_status, 1, context);

@@ -82,7 +82,7 @@ impl Replica {
                 let missing_value =
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });
-                self.send_message(self.get_peers(), index, body, effects);
+                self.send_message(self.agreement.select_fetch_recipients(slot), index, body, effects);
             }
             self.fetch_check_at = self.fetch_check_at.min(get_due_time(self.progress[index].fetch_at));
         }

@@ -81,6 +81,8 @@ pub struct Replica {
     wake_at: Time,
     /// By peer: the monotonic time of its last `PREPARE`.
     voted_at: [Time; REPLICA_COUNT],
+    /// See [`Self::set_throttled_peers`].
+    throttled_peers: ReplicaSet,
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
@@ -158,6 +160,7 @@ impl Replica {
             stopped_duration: 0,
             wake_at: clock.now,
             voted_at: [clock.monotonic; _],
+            throttled_peers: ReplicaSet::EMPTY,
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
             log: Log::new(frame_layout, loop_count),
@@ -210,6 +213,12 @@ impl Replica {
         self.loops - self.agreement.get_fenced_loops()
     }
 
+    /// The caller does not read the messages of `peers` for now, so no round of a ballot waits for them.
+    #[inline]
+    pub fn set_throttled_peers(&mut self, peers: ReplicaSet) {
+        self.needs_agreement |= std::mem::replace(&mut self.throttled_peers, peers) != peers;
+    }
+
     /// Applies every enabled rule.
     pub fn apply_rules(&mut self, effects: &mut impl Effects) {
         self.apply_rejoin_rules(effects);
@@ -220,7 +229,7 @@ impl Replica {
             self.execute_decisions(effects);
             let context = Context {
                 now: self.clock.now,
-                awaited_peers: self.select_recent_voters(STALL_PERIODS),
+                awaited_peers: self.select_recent_voters(STALL_PERIODS).remove_replicas(self.throttled_peers),
                 lagging_loops: self.select_lagging_loops(2),
             };
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));

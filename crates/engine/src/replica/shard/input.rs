@@ -1,7 +1,6 @@
 //! Gives a shard's replica its input: a worker's results, and the frames and messages of a visit.
 
 use super::ReplicaShard;
-use crate::budget::{GROUP_COST, HASH_COST, MESSAGE_COST};
 use crate::lane::{Lane, Link};
 use crate::link::{Datagram, Inbox};
 use crate::replica::effects::VisitEffects;
@@ -9,7 +8,7 @@ use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{Kind, MessageGroup, MessageType, Reader, Sample};
+use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
 
 /// Visits in a row that may only store input, while a backlog is read.
 const DEFERRAL_COUNT_MAX: u32 = 64;
@@ -60,7 +59,7 @@ impl ReplicaShard {
                 // The `Verifier` and the timeline have handled these.
                 (Kind::Checkpoints | Kind::Clock, _) => continue,
                 (Kind::Messages, Role::Replica(peer)) => {
-                    read_payload(lane, link, payload, |reader| self.store_group(link, peer, reader, clock))
+                    read_payload(lane, link, payload, |reader| self.store_group(peer, reader))
                 }
                 (Kind::Frames, Role::Sensor) => read_payload(lane, link, payload, |reader| {
                     let frame = Sample::decode(reader)?;
@@ -71,6 +70,8 @@ impl ReplicaShard {
             };
             host.note_work(Work::Messages(message_count));
         }
+        let throttled = lane.get_replica_links().filter(|(.., link)| clock.monotonic < link.budget.get_ready_time());
+        self.replica.set_throttled_peers(throttled.map(|(_, peer, _)| peer).collect());
         self.deferral_count = if inbox.has_backlog(lane) { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
     }
 
@@ -96,24 +97,10 @@ impl ReplicaShard {
         Ok(())
     }
 
-    /// Charges the next group to `link`, and stores it.
     #[inline]
-    fn store_group(
-        &mut self,
-        link: &Link,
-        peer: usize,
-        reader: &mut Reader,
-        clock: Clock,
-    ) -> Result<Stored, DropReason> {
-        // One read may overdraw the budget a little.
-        if link.budget.get_ready_time() > clock.monotonic + self.timing.period_ns / 2 {
-            return Err(DropReason::OverBudget);
-        }
+    fn store_group(&mut self, peer: usize, reader: &mut Reader) -> Result<Stored, DropReason> {
         let group = MessageGroup::decode(reader)?;
-        let (loop_count, is_hashed) =
-            (group.mask.count_ones() as usize, group.header.message_type == MessageType::Logged);
-        link.budget
-            .spend_tokens(GROUP_COST + loop_count * if is_hashed { HASH_COST } else { MESSAGE_COST }, clock.monotonic);
+        let loop_count = group.mask.count_ones() as usize;
         let message_count = if group.rows.is_empty() { loop_count.div_ceil(8) } else { loop_count };
         Ok((message_count, self.replica.store_messages(peer, &group).map_err(DropReason::from)))
     }

@@ -136,8 +136,10 @@ impl ReplicaShard {
         };
         backlog.busy_from.store(busy_from, Relaxed);
         let has_task = |peer| self.replica.has_request(peer) || self.replica.has_unverified_certificate(peer);
-        let peer_times =
-            lane.get_replica_links().filter(|&(_, peer, _)| has_task(peer)).map(|(.., link)| link.get_surplus_time());
+        let peer_times = lane
+            .get_replica_links()
+            .filter(|&(_, peer, _)| has_task(peer))
+            .map(|(.., link)| link.background_budget.get_ready_time());
         let background_at = peer_times.fold(self.replica.get_signing_time(), Time::min);
         backlog.background_at.store(
             if self.has_waiting_step(false, Priority::Alternative) { Time::MIN } else { background_at },

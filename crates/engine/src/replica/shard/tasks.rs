@@ -1,7 +1,7 @@
 //! Selects what a visit takes from the shard: steps to execute, statements to sign, certificates and requests.
 
 use super::ReplicaShard;
-use crate::budget::DATAGRAM_COST;
+use crate::budget::REPLY_COST;
 use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
@@ -105,8 +105,8 @@ impl ReplicaShard {
     /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
     pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier, clock: Clock) -> Option<usize> {
         let links = lane.get_replica_links().filter(|&(_, peer, _)| self.replica.has_unverified_certificate(peer));
-        let (link_index, peer, link) = links.min_by_key(|(.., link)| link.get_surplus_time())?;
-        (clock.monotonic >= link.get_surplus_time()).then(|| {
+        let (link_index, peer, link) = links.min_by_key(|(.., link)| link.background_budget.get_ready_time())?;
+        (clock.monotonic >= link.background_budget.get_ready_time()).then(|| {
             while verifier.has_room_for_certificate()
                 && let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
             {
@@ -119,7 +119,8 @@ impl ReplicaShard {
     /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
     pub fn answer_requests(&mut self, lane: &Lane<Self>, clock: Clock, effects: &mut VisitEffects) -> bool {
         let mut has_answered = false;
-        for (_, peer, link) in lane.get_replica_links().filter(|(.., link)| clock.monotonic >= link.get_surplus_time())
+        for (_, peer, link) in
+            lane.get_replica_links().filter(|(.., link)| clock.monotonic >= link.background_budget.get_ready_time())
         {
             let first_count = effects.outbox.count_datagrams(peer);
             let mut datagram_count = 0;
@@ -127,7 +128,7 @@ impl ReplicaShard {
                 self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
                 (datagram_count, has_answered) = (effects.outbox.count_datagrams(peer) - first_count, true);
             }
-            link.budget.spend_tokens(DATAGRAM_COST * datagram_count, clock.monotonic);
+            link.background_budget.spend_tokens(REPLY_COST * datagram_count, clock.monotonic);
         }
         has_answered
     }
