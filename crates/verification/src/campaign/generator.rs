@@ -3,11 +3,13 @@
 use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, StepFailure};
-use quorumloop_protocol::{EVIDENCE_PERIODS, READINGS_PERIODS};
+use quorumloop_protocol::EVIDENCE_PERIODS;
 use quorumloop_wire::{LoopId, Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
+/// Periods without a fault at the start of some scenarios, so that their faults meet a steady state.
+const LEAD_PERIODS: Period = 264;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
 /// The same in the families that test it: after a flood, a lie and a stop, which includes the simulator's rejoin.
@@ -34,7 +36,7 @@ pub enum Family {
     Clock,
     /// As `single-fault`, with frames that take up a sensor delay. No deadline may be missed.
     SensorDelay,
-    /// As `single-fault`, on one shard of over 64 loops, whose replicas return to short votes after 2 periods.
+    /// As `single-fault`, on one shard of over 64 loops.
     LargeShard,
     /// Clock steps of any set of nodes, some for good, with stops, network faults or a liar during and after them.
     Timeline,
@@ -90,9 +92,8 @@ impl Case {
     pub fn generate(family: Family, seed: u64) -> Self {
         let random = Random::new(seed ^ (family as u64) << 56);
         let mut generator = Generator::new(random, family);
-        // In a small shard, replicas send short votes or digests only after `READINGS_PERIODS` without dissent.
         let has_lead_periods = seed % 3 == 2 && family != Family::LargeShard;
-        generator.lead_periods = if has_lead_periods { Period::from(READINGS_PERIODS) + 8 } else { 0 };
+        generator.lead_periods = if has_lead_periods { LEAD_PERIODS } else { 0 };
         match family {
             Family::SingleFault | Family::LargeShard => generator.add_single_faults(),
             Family::FaultPerLoop => generator.add_faults_per_loop(),
