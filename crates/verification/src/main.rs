@@ -37,7 +37,7 @@ struct SwarmOptions {
     /// Scenario names, or prefixes followed by `*`.
     #[arg(default_value = "*")]
     patterns: Vec<String>,
-    /// Schedules per scenario. Scenarios of 2,000 periods run a tenth.
+    /// Schedules per scenario. Scenarios of 2,000 periods run a tenth, and those of a wide shard a fortieth.
     #[arg(long, default_value_t = 2000)]
     schedule_count: u64,
     #[arg(long, default_value_t = 0)]

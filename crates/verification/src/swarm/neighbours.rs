@@ -43,18 +43,25 @@ fn draw_disturbance(scenario: &Scenario, random: &mut Random) -> Scenario {
 impl ShardLayout {
     pub fn draw(scenario: &Scenario, seed: u64) -> Self {
         let random = &mut Random::new(seed.rotate_left(24) ^ 0x5eed_5eed_5eed_5eed);
-        let neighbour_count = if true { 0 } else { random.draw_item(&[0, 0, 0, 0, 1, 1, 2, 3]) };
-        let idle_count = if true { 0 } else { random.draw_item(&[0, 0, 0, 0, 0, 0, 3, 70, SHARD_SIZE_MAX]) };
+        let (neighbour_count, idle_count) = match random.draw_index(100) {
+            _ if scenario.has_wide_shard => (random.draw_item(&[15, 15, 31, 69]), random.draw_item(&[0, 0, 70])),
+            0..55 => (0, 0),
+            55..85 => (random.draw_item(&[1, 1, 1, 2, 3]), 0),
+            85..99 => (random.draw_index(3), random.draw_item(&[3, 70])),
+            _ => (random.draw_index(3), SHARD_SIZE_MAX),
+        };
         let loop_count = SHARD_SIZE_MAX.min(1 + neighbour_count + idle_count);
+        let (disturbed_percent, common_seed) = (random.draw_item(&[0, 50, 50, 100]), random.draw_seed());
         let mut indexes = Vec::from_iter(0..loop_count);
         random.shuffle_items(&mut indexes);
         let draw_neighbour = |&loop_index: &usize| {
             // A liar counts as faulty in a stalled loop for longer than the fault takes to move.
-            let is_disturbed = !scenario.has_moving_fault() && random.draw_chance(50);
+            let is_disturbed = !scenario.has_moving_fault() && random.draw_chance(disturbed_percent);
             Neighbour {
                 scenario: if is_disturbed { draw_disturbance(scenario, random) } else { scenario.clone() },
                 loop_index,
-                seed: random.draw_seed(),
+                // Equal seeds give equal sources and attacks, and so large groups.
+                seed: if random.draw_chance(50) { common_seed } else { random.draw_seed() },
                 shares_network: random.draw_chance(80),
                 disturbed_periods: is_disturbed.then(|| random.draw_item(&[4, 20, 100, 300, 10_000])),
             }

@@ -9,7 +9,10 @@ use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
-use quorumloop_wire::{Checkpoint, CheckpointId, Digest, GroupWriter, Kind, LoopId, REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{
+    Body, Checkpoint, CheckpointId, Digest, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId,
+    Time, Value,
+};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -90,7 +93,24 @@ impl<'a> Process<'a> {
     pub fn start_voting(schedules: &'a [Schedule], index: usize, clock: Clock, mut random: Random) -> Self {
         let age = random.draw_item(&[8 * schedules[0].get_period_ns(), 2 * CLOCK_STEP_MAX]);
         let past_clock = Clock { now: clock.now - age, monotonic: clock.monotonic - age };
-        Self::start_from_first_checkpoint(schedules, index, past_clock, random)
+        let mut process = Self::start_from_first_checkpoint(schedules, index, past_clock, random);
+        // The peers have voted until now, so a ballot waits for them. The first checkpoint replaces this slot.
+        let vote = Packet::from_message(
+            index,
+            &Message {
+                loop_id: schedules[0].get_loop_id(),
+                slot: SlotId::default(),
+                body: Body::Prepare(0, Value::default()),
+            },
+        );
+        process.replica.set_clock(clock, &mut process.outbox);
+        for peer in ReplicaSet::ALL.remove_replica(index).iter() {
+            process
+                .replica
+                .store_messages(peer, &decode_group(&vote.bytes))
+                .expect("the first slot of epoch 0 is open");
+        }
+        process
     }
 
     /// Returns a new process with only the first checkpoints on its disk.

@@ -119,6 +119,8 @@ pub struct Scenario {
     pub has_false_reports: bool,
     /// Steps take up to 3 periods while the faults last, so execution lags behind agreement.
     pub has_slow_steps: bool,
+    /// The shard has 16 to 70 simulated loops, which compete for the buffers that they share.
+    pub has_wide_shard: bool,
     /// Faults start within at most this many periods.
     pub onset_periods: Period,
     /// Network faults, pauses and clock steps continue for this many periods after the onset.
@@ -169,9 +171,15 @@ impl Scenario {
         self.network_fault != NetworkFault::None || !self.has_consistent_sources
     }
 
-    /// Scenarios of thousands of periods run a tenth of the schedules.
+    /// Scenarios of thousands of periods run a tenth of the schedules, and those of a wide shard a fortieth.
     pub fn scale_schedule_count(&self, schedule_count: u64) -> u64 {
-        if self.sustained_periods >= 1000 { schedule_count.div_ceil(10) } else { schedule_count }
+        schedule_count.div_ceil(if self.has_wide_shard {
+            40
+        } else if self.sustained_periods >= 1000 {
+            10
+        } else {
+            1
+        })
     }
 }
 
@@ -250,6 +258,11 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("delayed-sync", Byzantine, Net::None, Node::None, 1, 0, Masked),
         ("delayed-restart", CORRECT, Net::None, Node::Restarts(1, 1), 40, 0, Masked),
         ("delayed-async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11)),
+        ("wide-sync", Byzantine, Net::None, Node::None, 1, 0, Masked),
+        ("wide-restart", CORRECT, Net::None, Node::Restarts(1, 1), 40, 0, Masked),
+        ("wide-async", Byzantine, Net::Asynchrony, Node::None, 12, 0, Recovers(11)),
+        ("wide-partition", CORRECT, Net::Partition(1), Node::None, 16, 40, Masked),
+        ("wide-restart-many", Crash(50), Net::Asynchrony, Node::Restarts(2, 4), 30, 0, Recovers(150)),
     ];
     let mut rows = rows.map(|row| (row.0.to_string(), row.1, row.2, row.3, row.4, row.5, row.6)).to_vec();
     let outages = [
@@ -282,6 +295,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
             has_slow_steps: name == "slow-steps",
+            has_wide_shard: name.starts_with("wide-"),
             has_sensor_delay: name.starts_with("delayed-"),
             name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation,
         }

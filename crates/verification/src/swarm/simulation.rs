@@ -349,6 +349,8 @@ impl<'a> Simulation<'a> {
         jobs.into_iter().for_each(|(delay, job)| self.push_event(now + delay, Event::Completion(replica, job)));
         (0..self.loops.len())
             .for_each(|index| self.run_adversary(index, |adversary, view| adversary.poll_timers(view)));
+        let noisy_index = self.random.draw_index(self.loops.len());
+        self.run_adversary(noisy_index, |adversary, view| adversary.send_noise(view));
         Ok(())
     }
 

@@ -68,7 +68,7 @@ impl<'a> Adversary<'a> {
         Self { knowledge: self.knowledge, leftovers: self.leftovers, ..Self::new(self.schedule, index, self.random) }
     }
 
-    /// Sends the periodic forgeries that are due within the next hop, and some noise.
+    /// Sends the periodic forgeries that are due within the next hop.
     pub fn poll_timers(&mut self, view: &SystemView) {
         if self.schedule.scenario.has_moving_fault() {
             self.plant_leftovers(view);
@@ -84,6 +84,10 @@ impl<'a> Adversary<'a> {
                 self.random = main_random;
             }
         }
+    }
+
+    /// Each arrival causes a poll, so a poll of a replica must call this for only one loop.
+    pub fn send_noise(&mut self, view: &SystemView) {
         if self.random.draw_chance(self.strategy.noise_percent) {
             let (recipient, class) = (self.random.draw_item(&self.peers), self.random.draw_item(&Class::ALL));
             let slot = self.draw_slot(view, recipient);
