@@ -209,8 +209,12 @@ impl Replica {
         self.agreement.is_voting(index)
     }
 
+    pub fn get_fenced_loops(&self) -> LoopSet {
+        self.agreement.get_fenced_loops()
+    }
+
     pub fn get_voting_loops(&self) -> LoopSet {
-        self.loops - self.agreement.get_fenced_loops()
+        self.loops - self.get_fenced_loops()
     }
 
     /// The caller does not read the messages of `peers` for now, so no round of a ballot waits for them.

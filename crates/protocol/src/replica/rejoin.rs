@@ -215,20 +215,22 @@ impl Replica {
         loops.map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period)).max().unwrap_or(0)
     }
 
-    /// Sets the fences as a start in the current period would. The caller repeats this in every period while the
+    /// Sets the fences of `guarded_loops` as a start in the current period would. The caller repeats this in every period while the
     /// clock may be behind that of the process before a restart.
-    pub fn renew_fences(&mut self) {
-        for index in 0..self.progress.len() {
+    pub fn renew_fences(&mut self, guarded_loops: LoopSet) {
+        for index in self.loops & guarded_loops {
             self.recoveries[index].fence.renew(self.settings.timing, self.clock);
             self.update_fence(index);
         }
     }
 
     /// Call before [`Self::set_clock`] with the first reading after the clock's offset has changed. A fence moves with
-    /// a step in case that the clock was wrong at the start. That no longer concerns a loop that votes, and a
-    /// jump of the timeline beyond the age of the processes would fence them all.
-    pub fn keep_fences(&mut self, clock: Clock) {
+    /// a step in case that the clock was wrong at the start. That no longer concerns a loop that votes and is not among
+    /// `guarded_loops`, and a jump of the timeline beyond the age of the processes would fence them all.
+    pub fn keep_fences(&mut self, clock: Clock, guarded_loops: LoopSet) {
         let step = (clock.get_offset() - self.clock.get_offset()).max(0);
-        self.get_voting_loops().into_iter().for_each(|index| self.recoveries[index].fence.exclude_step(step));
+        for index in self.get_voting_loops() - guarded_loops {
+            self.recoveries[index].fence.exclude_step(step);
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
 use super::{STARTUP_PERIODS, TimelineFollower, get_unused_time};
-use crate::{Clock, Replica, Settings, Timing};
+use crate::{Clock, LoopSet, Replica, Settings, Timing};
 use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// Tells a new process when to call [`Replica::renew_fences`]: in every period until it has evidence that its clock is
@@ -21,7 +21,8 @@ pub struct FenceGuard {
     was_in_doubt: bool,
     /// At the last check, the clock had passed every period that the earlier process can have used.
     was_past_logs: bool,
-    is_active: bool,
+    /// The loops that have not voted yet. One that stalls needs the guard for longer than its neighbours.
+    guarded_loops: LoopSet,
 }
 
 impl FenceGuard {
@@ -35,21 +36,25 @@ impl FenceGuard {
             offset: clock.get_offset(),
             was_in_doubt: true,
             was_past_logs: false,
-            is_active: true,
+            guarded_loops: LoopSet::ALL,
         }
     }
 
-    /// False once a loop votes. The other methods then have no effect.
+    /// False once every loop has voted. The other methods then have no effect.
     #[inline]
     pub fn is_active(&self) -> bool {
-        self.is_active
+        !self.guarded_loops.is_empty()
+    }
+
+    pub fn get_guarded_loops(&self) -> LoopSet {
+        self.guarded_loops
     }
 
     /// True while this process must not tell its peers that its wall clock is the timeline. Otherwise restarted replicas
     /// that cannot hear the actuator node would confirm each other's clocks, although the timeline is ahead of them all.
     #[inline]
     pub fn may_be_shifted(&self) -> bool {
-        self.is_active && self.was_in_doubt && !self.was_past_logs
+        self.is_active() && self.was_in_doubt && !self.was_past_logs
     }
 
     /// `peer` sent a message at its time `sent_at`. Two peers that are not ahead of `clock` stand in for actuator nodes
@@ -65,7 +70,7 @@ impl FenceGuard {
 
     /// Call with each reading of the shard's clock, before `replica` gets it.
     pub fn needs_renewal(&mut self, timeline: &TimelineFollower, clock: Clock, replica: &Replica) -> bool {
-        if !self.is_active {
+        if !self.is_active() {
             return false;
         }
         if std::mem::replace(&mut self.offset, clock.get_offset()) > clock.get_offset() {
@@ -78,7 +83,9 @@ impl FenceGuard {
         let is_log_ahead = log_period > last_period + 1;
         self.was_past_logs = log_period == 0 || clock.now >= get_unused_time(self.timing, log_period);
         let needs_renewal = (self.was_in_doubt || is_log_ahead) && self.period != last_period;
-        self.is_active = self.was_in_doubt || is_log_ahead || replica.get_voting_loops().is_empty();
+        if !self.was_in_doubt && !is_log_ahead {
+            self.guarded_loops &= replica.get_fenced_loops();
+        }
         let (confirmation_count, other_count) = timeline.count_confirmations(clock);
         let peers = if confirmation_count > 0 { self.reached_peers } else { self.confirming_peers };
         let have_peers_confirmed = peers.len() >= WEAK_QUORUM_SIZE && clock.monotonic >= self.peers_count_at;

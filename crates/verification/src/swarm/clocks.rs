@@ -133,13 +133,15 @@ impl<'a> Clocks<'a> {
     /// Does what the engine does before a visit stores its input.
     pub fn prepare_process(&mut self, replica: usize, process: &mut Process, clock: Clock) {
         let Some(follower) = self.followers.get(replica) else { return };
-        let guard = self.guards[replica].as_mut().filter(|guard| guard.is_active());
-        if self.offsets[replica].replace(clock.get_offset()) != Some(clock.get_offset()) && guard.is_none() {
-            process.replica.keep_fences(clock);
+        let guard = self.guards[replica].as_mut();
+        if self.offsets[replica].replace(clock.get_offset()) != Some(clock.get_offset()) {
+            process.replica.keep_fences(clock, guard.as_deref().map(FenceGuard::get_guarded_loops).unwrap_or_default());
         }
-        if guard.is_some_and(|guard| guard.needs_renewal(follower, clock, &process.replica)) {
-            process.replica.set_clock(clock, &mut process.outbox);
-            process.replica.renew_fences();
+        process.replica.set_clock(clock, &mut process.outbox);
+        if let Some(guard) = guard
+            && guard.needs_renewal(follower, clock, &process.replica)
+        {
+            process.replica.renew_fences(guard.get_guarded_loops());
         }
     }
 

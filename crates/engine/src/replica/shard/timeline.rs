@@ -20,9 +20,7 @@ impl ReplicaShard {
     pub fn set_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
         if std::mem::replace(&mut self.clock_offset, clock.get_offset()) != clock.get_offset() {
             self.wake_at = clock.monotonic;
-            if !self.fence_guard.is_active() {
-                self.replica.keep_fences(clock);
-            }
+            self.replica.keep_fences(clock, self.fence_guard.get_guarded_loops());
         }
         self.replica.set_clock(clock, effects);
         if self.fence_guard.is_active() {
@@ -36,7 +34,7 @@ impl ReplicaShard {
             self.fence_guard.note_peer(peer, inbox.unshifted_links >> index & 1 == 1, inbox.caused_at[index], clock);
         }
         if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replica) {
-            self.replica.renew_fences();
+            self.replica.renew_fences(self.fence_guard.get_guarded_loops());
         }
         lane.timeline.publish_doubt(self.fence_guard.may_be_shifted());
     }
