@@ -6,7 +6,7 @@
 //! protocol transitions, never a step, a signature or a system call.
 
 mod actuator;
-mod budget;
+pub mod budget;
 mod certificates;
 mod cluster;
 mod commands;

@@ -43,6 +43,7 @@ pub fn is_lie(kind: &FaultKind) -> bool {
             | Replay
             | Flood { .. }
             | VoteFlood { .. }
+            | BudgetFlood { .. }
     )
 }
 

@@ -1,9 +1,9 @@
 //! Sends the datagrams that a fault adds to those of the engine.
 
-use super::links::{Route, impair_datagrams};
+use super::links::{Route, delay_datagrams, impair_datagrams};
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
-use quorumloop_wire::{BatchBuilder, DatagramBuffer, GroupWriter, Kind, Message, NonceSequence};
+use quorumloop_wire::{BatchBuilder, DatagramBuffer, GroupWriter, Kind, Message, NonceSequence, Time};
 
 /// A certificate and 32 decisions for each loop of a small shard. The rest is dropped.
 const DATAGRAM_COUNT_MAX: usize = 128;
@@ -17,9 +17,10 @@ pub struct ExtraTraffic {
 }
 
 impl ExtraTraffic {
-    pub fn new(node: &Node, seed: u64, worker_index: usize) -> Self {
+    /// Each instance in a node needs its own `index`.
+    pub fn new(node: &Node, seed: u64, index: usize) -> Self {
         // The lower nonce streams belong to the engine's workers, their transports and their splitters.
-        let stream = 384 + worker_index as u64;
+        let stream = 384 + index as u64;
         Self {
             buffer: DatagramBuffer::new(DATAGRAM_COUNT_MAX),
             batch: BatchBuilder::default(),
@@ -40,6 +41,12 @@ impl ExtraTraffic {
 
     /// Sends the buffer through the link faults of the shard's first loop, and empties it.
     pub fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
+        self.send_copy(route, host);
+        self.buffer.clear();
+    }
+
+    /// As [`Self::send_buffer`], but keeps the contents.
+    pub fn send_copy(&mut self, route: Route, host: &mut dyn Host) {
         self.finish_group();
         if self.buffer.is_empty() {
             return;
@@ -49,6 +56,13 @@ impl ExtraTraffic {
         let key = node.keyring.get_outgoing_key(route.peer);
         let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
         impair_datagrams(route, first_loop, &mut self.random, datagrams, host);
+    }
+
+    /// Sends the buffer after `delay`, whatever the link faults, and empties it.
+    pub fn send_buffer_later(&mut self, route: Route, delay: Time, host: &mut dyn Host) {
+        self.finish_group();
+        let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+        delay_datagrams(route, delay, self.buffer.seal_datagrams(&route.header, key, &mut self.nonces), host);
         self.buffer.clear();
     }
 }

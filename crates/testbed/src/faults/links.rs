@@ -123,14 +123,16 @@ pub fn impair_datagrams(route: Route, loop_id: LoopId, random: &mut Rng, datagra
             }
             match held_time + links.clone().map(|link| link.delay + random.i64(0..=link.jitter)).sum::<Time>() {
                 0 => host.send_datagrams(shard, peer, datagrams),
-                delay => {
-                    let due_at = host.read_clock().monotonic.saturating_add(delay);
-                    injector.delay_queue.push_delayed(Delayed { due_at, shard, peer, datagrams: datagrams.into() });
-                    host.wake_workers();
-                }
+                delay => delay_datagrams(route, delay, datagrams, host),
             }
         }
     }
+}
+
+pub fn delay_datagrams(route: Route, delay: Time, datagrams: &[u8], host: &mut dyn Host) {
+    let (due_at, shard) = (host.read_clock().monotonic.saturating_add(delay), route.header.shard);
+    route.injector.delay_queue.push_delayed(Delayed { due_at, shard, peer: route.peer, datagrams: datagrams.into() });
+    host.wake_workers();
 }
 
 /// If all `faults` name their loops and only lose datagrams, returns those that lose this send.

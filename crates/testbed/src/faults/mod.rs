@@ -1,6 +1,7 @@
 //! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
 //! and the same wrapper serves real processes and the simulator.
 
+mod budget_flood;
 mod claims;
 mod collusion;
 mod corruption;
@@ -19,6 +20,7 @@ pub use links::{DelayQueue, Delayed};
 
 use crate::orchestration::{Origin, get_scenario_time};
 use crate::scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
+use budget_flood::BudgetFlooder;
 use claims::ClaimStore;
 use collusion::Colluder;
 use corruption::Corrupter;
@@ -154,6 +156,8 @@ impl Injector {
             transport,
             extra_traffic: ExtraTraffic::new(&self.node, self.scenario.seed, worker_index),
             vote_flooder: VoteFlooder::default(),
+            budget_flooder: (self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::BudgetFlood { .. })))
+                .then(|| BudgetFlooder::new(&self.node, self.scenario.seed, worker_index)),
         }
     }
 }
@@ -186,6 +190,7 @@ struct WorkerState {
     transport: Transport,
     extra_traffic: ExtraTraffic,
     vote_flooder: VoteFlooder,
+    budget_flooder: Option<BudgetFlooder>,
 }
 
 impl WorkerState {
@@ -269,8 +274,15 @@ impl Host for FaultyHost<'_> {
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
-        let WorkerState { injector, active, transport, extra_traffic, .. } = self.state;
+        let WorkerState { injector, active, transport, extra_traffic, budget_flooder, .. } = self.state;
         transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
+        if let Some(flooder) = budget_flooder {
+            flooder.send_flood(
+                Route::new(injector, active, shard, peer, self.host.read_clock().now),
+                datagrams,
+                self.host,
+            );
+        }
         if active.has_kind_anywhere(|kind| matches!(kind, FaultKind::FutureCheckpoint { .. } | FaultKind::Accomplice)) {
             let route = Route::new(injector, active, shard, peer, self.host.read_clock().now);
             injector.colluder.send_lies(route, datagrams, extra_traffic, self.host);

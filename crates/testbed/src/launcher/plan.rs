@@ -55,8 +55,9 @@ fn count_useful_workers(loop_count: usize) -> usize {
 
 /// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
 fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
-    let has_flood =
-        scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }));
+    let has_flood = scenario.faults.iter().any(|fault| {
+        matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. } | FaultKind::BudgetFlood { .. })
+    });
     let loop_count = scenario.loop_count + DEVICE_WEIGHT * (scenario.device_count - 1);
     let step_rate_hz = loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
     !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64

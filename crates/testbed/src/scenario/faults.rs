@@ -32,6 +32,7 @@ enum KindName {
     Replay,
     Flood,
     VoteFlood,
+    BudgetFlood,
     DivergentSensor,
 }
 
@@ -72,6 +73,7 @@ pub struct FaultTable {
     claims_new_epoch: Option<bool>,
     rate_per_s: Option<f64>,
     is_signed: Option<bool>,
+    input: Option<FloodInput>,
 }
 
 impl Scenario {
@@ -186,6 +188,14 @@ impl Scenario {
             KindName::VoteFlood => FaultKind::VoteFlood {
                 rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(60e3), 1.0..=10e6)?,
                 is_signed: table.is_signed.take().unwrap_or(false),
+            },
+            KindName::BudgetFlood => FaultKind::BudgetFlood {
+                input: table.input.take().ok_or("the key input is missing")?,
+                interval_periods: check_range(
+                    "interval_periods",
+                    table.interval_periods.take().unwrap_or(1),
+                    1..=1 << 40,
+                )?,
             },
             KindName::FutureCheckpoint => FaultKind::FutureCheckpoint {
                 lead_periods: check_range("lead_periods", table.lead_periods.take().unwrap_or(30), 1..=1 << 40)?,

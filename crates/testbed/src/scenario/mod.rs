@@ -158,7 +158,54 @@ pub enum FaultKind {
         rate_per_s: f64,
         is_signed: bool,
     },
+    /// As much of `input` as the budget of a link to a replica admits, in one of `interval_periods`.
+    BudgetFlood {
+        input: FloodInput,
+        interval_periods: i64,
+    },
     DivergentSensor,
+}
+
+/// What a [`FaultKind::BudgetFlood`] consists of. `docs/scenarios.md` describes each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FloodInput {
+    Masks,
+    DeferredMasks,
+    Values,
+    DeferredValues,
+    Readings,
+    Logged,
+    DeferredLogged,
+    Statuses,
+    Requests,
+    Reports,
+    Certificates,
+    Signatures,
+    Statements,
+    TinyDatagrams,
+    StaggeredCommits,
+}
+
+impl FloodInput {
+    /// As in a scenario file.
+    pub const NAMES: [&str; 15] = [
+        "masks",
+        "deferred_masks",
+        "values",
+        "deferred_values",
+        "readings",
+        "logged",
+        "deferred_logged",
+        "statuses",
+        "requests",
+        "reports",
+        "certificates",
+        "signatures",
+        "statements",
+        "tiny_datagrams",
+        "staggered_commits",
+    ];
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, serde::Serialize)]
@@ -212,6 +259,7 @@ impl FaultKind {
             Self::FutureCheckpoint { .. } => "future_checkpoint",
             Self::Accomplice => "accomplice",
             Self::VoteFlood { .. } => "vote_flood",
+            Self::BudgetFlood { .. } => "budget_flood",
             Self::Replay => "replay",
             Self::Flood { .. } => "flood",
             Self::DivergentSensor => "divergent_sensor",

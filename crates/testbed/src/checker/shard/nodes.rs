@@ -256,9 +256,13 @@ impl ShardChecker {
                     state.flipped_loops |= own_loops;
                     new_flips |= if index >= first_new_index { own_loops } else { LoopSet::EMPTY };
                 }
-                (FaultKind::Replay | FaultKind::Flood { .. } | FaultKind::VoteFlood { .. }, Some(peer)) => {
-                    state.has_false_times[peer] = true
-                }
+                (
+                    FaultKind::Replay
+                    | FaultKind::Flood { .. }
+                    | FaultKind::VoteFlood { .. }
+                    | FaultKind::BudgetFlood { .. },
+                    Some(peer),
+                ) => state.has_false_times[peer] = true,
                 (FaultKind::Link(link), _) if link.delay + link.jitter > 0 => {
                     let is_sensor = |&node: &NodeId| matches!(scenario.find_device(node), Some((Role::Sensor, _)));
                     let devices = link.senders.iter().filter_map(|&sender| shard.find_device_index(sender));
