@@ -200,15 +200,21 @@ fn a_faulty_peer_cannot_withdraw_the_second_decided() {
     }
 }
 
-/// A `DECIDED` counts as a `COMMIT` of any ballot, but does not join those of two ballots.
+/// A `DECIDED` counts as a `COMMIT` of any ballot, but does not join those of two ballots. Slot 3 uses the memory of
+/// slot 1, in which all commits were equal.
 #[test]
 fn a_decided_completes_only_the_commits_of_one_ballot() {
-    let value = create_input(EPOCH + 1, b"true").compute_value();
+    let value = create_value(EPOCH + 3, b"true");
     for (announcer, committers) in [(1, [2, 3]), (3, [1, 2])] {
         let mut node = start_observing();
-        node.receive_message(&[announcer], 1, Body::Decided(value));
-        for (committer, ballot, decision_count) in [(0, 0, 0), (1, EPOCH + 1, 0), (0, EPOCH + 1, 1)] {
-            node.receive_message(&[committers[committer]], 1, Body::Commit(ballot, value));
+        node.receive_observation(&[1, 2, 3], 1, create_input(EPOCH + 1, b"true"));
+        node.apply_rules();
+        node.receive_message(&[1, 2, 3], 1, Body::CommitObserved);
+        node.run_slots(2..=2);
+        node.observe_slot(3);
+        node.receive_message(&[announcer], 3, Body::Decided(value));
+        for (committer, ballot, decision_count) in [(0, 0, 2), (1, EPOCH + 3, 2), (0, EPOCH + 3, 3)] {
+            node.receive_message(&[committers[committer]], 3, Body::Commit(ballot, value));
             node.apply_rules();
             assert_eq!(node.recorder.values.len(), decision_count, "announcer={announcer}, ballot={ballot}");
         }
@@ -218,13 +224,15 @@ fn a_decided_completes_only_the_commits_of_one_ballot() {
 /// Each new value of replica 3 takes an entry of the slot's table of values, which is reused once it is full.
 #[test]
 fn a_full_table_of_values_keeps_the_votes_the_choice_and_the_decision() {
-    let (mut node, ballot) = (start_observing(), EPOCH + 1);
+    let (mut node, ballot) = (Node::start_voting(0), EPOCH + 1);
     let flood_values = |node: &mut Node| {
         for number in 0..64_u32 {
             node.receive_message(&[3], 1, Body::Decided(create_value(ballot, &number.to_le_bytes())));
             node.apply_rules();
         }
     };
+    flood_values(&mut node);
+    node.observe_slot(1);
     let (input, status) = (create_input(ballot, b"else"), encode_status(create_value(ballot, b"else")));
     node.set_time(ballot, 3);
     node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::from_bytes(&status)));

@@ -90,6 +90,15 @@ fn a_dissenter_decides_once_the_readings_are_pushed() {
     assert_eq!(node.recorder.output_periods, [EPOCH + 1]);
 }
 
+/// A flood of frames so costs no hashing either.
+#[test]
+fn only_the_first_frame_of_a_source_and_period_is_stored() {
+    let mut node = Node::start_voting(0);
+    node.receive_frame(EPOCH + 1, b"else");
+    node.observe_slot(1);
+    assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"else"))));
+}
+
 /// The replica is stopped between storing a peer's digests and applying its rules, until the frames are replaced.
 #[test]
 fn readings_that_no_vote_carried_are_lost_with_the_local_frames() {

@@ -1,8 +1,10 @@
 //! Nothing leaks between the loops of a shard, or from a slot to the next one that uses its memory.
 
-use crate::fixture::{EPOCH, Node, create_input, create_value, encode_status, get_slot_id};
+use crate::fixture::{
+    EPOCH, Node, create_certificate, create_input, create_value, decode_message, encode_status, get_slot_id,
+};
 use quorumloop_protocol::{Rejection, SHARD_SIZE_MAX};
-use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, SlotIndex, Status};
+use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, ReplicaSet, SlotIndex, Status};
 
 /// Plays the peers of one slot, in which the replica gets the frame "true".
 type Script = fn(&mut Node, SlotIndex, i64);
@@ -59,10 +61,11 @@ const SCRIPTS: [Script; 6] = [
     },
 ];
 
-/// Runs one slot in every loop, each with the script that `select_script` returns for its id.
-fn run_slot(node: &mut Node, slot: SlotIndex, select_script: impl Fn(LoopId) -> usize) {
+/// Runs one slot in every loop, each with the script that `select_script` returns for its id. Returns the number of
+/// steps in each hop.
+fn run_slot(node: &mut Node, slot: SlotIndex, select_script: impl Fn(LoopId) -> usize) -> [usize; 8] {
     let loop_ids = node.loop_ids.clone();
-    for hop_count in 0..8 {
+    [0, 1, 2, 3, 4, 5, 6, 7].map(|hop_count| {
         node.set_time(EPOCH + slot, hop_count);
         if hop_count == 1 {
             node.receive_frame(EPOCH + slot, b"true");
@@ -73,39 +76,32 @@ fn run_slot(node: &mut Node, slot: SlotIndex, select_script: impl Fn(LoopId) -> 
         }
         node.loop_ids = loop_ids.clone();
         node.apply_rules();
-    }
+        std::mem::take(&mut node.step_count)
+    })
 }
 
-/// Runs one slot with each script. Returns the step count and the messages of the last slot.
-fn run_last_slot(scripts: [usize; 3]) -> (usize, Vec<(quorumloop_wire::ReplicaSet, Vec<u8>)>) {
-    let mut node = Node::start_voting(0);
-    for (slot, script) in (1..).zip(scripts) {
-        (node.step_count, node.recorder.sent) = Default::default();
-        run_slot(&mut node, slot, |_| script);
-    }
-    assert_eq!(node.recorder.output_periods, [EPOCH + 1, EPOCH + 2, EPOCH + 3], "scripts={scripts:?}");
-    (node.step_count, node.recorder.sent)
+/// Returns the steps and the messages of slot 3, except `FETCH`, which names the certified checkpoint.
+fn run_third_slot(mut node: Node, script: usize) -> ([usize; 8], Vec<(ReplicaSet, Vec<u8>)>) {
+    node.recorder.sent.clear();
+    let step_counts = run_slot(&mut node, 3, |_| script);
+    assert_eq!(node.recorder.output_periods.last(), Some(&(EPOCH + 3)), "script={script}");
+    node.recorder.sent.retain(|(_, bytes)| !matches!(decode_message(bytes).body, Body::Fetch(_)));
+    (step_counts, node.recorder.sent)
 }
 
 #[test]
 fn a_slot_does_not_depend_on_the_slots_before_it() {
     let indexes = 0..SCRIPTS.len();
-    for last in indexes.clone() {
-        let mut node = Node::start_voting(0);
-        node.set_time(EPOCH + 2, 1);
-        node.receive_certificate(&[1, 2], &crate::fixture::create_certificate(2));
-        node.set_time(EPOCH + 3, 0);
-        node.apply_rules();
-        node.recorder.sent.clear();
-        run_slot(&mut node, 3, |_| last);
-        // A `FETCH` names the certified checkpoint.
-        let select_votes = |sent: Vec<(_, Vec<u8>)>| {
-            Vec::from_iter(sent.into_iter().filter(|(_, bytes)| bytes[0] != MessageType::Fetch as u8))
-        };
-        let expected = (node.step_count, select_votes(node.recorder.sent));
+    for third in indexes.clone() {
+        let mut unused = Node::start_voting(0);
+        unused.receive_certificate(&[1, 2], &create_certificate(2));
+        unused.advance_time(EPOCH + 3, 0);
+        let expected = run_third_slot(unused, third);
         for (first, second) in indexes.clone().flat_map(|first| indexes.clone().map(move |second| (first, second))) {
-            let (step_count, sent) = run_last_slot([first, second, last]);
-            assert_eq!((step_count, select_votes(sent)), expected, "scripts={:?}", [first, second, last]);
+            let mut node = Node::start_voting(0);
+            run_slot(&mut node, 1, |_| first);
+            run_slot(&mut node, 2, |_| second);
+            assert_eq!(run_third_slot(node, third), expected, "scripts={:?}", [first, second, third]);
         }
     }
 }
@@ -115,7 +111,7 @@ fn each_loop_of_a_full_shard_acts_as_it_would_alone() {
     let select_script = |loop_id: LoopId, slot| (loop_id as usize / SCRIPTS.len().pow(slot as u32 - 1)) % SCRIPTS.len();
     let run_shard = |loop_ids| {
         let mut node = Node::start_voting_shard(loop_ids, 0);
-        (1..=3).for_each(|slot| run_slot(&mut node, slot, |loop_id| select_script(loop_id, slot)));
+        (1..=3).for_each(|slot| _ = run_slot(&mut node, slot, |loop_id| select_script(loop_id, slot)));
         node
     };
     let mut shard = run_shard(7..7 + SHARD_SIZE_MAX as LoopId);
@@ -131,7 +127,7 @@ fn each_loop_of_a_full_shard_acts_as_it_would_alone() {
 fn a_stalled_loop_does_not_delay_the_others() {
     let mut node = Node::start_voting_shard(0..2, 0);
     node.loop_ids = 1..2;
-    (1..=40).for_each(|slot| run_slot(&mut node, slot, |_| slot as usize % SCRIPTS.len()));
+    (1..=40).for_each(|slot| _ = run_slot(&mut node, slot, |_| slot as usize % SCRIPTS.len()));
     assert_eq!(node.recorder.output_periods, Vec::from_iter(EPOCH + 1..=EPOCH + 40));
     assert_eq!(node.replica.get_head(0).0.slot, 0);
 }

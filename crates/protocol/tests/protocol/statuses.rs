@@ -44,6 +44,22 @@ fn a_relay_counts_only_in_its_own_ballot() {
     }
 }
 
+/// Slots 1 and 3 use the same memory, and are in the same ballot.
+#[test]
+fn a_status_ends_with_its_slot() {
+    let (mut node, ballot) = (start_contested(1), EPOCH + 3);
+    node.set_time(ballot, 3);
+    node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::UNKNOWN));
+    (1..=2).for_each(|slot| node.receive_decision(slot, EPOCH + slot));
+    node.apply_rules();
+    node.receive_frame(ballot, b"true");
+    node.receive_message(&[1, 2, 3], 3, Body::Commit(0, create_value(ballot, b"true")));
+    node.receive_message(&[1], 3, Body::Status(ballot, Status::UNKNOWN));
+    node.apply_rules();
+    assert!(node.has_sent(3, |body| matches!(body, Body::Status(..))));
+    assert!(!node.has_sent(3, |body| matches!(body, Body::Relay(..))));
+}
+
 /// A status that arrives after the relay is not in it, so the peers cannot count this replica's copy.
 #[test]
 fn a_repeated_relay_equals_the_first() {
