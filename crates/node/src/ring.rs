@@ -56,6 +56,11 @@ impl RecordRings {
         Ok(Self { mapping: Mapping::new(&file)?, file, writer_locks })
     }
 
+    /// Spares later writes and reads their page faults. The rings may be in use meanwhile.
+    pub fn touch_pages(&self) {
+        self.mapping.touch_pages();
+    }
+
     pub fn get_file(&self) -> &File {
         &self.file
     }

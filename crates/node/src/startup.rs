@@ -81,6 +81,8 @@ impl OpenNode {
         let path = self.checkpoint_path;
         let write_file = move |bytes: &[u8]| prepare_write().and_then(|()| write_atomically(&path, bytes));
         runtime.start_saving(self.stored.file, write_file, report_disk)?;
+        // This takes up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
+        self.host.get_rings().touch_pages();
         Ok(runtime)
     }
 }

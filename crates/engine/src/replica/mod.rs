@@ -96,7 +96,7 @@ pub fn create_replica_workers<'a>(
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         clock_outbox: ClockOutbox::new(),
         steps: StepBatch::new(&node.cluster.settings, timeouts.clone()),
-        verifier: Verifier::new(&node.cluster.settings),
+        verifier: Verifier::new(&node.cluster.settings, node.get_shard_size_max()),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,

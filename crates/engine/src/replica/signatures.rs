@@ -2,15 +2,14 @@
 
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
-use crate::{CertificateOpener, DropReason, Host, LinkSet, Node, OpenError, Role, SHARD_SIZE_MAX, Shard, Work};
+use crate::{CertificateOpener, DropReason, Host, LinkSet, Node, OpenError, Role, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
-    Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet, SignedBatch,
+    BATCH_SIZE_MAX, Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet,
+    SignedBatch,
 };
 use std::ops::Range;
 
-/// Per signer and visit: two statements per loop.
-const SIGNATURE_COUNT_MAX: usize = 2 * SHARD_SIZE_MAX;
 const CERTIFICATE_COUNT_MAX: usize = 16;
 /// Signed batches verified per link, visit and 128 loops. They precede the visit's votes, and a peer can sign any number.
 const VISIT_ROOT_COUNT_MAX: u8 = 2;
@@ -49,6 +48,8 @@ pub struct Verifier {
     signatures: Vec<Signature>,
     /// By signer.
     signature_counts: [usize; REPLICA_COUNT],
+    /// Per signer and visit.
+    signature_count_max: usize,
     proof_bytes: Vec<u8>,
     certificates: Vec<ReceivedCertificate>,
     /// The opened state of each of `certificates`.
@@ -59,13 +60,15 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, shard_size: usize) -> Self {
+        let signature_count_max = 2 * shard_size.max(BATCH_SIZE_MAX);
         Self {
+            signature_count_max,
             opener: CertificateOpener::default(),
             states: vec![vec![0; settings.state_size].into(); CERTIFICATE_COUNT_MAX],
-            signatures: Vec::with_capacity(REPLICA_COUNT * SIGNATURE_COUNT_MAX),
+            signatures: Vec::with_capacity(REPLICA_COUNT * signature_count_max),
             signature_counts: [0; _],
-            proof_bytes: allocate_vector(REPLICA_COUNT * SIGNATURE_COUNT_MAX * PROOF_SIZE_MAX),
+            proof_bytes: allocate_vector(REPLICA_COUNT * signature_count_max * PROOF_SIZE_MAX),
             certificate_sender: 0,
             certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
             certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
@@ -159,7 +162,7 @@ impl Verifier {
         for (index, statement) in batch.get_statements().enumerate() {
             let checkpoint = Checkpoint::parse(statement)?;
             let loop_index = shard.find_loop_index(checkpoint.loop_id).ok_or(DropReason::OutOfRange)?;
-            if self.signature_counts[signer] == SIGNATURE_COUNT_MAX {
+            if self.signature_counts[signer] == self.signature_count_max {
                 return Err(DropReason::OverBudget);
             }
             self.signature_counts[signer] += 1;

@@ -12,21 +12,23 @@ pub struct Mapping {
 }
 
 impl Mapping {
-    /// Maps and pre-faults all of `file`. An access beyond a file's end raises `SIGBUS`, so this seals the file against
+    /// Maps all of `file`. An access beyond a file's end raises `SIGBUS`, so this seals the file against
     /// shrinking, and fails unless it is a `memfd` that allows that.
     pub fn new(file: &File) -> io::Result<Self> {
         fcntl_add_seals(file, SealFlags::SHRINK)
             .map_err(|error| io::Error::other(format!("cannot seal the mapped file against shrinking: {error}")))?;
         let size = file.metadata()?.len() as usize;
-        let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::POPULATE);
+        let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED);
         // SAFETY: the kernel chooses the address, so no existing memory is replaced.
         let address = unsafe { mmap(std::ptr::null_mut(), size, protection, flags, file, 0) }?;
-        let mapping = Self { address: address.expose_provenance(), size };
-        // The kernel ignores `MAP_POPULATE` after `lock_memory`.
-        for word in mapping.get_words().iter().step_by(rustix::param::page_size() / 8) {
+        Ok(Self { address: address.expose_provenance(), size })
+    }
+
+    /// Faults in every page. Unlike `MAP_POPULATE`, this does not block the mappings of other threads.
+    pub fn touch_pages(&self) {
+        for word in self.get_words().iter().step_by(rustix::param::page_size() / 8) {
             std::hint::black_box(word.load(Relaxed));
         }
-        Ok(mapping)
     }
 
     #[inline]

@@ -280,9 +280,6 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
-        telemetry.observer.lock_observer().totals.node_settings =
-            SettingsFile::parse(&configuration.text)?.list_settings(&node);
-        let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
@@ -290,6 +287,9 @@ impl Daemon {
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 
+        telemetry.observer.lock_observer().totals.node_settings =
+            SettingsFile::parse(&configuration.text)?.list_settings(&node);
+        let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
             Ok(NodeReport { commands: Some(list_commands_in_force(&engine_node)), ..observer.create_report() })

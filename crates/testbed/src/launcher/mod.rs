@@ -86,6 +86,7 @@ pub fn run_scenario(
     let rings = (0..secret_keys.len() as NodeId)
         .map(|node| RecordRings::create_for_variants(&setup.cluster, node, variant_count));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
+    rings.iter().for_each(RecordRings::touch_pages);
 
     let addresses = choose_addresses(secret_keys.len())?;
     let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
