@@ -1,7 +1,9 @@
 //! Finds the period of a recording that a time of day names.
 
 use anyhow::{Result, ensure};
-use chrono::{DateTime, NaiveDate, NaiveTime, Timelike};
+use jiff::civil;
+use jiff::fmt::strtime::{self, BrokenDownTime};
+use jiff::tz::Offset;
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
@@ -44,29 +46,27 @@ fn parse_offset(text: &str) -> Option<Time> {
     if ["", "Z", "UTC"].contains(&text) {
         return Some(0);
     }
-    let minutes = if text.len() == 3 { ":00" } else { "" };
-    let time = DateTime::parse_from_str(&format!("2000-01-01 00:00 {text}{minutes}"), "%F %R %z").ok()?;
-    Some(Time::from(time.offset().local_minus_utc()) * SECOND)
+    let fields = ["%z", "%:::z"].iter().find_map(|format| strtime::parse(format, text).ok())?;
+    Some(Time::from(fields.offset()?.seconds()) * SECOND)
 }
 
 fn parse_time(text: &str) -> Option<TimeOfDay> {
     let normalized = text.trim().to_uppercase().replace(',', ".");
-    let (date, remainder) = match NaiveDate::parse_and_remainder(&normalized, "%F") {
-        Ok((date, remainder)) => (Some(date), remainder.trim_start_matches(['T', ' '])),
+    let (date, remainder) = match BrokenDownTime::parse_prefix("%F", &normalized) {
+        Ok((fields, length)) => (Some(fields.to_date().ok()?), normalized[length..].trim_start_matches(['T', ' '])),
         Err(_) => (None, &*normalized),
     };
     let clock_length = remainder.find(|letter: char| !letter.is_ascii_digit() && !":.".contains(letter));
     let (clock, offset) = remainder.split_at(clock_length.unwrap_or(remainder.len()));
-    let (time, duration) = match NaiveTime::parse_from_str(clock, "%R") {
+    let (time, duration) = match civil::Time::strptime("%R", clock) {
         Ok(time) => (time, 60 * SECOND),
         Err(_) => {
             let digit_count = clock.split_once('.').map_or(0, |(_, digits)| digits.len().min(9));
-            (NaiveTime::parse_from_str(clock, "%T%.f").ok()?, SECOND / Time::pow(10, digit_count as u32))
+            (civil::Time::strptime("%T%.f", clock).ok()?, SECOND / Time::pow(10, digit_count as u32))
         }
     };
-    let midnight = date.map_or(Some(0), |date| date.and_time(NaiveTime::MIN).and_utc().timestamp_nanos_opt())?;
-    let since_midnight = Time::from(time.num_seconds_from_midnight()) * SECOND + Time::from(time.nanosecond());
-    let start = midnight.checked_add(since_midnight - parse_offset(offset.trim())?)?;
+    let as_utc = Offset::UTC.to_timestamp(date.unwrap_or(civil::date(1970, 1, 1)).to_datetime(time)).ok()?;
+    let start = Time::try_from(as_utc.as_nanosecond()).ok()?.checked_sub(parse_offset(offset.trim())?)?;
     Some(TimeOfDay { text: text.into(), start, has_date: date.is_some(), duration })
 }
 
@@ -149,7 +149,14 @@ mod tests {
             let Range { start, end } = text.parse::<TimeOfDay>().expect(text).get_interval(base);
             (start - base) / 1_000_000..(end - base) / 1_000_000
         };
-        for text in ["14:03:07", "15:03:07+01:00", "09:03:07 -05", "2027-01-08t14:03:07z", "2027-01-08 14:03:07 UTC"] {
+        for text in [
+            "14:03:07",
+            "15:03:07+01:00",
+            "09:03:07 -05",
+            "19:33:07+0530",
+            "2027-01-08t14:03:07z",
+            "2027-01-08 14:03:07 UTC",
+        ] {
             assert_eq!(get_interval_ms(text), 187_000..188_000, "{text}");
         }
         assert_eq!(get_interval_ms("14:03"), 180_000..240_000);

@@ -8,6 +8,7 @@ use quorumloop_operations::recording::{ControllerFile, IncidentFile};
 use quorumloop_operations::{Configuration, NodeKind, init};
 use quorumloop_testbed::manifest::NodeKeys;
 use quorumloop_testbed::recorded_controller::select_recorded_controller;
+use quorumloop_testbed::utc_time::UtcTime;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -35,7 +36,7 @@ pub struct Part {
 impl fmt::Display for Part {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let cluster = &self.configuration.cluster;
-        let start = chrono::DateTime::from_timestamp(self.start_time / 1_000_000_000, 0).unwrap_or_default();
+        let start = UtcTime::from_seconds(self.start_time / 1_000_000_000);
         write!(formatter, "from {start}, {:?}", cluster.program.get_description().name)?;
         match &self.controller {
             Some(ControllerFile { description, fingerprint, .. }) => {
@@ -52,7 +53,7 @@ impl fmt::Display for Part {
 impl Part {
     pub fn describe_incident(&self) -> Option<String> {
         let IncidentFile { cause, trigger_s, .. } = self.incident.as_ref()?;
-        let time = chrono::DateTime::from_timestamp(*trigger_s, 0).unwrap_or_default();
+        let time = UtcTime::from_seconds(*trigger_s);
         Some(format!("saved at {time}: {}", cause.replace(char::is_control, " ")))
     }
 

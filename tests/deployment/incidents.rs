@@ -27,8 +27,8 @@ impl Site {
     }
 }
 
-fn read_utc_time() -> chrono::DateTime<chrono::Utc> {
-    chrono::DateTime::from_timestamp_nanos(quorumloop_node::read_system_clock().now)
+fn read_utc_time() -> jiff::Timestamp {
+    jiff::Timestamp::from_nanosecond(quorumloop_node::read_system_clock().now.into()).unwrap()
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     site.stop_node("replica1", Signal::KILL);
     site.send_signal("replica2", Signal::STOP);
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
-    let time = read_utc_time().format("%T%.3f");
+    let time = read_utc_time().strftime("%T%.3f");
     std::thread::sleep(std::time::Duration::from_millis(200));
     site.send_signal("replica2", Signal::CONT);
 
@@ -88,7 +88,7 @@ fn a_trip_and_a_request_of_the_operator_are_saved_and_the_metrics_show_each_loop
         let age_s = metrics.lines().find_map(|line| line.split_once(&sample[..sample.len() - 1])).unwrap().1;
         age_s.parse::<f64>().unwrap() >= 0.3
     });
-    let time = read_utc_time().to_rfc3339();
+    let time = read_utc_time().strftime("%FT%T%.9f%:z");
     std::thread::sleep(std::time::Duration::from_millis(200));
     assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
     // What was confirmed does not depend on the processes.

@@ -1,13 +1,16 @@
 //! A node's report in the Prometheus text format, and the HTTP endpoint for it. `docs/operations.md` lists the metrics.
 
+mod families;
+
 use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
 use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
 use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
+use families::{Families, Labels};
+use prometheus::TEXT_FORMAT;
 use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
@@ -16,67 +19,61 @@ const HTTP_REQUEST_SIZE_MAX: u64 = 8192;
 struct Exposition<'a> {
     configuration: &'a Configuration,
     node: &'a NodeConfiguration,
-    /// The labels of every sample: `node`, and for a sensor or an actuator node also `site`.
-    node_labels: String,
-    text: String,
-}
-
-/// Returns `,name="value"`, for a value that may hold any text.
-fn format_label(name: &str, value: &str) -> String {
-    format!(",{name}=\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
+    families: Families,
 }
 
 impl Exposition<'_> {
-    fn start_family(&mut self, name: &str, help: &str) {
-        let kind = match name {
-            _ if name.ends_with("_total") => "counter",
-            _ if name.ends_with("_latency_seconds") => "histogram",
-            _ => "gauge",
-        };
-        self.text += &format!("# HELP quorumloop_{name} {help}\n# TYPE quorumloop_{name} {kind}\n");
-    }
-
-    /// `labels` is empty or starts with a comma. Only the names of nodes need no [`format_label`].
-    fn add_sample(&mut self, name: &str, labels: &str, value: impl Display) {
-        self.text += &format!("quorumloop_{name}{{{}{labels}}} {value}\n", self.node_labels);
-    }
-
-    fn add_family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, impl Display)>) {
-        self.start_family(name, help);
-        samples.into_iter().for_each(|(labels, value)| self.add_sample(name, &labels, value));
-    }
-
-    fn add_value(&mut self, name: &str, help: &str, value: impl Display) {
-        self.add_family(name, help, [(String::new(), value)]);
-    }
-
     fn add_node_metrics(&mut self, report: &NodeReport) {
-        let labels = format!(",kind=\"{}\",version=\"{}\"", self.node.kind, report.version);
-        self.add_family("node_info", "The kind and the version of the node.", [(labels, 1)]);
+        let labels = vec![("kind", self.node.kind.to_string()), ("version", report.version.clone())];
+        self.families.add_family("node_info", "The kind and the version of the node.", [(labels, 1.0)]);
         if self.node.kind != NodeKind::Replica {
-            self.add_value("simulated", "1 if the node runs the simulated plant.", u8::from(report.is_simulated));
+            self.families.add_value("simulated", "1 if the node runs the simulated plant.", report.is_simulated);
             let counters = &report.counters;
-            self.add_value("device_successes_total", "Successful polls or writes.", counters.device_success_count);
-            self.add_value("device_errors_total", "Failed polls or writes.", counters.device_error_count);
+            self.families.add_value(
+                "device_successes_total",
+                "Successful polls or writes.",
+                counters.device_success_count as f64,
+            );
+            self.families.add_value(
+                "device_errors_total",
+                "Failed polls or writes.",
+                counters.device_error_count as f64,
+            );
         }
-        self.add_value("period_seconds", "The period, which is the deadline.", report.settings.period_ns as f64 / 1e9);
-        let shifts = report.shards.iter().map(|(id, shard)| (format!(",shard=\"{id}\""), shard.shift_ns as f64 / 1e9));
-        self.add_family("timeline_shift_seconds", "The time that defines the periods minus the wall clock.", shifts);
+        self.families.add_value(
+            "period_seconds",
+            "The period, which is the deadline.",
+            report.settings.period_ns as f64 / 1e9,
+        );
+        let shifts =
+            report.shards.iter().map(|(id, shard)| (vec![("shard", id.to_string())], shard.shift_ns as f64 / 1e9));
+        self.families.add_family(
+            "timeline_shift_seconds",
+            "The time that defines the periods minus the wall clock.",
+            shifts,
+        );
         let alarms = [("checkpoints", AlarmKind::CheckpointsUnsaved), ("recording", AlarmKind::RecordingFailed)];
-        let alarms = alarms.map(|(data, kind)| (format!(",data=\"{data}\""), u8::from(report.has_alarm(kind))));
-        self.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);
-        self.add_value("lost_blocks_total", "Blocks of records that were lost.", report.counters.lost_block_count);
+        let alarms = alarms.map(|(data, kind)| (vec![("data", data.into())], report.has_alarm(kind).into()));
+        self.families.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);
+        self.families.add_value(
+            "lost_blocks_total",
+            "Blocks of records that were lost.",
+            report.counters.lost_block_count as f64,
+        );
     }
 
-    /// The label that a sample about `site` needs beside [`Self::node_labels`].
-    fn format_site_label(&self, site: &Site) -> String {
-        if self.node.kind == NodeKind::Replica { format_label("site", &site.name) } else { String::new() }
+    /// Returns `labels` after the label `site`, which all samples of a sensor or an actuator node already have.
+    fn add_site_label<const N: usize>(&self, site: &Site, labels: [(&'static str, &str); N]) -> Labels {
+        let site_label = (self.node.kind == NodeKind::Replica).then_some(("site", &*site.name));
+        site_label.into_iter().chain(labels).map(|(name, value)| (name, value.to_owned())).collect()
     }
 
-    fn format_loop_labels(&self, loop_id: LoopId) -> String {
+    fn add_loop_labels<const N: usize>(&self, loop_id: LoopId, labels: [(&'static str, &str); N]) -> Labels {
         let Configuration { sites, cluster, .. } = self.configuration;
         let site = &sites[sites.partition_point(|site| site.loops.end <= loop_id)];
-        self.format_site_label(site) + &format_label("loop", &cluster.get_loop_name(loop_id).to_string())
+        let mut all_labels = self.add_site_label(site, [("loop", &cluster.get_loop_name(loop_id).to_string())]);
+        all_labels.extend(labels.map(|(name, value)| (name, value.to_owned())));
+        all_labels
     }
 
     fn add_alarm_metrics(&mut self, report: &NodeReport) {
@@ -84,85 +81,100 @@ impl Exposition<'_> {
         let sites = list_sites(self.configuration, self.node);
         for &kind in AlarmKind::ALL {
             let AlarmDefinition { name, scope, severity, .. } = kind.get_definition();
-            let labels = format!(",alarm=\"{name}\",severity=\"{severity}\"");
+            let labels = [("alarm", name), ("severity", severity)];
             if scope != Scope::Loops {
-                node_samples.push((labels, u8::from(report.has_alarm(kind))));
+                let labels = labels.map(|(name, value)| (name, value.to_owned())).into();
+                node_samples.push((labels, report.has_alarm(kind).into()));
                 continue;
             }
             let loops = report.alarms.iter().filter(|alarm| alarm.name == name).flat_map(|alarm| &alarm.loops);
             for site in &sites {
                 let loop_count = loops.clone().filter(|loop_id| site.loops.contains(loop_id)).count();
-                loop_samples.push((self.format_site_label(site) + &labels, loop_count));
+                loop_samples.push((self.add_site_label(site, labels), loop_count as f64));
             }
         }
-        self.add_family("node_alarm", "1 while the node has the alarm.", node_samples);
-        self.add_family("alarmed_loops", "Loops of the site that have the alarm.", loop_samples);
+        self.families.add_family("node_alarm", "1 while the node has the alarm.", node_samples);
+        self.families.add_family("alarmed_loops", "Loops of the site that have the alarm.", loop_samples);
     }
 
     fn add_replica_metrics(&mut self, report: &NodeReport) {
         let counters = &report.counters;
-        self.add_value("decisions_total", "Slots decided and executed.", counters.decision_count);
-        self.add_value("recovered_slots_total", "Slots that needed a recovery ballot.", counters.recovery_count);
-        self.add_value("rejoins_total", "Times that a loop started to vote.", counters.rejoin_count);
-        self.add_value("self_repairs_total", "Restarts of a loop from its checkpoint.", counters.self_repair_count);
-        self.add_value(
+        self.families.add_value("decisions_total", "Slots decided and executed.", counters.decision_count as f64);
+        self.families.add_value(
+            "recovered_slots_total",
+            "Slots that needed a recovery ballot.",
+            counters.recovery_count as f64,
+        );
+        self.families.add_value("rejoins_total", "Times that a loop started to vote.", counters.rejoin_count as f64);
+        self.families.add_value(
+            "self_repairs_total",
+            "Restarts of a loop from its checkpoint.",
+            counters.self_repair_count as f64,
+        );
+        self.families.add_value(
             "stalled_loops",
             "Loops that have decided none of the last 128 periods.",
-            report.stalled_loops.len(),
+            report.stalled_loops.len() as f64,
         );
         let help = "Loops that started from their initial state in the last hour, and have had no command since.";
-        self.add_value("initial_state_loops", help, report.initial_state_loops.len());
+        self.families.add_value("initial_state_loops", help, report.initial_state_loops.len() as f64);
         let help = "1 if the process found its checkpoint file missing, corrupt or invalid.";
-        self.add_value("checkpoints_lost", help, u8::from(report.checkpoint_loss.is_some()));
-        let mut stale_counts = BTreeMap::<String, usize>::new();
+        self.families.add_value("checkpoints_lost", help, report.checkpoint_loss.is_some());
+        let mut stale_counts = BTreeMap::<Labels, f64>::new();
         for (&id, shard_report) in &report.shards {
             let devices = &self.configuration.cluster.shards[usize::from(id)].devices;
             for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
-                let site_label = self.format_site_label(find_site(self.configuration, device));
+                let site = find_site(self.configuration, device);
                 for (channel, count) in counts {
-                    *stale_counts.entry(site_label.clone() + &format_label("channel", channel)).or_default() += count;
+                    *stale_counts.entry(self.add_site_label(site, [("channel", channel)])).or_default() +=
+                        *count as f64;
                 }
             }
         }
-        self.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
+        self.families.add_family("stale_loops", "Loops without a recent valid reading of the channel.", stale_counts);
         let sources = &self.configuration.cluster.program.get_description().sources;
         let ages = report.reading_ages_s.iter().map(|(&(loop_id, source), age_s)| {
-            let text = if age_s.is_finite() { age_s.to_string() } else { "+Inf".into() };
-            (self.format_loop_labels(loop_id) + &format_label("source", &sources[source].name), text)
+            (self.add_loop_labels(loop_id, [("source", &sources[source].name)]), *age_s)
         });
         let help = "The age of the source's oldest reading that the controller uses.";
-        self.add_family("reading_age_seconds", help, ages.collect::<Vec<_>>());
+        self.families.add_family("reading_age_seconds", help, ages.collect::<Vec<_>>());
     }
 
     fn add_peer_metrics(&mut self, report: &NodeReport) {
         let configuration = self.configuration;
-        let format_peer = |peer: NodeId| format!(",peer=\"{}\"", configuration.get_node(peer).name);
+        let create_peer_label = |peer: NodeId| ("peer", configuration.get_node(peer).name.clone());
         let list_flags = |is_set: fn(&LinkReport) -> bool| {
-            let mut flags = BTreeMap::<NodeId, u8>::new();
+            let mut flags = BTreeMap::<NodeId, bool>::new();
             for (&peer, link) in report.shards.values().flat_map(|shard| &shard.links) {
-                *flags.entry(peer).or_default() |= u8::from(is_set(link));
+                *flags.entry(peer).or_default() |= is_set(link);
             }
-            flags.into_iter().map(|(peer, flag)| (format_peer(peer), flag))
+            flags.into_iter().map(|(peer, flag)| (vec![create_peer_label(peer)], flag.into()))
         };
-        self.add_family(
+        self.families.add_family(
             "peer_refused",
             "1 while the peer's key or settings differ.",
             list_flags(|link| link.refusal.is_some()),
         );
         if self.node.kind == NodeKind::Replica {
             let help = "1 while the peer has lied, or does not vote for the decided values.";
-            self.add_family("peer_distrusted", help, list_flags(|link| link.complaint >= Some(Complaint::AbsentVotes)));
+            self.families.add_family(
+                "peer_distrusted",
+                help,
+                list_flags(|link| link.complaint >= Some(Complaint::AbsentVotes)),
+            );
         }
-        let offsets = report.clock_offsets_ns.iter().map(|(&id, &offset)| (format_peer(id), offset as f64 / 1e9));
-        self.add_family("clock_offset_seconds", "The replica's clock minus this node's.", offsets);
-        let late_hops = report.peers.iter().map(|(&id, peer)| (format_peer(id), peer.late_hop_count));
-        self.add_family("late_hops_total", "Receptions later than the delay bound.", late_hops);
+        let offsets =
+            report.clock_offsets_ns.iter().map(|(&id, &offset)| (vec![create_peer_label(id)], offset as f64 / 1e9));
+        self.families.add_family("clock_offset_seconds", "The replica's clock minus this node's.", offsets);
+        let late_hops =
+            report.peers.iter().map(|(&id, peer)| (vec![create_peer_label(id)], peer.late_hop_count as f64));
+        self.families.add_family("late_hops_total", "Receptions later than the delay bound.", late_hops);
         let drops = report.peers.iter().flat_map(|(&id, peer)| {
-            peer.drop_counts
-                .iter()
-                .map(move |(reason, count)| (format!("{},reason=\"{reason}\"", format_peer(id)), count))
+            peer.drop_counts.iter().map(move |(reason, count)| {
+                (vec![create_peer_label(id), ("reason", reason.to_string())], *count as f64)
+            })
         });
-        self.add_family("dropped_total", "Datagrams and messages that were dropped.", drops);
+        self.families.add_family("dropped_total", "Datagrams and messages that were dropped.", drops);
     }
 
     /// Sums `count_loops`, which gets the loop count of a shard and a replica's votes on it, by replica node.
@@ -173,14 +185,14 @@ impl Exposition<'_> {
         report: &NodeReport,
         count_loops: fn(usize, VoteCounts) -> usize,
     ) {
-        let (configuration, mut counts) = (self.configuration, BTreeMap::<String, usize>::new());
+        let (configuration, mut counts) = (self.configuration, BTreeMap::<Labels, f64>::new());
         for (shard, shard_report) in configuration.cluster.get_shards_of(self.node.id).zip(report.shards.values()) {
             for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
-                let labels = format!(",replica=\"{}\"", configuration.get_node(replica).name);
-                *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes);
+                let labels = vec![("replica", configuration.get_node(replica).name.clone())];
+                *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes) as f64;
             }
         }
-        self.add_family(name, help, counts);
+        self.families.add_family(name, help, counts);
     }
 
     fn add_actuator_metrics(&mut self, report: &NodeReport, deadlines: &Deadlines) {
@@ -188,27 +200,29 @@ impl Exposition<'_> {
         self.add_vote_family("replica_absent_loops", help, report, |count, votes| count - votes.matching_loop_count);
         let help = "Loops on which the replica has recently signed another value than the applied one.";
         self.add_vote_family("replica_disagreeing_loops", help, report, |_, votes| votes.contradicting_loop_count);
-        self.add_value("applied_periods_total", "Loop periods with setpoints in time.", deadlines.applied_count);
-        self.add_value("missed_periods_total", "Loop periods signalled as missed.", deadlines.missed_count);
+        self.families.add_value(
+            "applied_periods_total",
+            "Loop periods with setpoints in time.",
+            deadlines.applied_count as f64,
+        );
+        self.families.add_value(
+            "missed_periods_total",
+            "Loop periods signalled as missed.",
+            deadlines.missed_count as f64,
+        );
         let mut samples = Vec::new();
         for (&loop_id, values) in &report.setpoints {
             for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(values) {
-                let labels = [format_label("setpoint", &setpoint.name), format_label("unit", &setpoint.unit)];
-                samples.push((self.format_loop_labels(loop_id) + &labels.concat(), value));
+                let labels = self.add_loop_labels(loop_id, [("setpoint", &setpoint.name), ("unit", &setpoint.unit)]);
+                samples.push((labels, f64::from(*value)));
             }
         }
-        self.add_family("setpoint", "The value that the loop's actuator last applied or held.", samples);
+        self.families.add_family("setpoint", "The value that the loop's actuator last applied or held.", samples);
 
-        self.start_family("actuation_latency_seconds", "The time from the tick to the application.");
-        let mut count = 0;
-        for (index, bucket_count) in (1..).zip(deadlines.latency_counts) {
-            let bound_s = (report.settings.period_ns * index / LATENCY_BUCKET_COUNT as i64) as f64 / 1e9;
-            count += bucket_count;
-            self.add_sample("actuation_latency_seconds_bucket", &format!(",le=\"{bound_s}\""), count);
-        }
-        self.add_sample("actuation_latency_seconds_bucket", ",le=\"+Inf\"", count);
-        self.add_sample("actuation_latency_seconds_sum", "", deadlines.latency_sum_s);
-        self.add_sample("actuation_latency_seconds_count", "", count);
+        let get_bound_s = |index| (report.settings.period_ns * index / LATENCY_BUCKET_COUNT as i64) as f64 / 1e9;
+        let buckets = (1..).map(get_bound_s).zip(deadlines.latency_counts);
+        let help = "The time from the tick to the application.";
+        self.families.add_histogram("actuation_latency_seconds", help, buckets, deadlines.latency_sum_s);
     }
 }
 
@@ -226,11 +240,11 @@ fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) ->
 
 /// `report` must be the node's own.
 pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, report: &NodeReport) -> String {
-    let mut node_labels = format!("node=\"{}\"", node.name);
+    let mut node_labels = vec![("node", node.name.clone())];
     if node.kind != NodeKind::Replica {
-        node_labels.extend(list_sites(configuration, node).iter().map(|site| format_label("site", &site.name)));
+        node_labels.extend(list_sites(configuration, node).iter().map(|site| ("site", site.name.clone())));
     }
-    let mut exposition = Exposition { configuration, node, node_labels, text: String::new() };
+    let mut exposition = Exposition { configuration, node, families: Families::new(node_labels) };
     exposition.add_node_metrics(report);
     exposition.add_alarm_metrics(report);
     exposition.add_peer_metrics(report);
@@ -239,7 +253,7 @@ pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, r
         None if node.kind == NodeKind::Replica => exposition.add_replica_metrics(report),
         None => {}
     }
-    exposition.text
+    exposition.families.encode_text()
 }
 
 /// Answers `GET /metrics` until the process exits.
@@ -254,8 +268,7 @@ pub(crate) fn serve_metrics(
         let is_found = header.first().is_some_and(|line| line.split([' ', '?']).take(2).eq(["GET", "/metrics"]));
         let (status, body) =
             if is_found { ("200 OK", format_body()) } else { ("404 Not Found", "Use /metrics\n".into()) };
-        let fields =
-            format!("Content-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\nConnection: close", body.len());
+        let fields = format!("Content-Type: {TEXT_FORMAT}\r\nContent-Length: {}\r\nConnection: close", body.len());
         Ok(connection.write_all(format!("HTTP/1.1 {status}\r\n{fields}\r\n\r\n{body}").as_bytes())?)
     })
 }

@@ -19,4 +19,5 @@ pub mod scenario;
 pub mod simulator;
 pub mod timed_load;
 mod unreplicated;
+pub mod utc_time;
 mod verdict;

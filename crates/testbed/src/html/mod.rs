@@ -13,6 +13,7 @@ pub use time_series::TimeSeries;
 
 use crate::manifest::{Driver, Setup};
 use crate::report::{Latency, Report, Stage, get_variant_name};
+use crate::utc_time::UtcTime;
 use crate::verdict::Verdict;
 use anyhow::{Context, Result};
 use chart::{convert_to_seconds, format_count};
@@ -94,7 +95,7 @@ fn render_header(setup: &Setup, report: &Report, verdict: &Verdict, start_time: 
             }
             @if let Some(deployment) = &setup.manifest.deployment {
                 p {
-                    "A deployment, from " (chrono::DateTime::from_timestamp_nanos(start_time).to_string())
+                    "A deployment, from " (UtcTime(start_time).to_string())
                     @if let Some(incident) = &deployment.incident { " · " (incident) }
                 }
             }

@@ -14,8 +14,8 @@ pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, StepMeter, get_true_time};
 use crate::manifest::{Driver, Setup};
+use crate::utc_time::UtcTime;
 use anyhow::{Context, Result};
-use chrono::{DateTime, Utc};
 use csv_file::CsvFile;
 use evidence::Evidence;
 use explanation::Explanation;
@@ -67,10 +67,10 @@ impl Subject<'_> {
     }
 
     /// Returns the tick of `absolute_period` on the actuator's wall clock, unless the time is virtual or the run never started.
-    fn find_utc_time(&self, absolute_period: Period, shift: Shift) -> Option<DateTime<Utc>> {
+    fn find_utc_time(&self, absolute_period: Period, shift: Shift) -> Option<UtcTime> {
         let is_real = self.setup.manifest.driver == Driver::Run && absolute_period > 0;
         let tick = self.setup.scenario.timing.get_tick(absolute_period);
-        is_real.then(|| DateTime::from_timestamp_nanos(tick - shift.from_wall_clock))
+        is_real.then(|| UtcTime(tick - shift.from_wall_clock))
     }
 
     /// Lists the names of the nodes that hold `replicas`.

@@ -3,7 +3,7 @@
 use super::rows::Row;
 use crate::checker::Reexecution;
 use crate::report::{EXAMPLE_COUNT_MAX, MissCause, get_variant_name};
-use chrono::{DateTime, Utc};
+use crate::utc_time::UtcTime;
 use quorumloop_wire::{LoopId, Period};
 use std::fmt;
 use std::ops::Range;
@@ -13,7 +13,7 @@ use std::ops::Range;
 pub struct Summary {
     pub loop_id: LoopId,
     /// Time 0; `None` in a simulation.
-    pub start_time: Option<DateTime<Utc>>,
+    pub start_time: Option<UtcTime>,
     pub period_count: u64,
     pub missed_count: u64,
     /// The first runs of consecutive misses with one cause.
