@@ -68,8 +68,8 @@ Two cases have no safe end: a call that never returns, and a crash that leaves a
 second is found by calling `mallinfo` under a timeout after a crash in the C library. In both the process aborts after 3.3 s,
 which the protocol and the service manager handle. A deadlocked replica would stay down.
 
-With this design the same tests had no hang and no failure in 1,080 runs on 18 loaded cores, 86 on 2 cores with a
-fifth of their time stolen, and 18 under `strace`.
+With this design the tests that had hung passed 1,698 runs on 2 cores and 4,668 on 18, on a heavily loaded machine. Together
+with the new tests they passed 1,080 runs on 18 cores, 86 on 2 cores with a fifth of their time stolen, and 18 under `strace`.
 Six of the new tests failed in each of 5 runs on the previous code. A C++ loop around `throw` is ended too, but sometimes
 through `std::terminate`, which prints a line: the trap hides the handler from the unwinder.
 

@@ -9,10 +9,12 @@ use quorumloop_operations::Daemon;
 /// unless the other node is a program of its own. A node whose channels or setpoints are in a `[[site.sunspec]]` table runs
 /// the SunSpec gateway instead.
 pub trait Devices {
+    /// Runs the command `sensor` until the node is stopped.
     fn run_sensor(&self, daemon: Daemon) -> Result<()> {
         daemon.run_simulated_sensor()
     }
 
+    /// Runs the command `actuator` until the node is stopped.
     fn run_actuator(&self, daemon: Daemon) -> Result<()> {
         daemon.run_simulated_actuator()
     }

@@ -3,6 +3,8 @@
 //! Implement [`Controller`] and [`Plant`], add them to a [`Registry`], and pass that to [`run_cli`] from `main`. For
 //! real I/O, implement [`SensorDevice`], [`ActuatorDevice`] and [`Devices`], and call [`run_cli_with_devices`].
 
+#![warn(missing_docs)]
+
 mod cli;
 mod devices;
 mod merge;
@@ -10,7 +12,31 @@ mod time_of_day;
 
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
-pub use quorumloop_controller::*;
+pub use quorumloop_controller::{
+    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, Command, CommandError, CommandField, CommandValues,
+    Controller, Description, DescriptionError, Input, NoisePlant, Plant, PlantSettings, Program, Registration,
+    Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint,
+    Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace, UNLIMITED_RANGE, math,
+};
 pub use quorumloop_engine::{ActuatorDevice, LoopName, SensorDevice};
-pub use quorumloop_operations as operations;
 pub use {anyhow, zerocopy};
+
+/// What a device node, or a program that dispatches commands, needs from a deployment.
+pub mod operations {
+    pub use quorumloop_operations::{
+        Address, Configuration, Daemon, DeviceHealth, DeviceReporter, DeviceSettingsError, NodeConfiguration, NodeKind,
+        Site, replace_node,
+    };
+
+    /// Signs operator commands, sends them to the replicas and awaits their outcome.
+    pub mod dispatch {
+        pub use quorumloop_operations::dispatch::{
+            DispatchResult, LoopClocks, Outcome, SignedCommand, dispatch_command, dispatch_commands, read_period,
+        };
+    }
+
+    /// Reads the operator's secret key, which signs commands.
+    pub mod keys {
+        pub use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
+    }
+}

@@ -2,8 +2,9 @@
 
 use quorumloop::operations::Configuration;
 use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
-use quorumloop::operations::keys::{draw_secret_key, read_key_file};
+use quorumloop::operations::keys::read_key_file;
 use quorumloop::{Command as OperatorCommand, Registry};
+use quorumloop_operations::keys::draw_secret_key;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};

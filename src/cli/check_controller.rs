@@ -31,7 +31,9 @@ fn select_controllers(controller: Option<&str>, registry: &Registry) -> Result<V
     };
     let registration = match registry.get(controller) {
         Ok(registration) => registration.clone(),
-        Err(_) if controller.contains(['/', '.']) => Registration::load_library(Path::new(controller))?,
+        #[expect(unsafe_code, reason = "this is the C boundary")]
+        // SAFETY: the user has named this library on the command line.
+        Err(_) if controller.contains(['/', '.']) => unsafe { Registration::load_library(Path::new(controller)) }?,
         Err(error) => return Err(error).context("the argument is neither a library's path nor a controller's name"),
     };
     Ok(vec![registration])

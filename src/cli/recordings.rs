@@ -38,7 +38,9 @@ impl RecordingArguments {
     pub fn select_registry(&self, registry: &Registry) -> Result<Registry> {
         let Some(path) = &self.controller_library else { return Ok(registry.clone()) };
         let mut registry = Registry::default();
-        registry.insert(Registration::load_library(path)?)?;
+        #[expect(unsafe_code, reason = "this is the C boundary")]
+        // SAFETY: the user has named this library on the command line.
+        registry.insert(unsafe { Registration::load_library(path) }?)?;
         Ok(registry)
     }
 

@@ -1,8 +1,9 @@
 //! Device nodes that count as real, in a child process of the test. Files in its directory control them.
 
-use quorumloop::operations::{Daemon, DaemonOptions, NodeKind};
+use quorumloop::operations::{Daemon, NodeKind};
 use quorumloop::{ActuatorDevice, PlantSettings, Registry, SensorDevice};
 use quorumloop_node::SimulatedSensors;
+use quorumloop_operations::DaemonOptions;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;

@@ -40,7 +40,9 @@ impl Controller for NativePressure {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let path = PathBuf::from(std::env::args_os().nth(1).ok_or("usage: time_c_step LIBRARY")?);
-    let registration = Registration::load_library(&path)?;
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    // SAFETY: the user has named this library on the command line.
+    let registration = unsafe { Registration::load_library(&path) }?;
     let native = Program::new(NativePressure(registration.program.get_description().clone()))?;
     let mut loops = [registration.program.clone(), native].map(|program| {
         let plant = registration.create_plant(&PlantSettings { loop_id: 0, seed: 1, noise_scale: 1.0 });

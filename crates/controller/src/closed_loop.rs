@@ -10,15 +10,19 @@ use crate::{Plant, Program, StepContext, StepError};
 /// [`run_period`](Self::run_period) is [`sample_plant`](Self::sample_plant), [`execute_step`](Self::execute_step) and
 /// [`finish_period`](Self::finish_period). A test can call those itself and change the public fields in between.
 pub struct ClosedLoop {
+    /// The controller under test.
     pub program: Program,
+    /// The model that it controls.
     pub plant: Box<dyn Plant>,
     /// The context of the next step.
     pub context: StepContext,
+    /// The loop's state, in the layout that [`Program`] describes.
     pub state: Vec<u8>,
     /// The latest reading of each channel. Set one to NaN to make it invalid.
     pub readings: Vec<f32>,
     /// The setpoints that the actuator applied or holds.
     pub applied: Vec<f32>,
+    /// The values of the operator command in force, one per declared field.
     pub command: Option<Vec<f32>>,
 }
 

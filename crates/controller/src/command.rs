@@ -18,15 +18,19 @@ const ENTRY_PERIOD_COUNT: i64 = 256;
 
 /// One value per declared field.
 pub type CommandValues = ArrayVec<f32, COMMAND_FIELD_COUNT_MAX>;
+/// The bytes of an encoded [`Command`].
 pub type CommandFrame = ArrayVec<u8, { get_frame_size(COMMAND_FIELD_COUNT_MAX) }>;
 
+/// An operator's command for one loop.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Command {
     /// At least 1. It orders commands with the same activation.
     pub sequence: u64,
+    /// The first period in which the command can take effect.
     pub activation_period: i64,
     /// The first period in which `fallback` replaces `values`.
     pub expiry_period: i64,
+    /// The values that the steps get until the expiry.
     pub values: CommandValues,
     /// With `None`, the loop returns to the previous command after the expiry.
     pub fallback: Option<CommandValues>,
@@ -40,12 +44,29 @@ pub struct CommandOrder {
     sequence: u64,
 }
 
+/// A command that does not match the controller's declared fields.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum CommandError {
+    /// The number of values is wrong.
     #[error("the command has {count} values, but the controller declares {expected} fields")]
-    FieldCount { count: usize, expected: usize },
+    FieldCount {
+        /// The number of values in the command.
+        count: usize,
+        /// The number of declared fields.
+        expected: usize,
+    },
+    /// A value is outside its field's range.
     #[error("{name} = {value} is out of range: expected {minimum} to {maximum}")]
-    OutOfRange { name: String, value: f32, minimum: f32, maximum: f32 },
+    OutOfRange {
+        /// The field's name.
+        name: String,
+        /// The command's value.
+        value: f32,
+        /// The start of the range.
+        minimum: f32,
+        /// The inclusive end of the range.
+        maximum: f32,
+    },
 }
 
 /// A frame is this header, the values, and the fallback values or as many zeros.
@@ -76,6 +97,7 @@ impl Command {
         self.activation_period..self.expiry_period.min(self.activation_period.saturating_add(ENTRY_PERIOD_COUNT))
     }
 
+    /// Returns the key by which the commands of a loop are ordered.
     pub fn get_order(&self, program: &Program) -> CommandOrder {
         let is_latching = program.is_latching_command(&self.values);
         CommandOrder { activation_period: self.activation_period, is_latching, sequence: self.sequence }
@@ -101,6 +123,7 @@ impl Command {
         [&self.values].into_iter().chain(&self.fallback).try_for_each(|values| validate_values(values, fields))
     }
 
+    /// Returns the frame that an operator signs.
     pub fn encode(&self) -> CommandFrame {
         let header = Header {
             sequence: self.sequence.into(),

@@ -16,6 +16,7 @@ pub const COMMAND_HISTORY_LENGTH: usize = 4;
 /// A command that has taken effect.
 #[derive(Clone, Debug, PartialEq)]
 pub struct AcceptedCommand {
+    /// The command as it was decided.
     pub command: Command,
     /// The first period whose step used it.
     pub effect_period: i64,
@@ -30,6 +31,7 @@ impl CommandHistory {
         Self(split_records(state, fields).filter_map(decode_record).collect())
     }
 
+    /// Returns the command that was accepted last. It may have expired.
     pub fn find_newest(&self) -> Option<&AcceptedCommand> {
         self.0.first()
     }
@@ -39,6 +41,7 @@ impl CommandHistory {
         self.0.iter().find(|accepted| accepted.command == *command).map(|accepted| accepted.effect_period)
     }
 
+    /// Returns the command that gives the values of `period`.
     pub fn find_command_in_force(&self, period: i64) -> Option<&AcceptedCommand> {
         self.0.iter().find(|accepted| accepted.command.find_values(period).is_some())
     }

@@ -9,6 +9,7 @@ use crate::CommandError;
 /// The argument of [`Controller::convert_state`](crate::Controller::convert_state).
 #[derive(Clone, Copy, Debug)]
 pub struct StoredState<'a> {
+    /// The loop's number.
     pub loop_id: u32,
     /// The [`Description::version`](crate::Description::version) that wrote it. Files of quorumloop 0.1.0 name none;
     /// unless the controller converts such a state, it is taken as that of the same controller if the size is equal.
@@ -24,18 +25,24 @@ pub struct StoredState<'a> {
 /// A controller as a stored file names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerIdentity {
+    /// The name in its description.
     pub name: String,
     /// `None` for data of format version 1, whose states also have another layout.
     pub revision: Option<ControllerRevision>,
 }
 
+/// What tells two builds of one controller apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerRevision {
+    /// The version in its description.
     pub version: u32,
+    /// From [`Program::get_fingerprint`](crate::Program::get_fingerprint).
     pub fingerprint: u64,
+    /// The number of declared channels.
     pub channel_count: u16,
     /// Of the channels' names and units.
     pub channel_hash: u64,
+    /// The number of declared command fields.
     pub command_field_count: u8,
     /// Of the command fields' names.
     pub command_field_hash: u64,
@@ -60,16 +67,22 @@ pub enum Retention {
     Everything,
     /// The controller starts from its initial state, under the stored commands.
     Commands,
+    /// The loop starts from its initial state, without a command.
     Nothing,
 }
 
 /// The arguments of [`Program::convert_state`](crate::Program::convert_state).
 #[derive(Clone, Copy, Debug)]
 pub struct Conversion<'a> {
+    /// The loop's number.
     pub loop_id: u32,
+    /// The controller that wrote the state.
     pub stored_controller: &'a ControllerIdentity,
+    /// The length of a period when the state was written.
     pub stored_period_ns: i64,
+    /// The length of a period from now on.
     pub period_ns: i64,
+    /// The operator's choice, if there is one.
     pub retention: Option<Retention>,
 }
 
@@ -81,16 +94,27 @@ impl Conversion<'_> {
     }
 }
 
+/// Why a stored state cannot be taken over.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ConversionError {
+    /// The controller has changed, and its `convert_state` declined.
     #[error("the controller does not convert its stored state")]
     NotConverted,
+    /// The state cannot be kept, because its size has changed.
     #[error("the controller's stored state has {stored_size} bytes, and its present one has {size}")]
-    StateSize { stored_size: usize, size: usize },
+    StateSize {
+        /// The size of the stored state in bytes.
+        stored_size: usize,
+        /// The size of the present state in bytes.
+        size: usize,
+    },
+    /// The stored bytes end too early.
     #[error("the stored state is too short for the controller's channels and commands")]
     Truncated,
+    /// The command fields have changed.
     #[error("the stored commands have other fields")]
     CommandFields,
+    /// A stored command does not match the present fields.
     #[error("a stored command is no longer valid: {0}")]
     Command(#[from] CommandError),
 }

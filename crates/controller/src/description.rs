@@ -30,8 +30,11 @@ pub struct Description {
     pub name: String,
     /// Increase it whenever the control law changes: replicas with different versions refuse each other.
     pub version: u32,
+    /// The inputs, in the order of their indexes in [`Input`](crate::Input).
     pub channels: Vec<Channel>,
+    /// The devices that supply the channels.
     pub sources: Vec<Source>,
+    /// The outputs, in the order in which a step writes them.
     pub setpoints: Vec<Setpoint>,
     /// The fields of an operator command; empty if the controller takes none.
     pub command_fields: Vec<CommandField>,
@@ -40,7 +43,9 @@ pub struct Description {
 /// One measured quantity.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Channel {
+    /// Identifies it in configurations, reports and metrics.
     pub name: String,
+    /// The unit's symbol, such as `kW`.
     pub unit: String,
     /// The index of a setpoint, if the channel reports the value that the actuator applied or held for it.
     pub feedback_setpoint: Option<usize>,
@@ -50,6 +55,7 @@ pub struct Channel {
 /// readings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
+    /// Identifies it in configurations, reports and metrics.
     pub name: String,
     /// The channel of each reading, in frame order.
     pub channel_indexes: Vec<usize>,
@@ -58,7 +64,9 @@ pub struct Source {
 /// One output.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setpoint {
+    /// Identifies it in configurations, reports and metrics.
     pub name: String,
+    /// The unit's symbol, such as `kW`.
     pub unit: String,
     /// What the actuator holds when it has no agreed value.
     pub safe_value: f32,
@@ -67,7 +75,9 @@ pub struct Setpoint {
 /// One field of an operator command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandField {
+    /// Identifies it in configurations, reports and metrics.
     pub name: String,
+    /// The values that a command may have.
     pub range: RangeInclusive<f32>,
 }
 
@@ -84,18 +94,21 @@ impl Channel {
 }
 
 impl Source {
+    /// A source whose frames hold the channels `channel_indexes`, in that order.
     pub fn new(name: impl Into<String>, channel_indexes: impl IntoIterator<Item = usize>) -> Self {
         Self { name: name.into(), channel_indexes: channel_indexes.into_iter().collect() }
     }
 }
 
 impl Setpoint {
+    /// A setpoint that is `safe_value` whenever there is no agreed value.
     pub fn new(name: impl Into<String>, unit: impl Into<String>, safe_value: f32) -> Self {
         Self { name: name.into(), unit: unit.into(), safe_value }
     }
 }
 
 impl CommandField {
+    /// A field that accepts the values in `range`.
     pub fn new(name: impl Into<String>, range: RangeInclusive<f32>) -> Self {
         Self { name: name.into(), range }
     }
@@ -105,7 +118,9 @@ impl CommandField {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("controller \"{controller_name}\": {reason}")]
 pub struct DescriptionError {
+    /// The name in the description.
     pub controller_name: String,
+    /// The first defect that was found.
     pub reason: String,
 }
 

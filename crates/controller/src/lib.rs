@@ -4,6 +4,8 @@
 //! only a [`Program`]: a pure function from state bytes and sensor frames to new state bytes and setpoints. Nothing in
 //! this crate depends on replication.
 
+#![warn(missing_docs)]
+
 mod c_library;
 mod channel_merge;
 mod check;

@@ -25,6 +25,7 @@ pub trait Plant: Send {
 /// What distinguishes one loop's plant from another's.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PlantSettings {
+    /// The loop's number.
     pub loop_id: u32,
     /// The scenario's seed. A plant combines it with `loop_id`, so that the noise differs between loops.
     pub seed: u64,
@@ -47,6 +48,7 @@ pub struct NoisePlant {
 }
 
 impl NoisePlant {
+    /// Creates the plant of one loop. Pass this function to [`Registry::register`](crate::Registry::register).
     pub fn new(settings: &PlantSettings) -> Self {
         Self {
             generator: fastrand::Rng::with_seed(settings.compute_loop_seed()),

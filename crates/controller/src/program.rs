@@ -25,10 +25,13 @@ const BINDING_SIZE: usize = size_of::<u64>();
 /// Identifies the step to execute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StepContext {
+    /// The loop's number.
     pub loop_id: u32,
+    /// The step's period.
     pub period: i64,
     /// The period of the step that produced the state; ignored if `is_state_lost` is set.
     pub previous_period: i64,
+    /// The length of a period.
     pub period_ns: i64,
     /// Set in the first step of an epoch, which starts from the initial state or from an old checkpoint.
     pub is_state_lost: bool,
@@ -46,12 +49,27 @@ impl StepContext {
 /// Why a step has no setpoints.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StepError {
+    /// The Rust code of the step panicked.
     #[error("the controller panicked: {message}")]
-    Panic { message: String },
+    Panic {
+        /// The panic's message, after its location if the step had a timeout.
+        message: String,
+    },
+    /// The step wrote NaN or an infinity.
     #[error("setpoint {index} is {value}, expected a finite number")]
-    NonFiniteSetpoint { index: usize, value: f32 },
+    NonFiniteSetpoint {
+        /// The index of the first such setpoint.
+        index: usize,
+        /// The value that the step wrote.
+        value: f32,
+    },
+    /// The step caused a fault, or called `abort` or `exit`.
     #[error("the controller crashed with {signal}")]
-    Crash { signal: &'static str },
+    Crash {
+        /// The signal's name and meaning.
+        signal: &'static str,
+    },
+    /// The step was ended because it ran for too long.
     #[error("the step did not return within its timeout")]
     Timeout,
 }
@@ -224,6 +242,7 @@ impl Program {
         Self(self.0.clone(), self.1, bindings)
     }
 
+    /// Returns the value at the end of the state of `loop_id`; 0 unless [`with_bindings`](Self::with_bindings) has set one.
     pub fn get_binding(&self, loop_id: u32) -> u64 {
         self.2.get(loop_id as usize).copied().unwrap_or(0)
     }
@@ -259,6 +278,7 @@ impl Program {
         self.0.controller.hash_global_variables()
     }
 
+    /// Returns the controller's declaration.
     pub fn get_description(&self) -> &Description {
         &self.0.description
     }
@@ -292,6 +312,7 @@ impl Program {
         self.get_revision().fingerprint
     }
 
+    /// Returns what identifies this build of the controller. The first call makes the trial run.
     pub fn get_revision(&self) -> &ControllerRevision {
         self.0.revision.get_or_init(|| conversion::describe_revision(&self.0.description, self.0.compute_fingerprint()))
     }

@@ -11,6 +11,7 @@ type PlantFactory = dyn Fn(&PlantSettings) -> Box<dyn Plant> + Send + Sync;
 /// A controller together with the plant that the testbed runs it against.
 #[derive(Clone)]
 pub struct Registration {
+    /// The validated controller.
     pub program: Program,
     /// The values of `kind` that [`Plant::start_event`] accepts.
     pub event_kinds: Vec<String>,
@@ -26,6 +27,7 @@ impl Registration {
         Self { program, event_kinds, plant_factory: Arc::new(move |settings| Box::new(create_plant(settings))) }
     }
 
+    /// Creates the plant of one loop.
     pub fn create_plant(&self, settings: &PlantSettings) -> Box<dyn Plant> {
         (self.plant_factory)(settings)
     }
@@ -38,14 +40,26 @@ impl fmt::Debug for Registration {
     }
 }
 
+/// Why a controller cannot be added to a [`Registry`] or found in it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegistryError {
+    /// The controller's description is invalid.
     #[error(transparent)]
     Description(#[from] DescriptionError),
+    /// Another controller has that name.
     #[error("controller \"{name}\" is registered twice")]
-    DuplicateName { name: String },
+    DuplicateName {
+        /// The name in question.
+        name: String,
+    },
+    /// No controller has that name.
     #[error("unknown controller \"{name}\", expected one of: {}", known_names.join(", "))]
-    UnknownName { name: String, known_names: Vec<String> },
+    UnknownName {
+        /// The name in question.
+        name: String,
+        /// The registered names.
+        known_names: Vec<String>,
+    },
 }
 
 /// The controllers that scenarios and configurations can select.
@@ -76,6 +90,7 @@ impl Registry {
         Ok(())
     }
 
+    /// Returns the controller whose description has `name`.
     pub fn get(&self, name: &str) -> Result<&Registration, RegistryError> {
         self.registrations.get(name).ok_or_else(|| RegistryError::UnknownName {
             name: name.to_owned(),

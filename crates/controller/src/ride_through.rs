@@ -29,12 +29,27 @@ impl Default for RideThroughSettings {
     }
 }
 
+/// Why [`RideThroughSettings`] are invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RideThroughError {
+    /// A number of periods is too small.
     #[error("ride_through: {key} = {value} is out of range: expected at least {minimum}")]
-    Order { key: &'static str, value: u32, minimum: u64 },
+    Order {
+        /// The setting's name.
+        key: &'static str,
+        /// The configured value.
+        value: u32,
+        /// The smallest valid value.
+        minimum: u64,
+    },
+    /// The controller declares no such setpoint.
     #[error("ride_through: ramped_setpoints lists {name:?}, expected one of {known_names:?}")]
-    UnknownSetpoint { name: String, known_names: Vec<String> },
+    UnknownSetpoint {
+        /// The configured name.
+        name: String,
+        /// The declared setpoints.
+        known_names: Vec<String>,
+    },
 }
 
 /// [`RideThroughSettings`], validated for one controller.
@@ -48,6 +63,7 @@ pub struct RideThrough {
 }
 
 impl RideThrough {
+    /// Validates `settings` against the setpoints in `description`.
     pub fn new(settings: &RideThroughSettings, description: &Description) -> Result<Self, RideThroughError> {
         let RideThroughSettings { hold_until_miss, ramp_until_miss, latch_at_miss, ref ramped_setpoints } = *settings;
         for (key, value, minimum) in [
@@ -89,17 +105,20 @@ pub struct HeldSetpoints {
 }
 
 impl HeldSetpoints {
+    /// Starts with the safe setpoints of `program`.
     pub fn new(program: &Program, policy: Option<RideThrough>) -> Self {
         let values = program.get_default_setpoints();
         let (agreed, safe) = (values.clone(), values.clone());
         Self { program: program.clone(), policy, values, agreed, safe, miss_count: None, is_latched: false }
     }
 
+    /// Returns the setpoints that the actuator outputs.
     #[inline]
     pub fn get_values(&self) -> &[f32] {
         &self.values
     }
 
+    /// Returns whether the policy has latched, so that it waits for a reset.
     #[inline]
     pub fn is_latched(&self) -> bool {
         self.is_latched

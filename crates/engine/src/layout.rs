@@ -15,7 +15,9 @@ const DEFAULT_SITE_ID: &str = "site0";
 
 /// A loop's identity. Unlike its number, it does not change when other loops are added or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[warn(missing_docs)]
 pub struct LoopName<'a> {
+    /// The `id` of the loop's site, which is its name unless the site has been renamed.
     pub site_id: &'a str,
     /// Within the site, from 0.
     pub index: LoopId,

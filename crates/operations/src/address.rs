@@ -6,11 +6,13 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
+/// A host name or an IP address, and a port.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
 #[serde(try_from = "String")]
 pub struct Address {
     /// In canonical form, so that equal hosts compare equal.
     pub host: String,
+    /// From 1 to 65535.
     pub port: u16,
 }
 

@@ -19,14 +19,17 @@ const KEY_PREFIX: &str = "quorumloop-key-1 ";
 pub struct OperatorKey(Arc<Mutex<PublicKey>>);
 
 impl OperatorKey {
+    /// Starts with `key`.
     pub fn new(key: PublicKey) -> Self {
         Self(Arc::new(key.into()))
     }
 
+    /// Returns the present key.
     pub fn get_key(&self) -> PublicKey {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Changes the key for all clones.
     pub fn replace_key(&self, key: PublicKey) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = key;
     }
@@ -37,6 +40,7 @@ pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {
     directory.join("keys").join(format!("{name}.key"))
 }
 
+/// Creates a key from the kernel's random source.
 pub fn draw_secret_key() -> Result<SecretKey> {
     Ok(SecretKey(draw_random_bytes()?))
 }
@@ -71,10 +75,12 @@ pub fn read_key_file(path: &Path, name: &str, public_key: &PublicKey) -> Result<
     Ok(key)
 }
 
+/// Returns the hexadecimal form that a configuration file holds.
 pub fn format_public_key(key: &PublicKey) -> String {
     hex::encode([key.signing, key.exchange].as_flattened())
 }
 
+/// Parses the form of [`format_public_key`].
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     let mut parts = [[0; 32]; 2];
     let is_decoded = hex::decode_to_slice(text, parts.as_flattened_mut()).is_ok();

@@ -2,13 +2,20 @@
 //!
 //! [`init`] writes a configuration file and keys. Every host reads that file as a [`Configuration`] and runs its node
 //! as a [`Daemon`]. Tools reach a running node through the [`management`] channel.
+//!
+//! The modules with `missing_docs` hold the items that the crate `quorumloop` exports to users.
 
+#[warn(missing_docs)]
 mod address;
 pub mod alarm;
+#[warn(missing_docs)]
 mod configuration;
+#[warn(missing_docs)]
 mod daemon;
+#[warn(missing_docs)]
 pub mod dispatch;
 pub mod init;
+#[warn(missing_docs)]
 pub mod keys;
 mod lookup;
 pub mod management;
@@ -16,6 +23,7 @@ pub mod metrics;
 pub mod observer;
 pub mod preflight;
 pub mod recording;
+#[warn(missing_docs)]
 mod replacement;
 pub mod report;
 mod server;

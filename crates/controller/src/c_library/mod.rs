@@ -29,25 +29,35 @@ const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("controller library {}: {reason}", path.display())]
 pub struct LibraryError {
+    /// The library's file.
     pub path: PathBuf,
+    /// Why it was refused.
     pub reason: String,
 }
 
 impl Registration {
-    /// Loads the controller, and the plant if there is one, from the shared library at `path`. This runs the library's
-    /// code in the calling process.
-    pub fn load_library(path: &Path) -> Result<Self, LibraryError> {
-        load_registration(path).map_err(|reason| LibraryError { path: path.to_owned(), reason })
+    /// Loads the controller, and the plant if there is one, from the shared library at `path`.
+    ///
+    /// # Safety
+    /// The library's initializers and functions run in the calling process, and no check can show that they are sound.
+    /// It must implement `include/quorumloop.h`, and be trusted like the program's own code. So `path` must come from
+    /// the user, and never from a peer or a recording.
+    pub unsafe fn load_library(path: &Path) -> Result<Self, LibraryError> {
+        // SAFETY: the caller vouches for the library.
+        unsafe { load_registration(path) }.map_err(|reason| LibraryError { path: path.to_owned(), reason })
     }
 }
 
-fn load_registration(path: &Path) -> Result<Registration, String> {
+/// # Safety
+/// As for [`Registration::load_library`].
+unsafe fn load_registration(path: &Path) -> Result<Registration, String> {
     let mut image = std::fs::read(path).map_err(|error| error.to_string())?;
     let file_hash = math::hash_bytes(&image);
     elf::bind_imports(&mut image)?;
     let sealed_path =
         sealed_file::create_sealed_file(&image).map_err(|error| format!("cannot copy it to memory: {error}"))?;
-    let (raw, optional_functions, entry_address) = open_library(&sealed_path)?;
+    // SAFETY: the file is a copy of the library for which the caller vouches.
+    let (raw, optional_functions, entry_address) = unsafe { open_library(&sealed_path) }?;
     if black_box(f32::MIN_POSITIVE) / black_box(2.0) == 0.0 {
         return Err(
             "loading it made the processor flush subnormal numbers to 0; link it without -ffast-math".to_owned()
@@ -66,8 +76,11 @@ fn load_registration(path: &Path) -> Result<Registration, String> {
 }
 
 /// Also returns the address of the function [`ENTRY_NAME`].
-fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions, usize), String> {
-    // SAFETY: the user named this library as the controller, and so vouches for its initialisers. RTLD_NOW reports a
+///
+/// # Safety
+/// As for [`Registration::load_library`].
+unsafe fn open_library(path: &Path) -> Result<(&'static RawController, OptionalFunctions, usize), String> {
+    // SAFETY: the caller vouches for the library's initializers. RTLD_NOW reports a
     // missing symbol here instead of in a control step.
     let library = unsafe { Library::open(Some(path), RTLD_NOW | RTLD_LOCAL) }.map_err(|error| error.to_string())?;
     let library = Box::leak(Box::new(library));

@@ -22,15 +22,20 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
 /// The steps after which a library's global variables are compared. They can be megabytes.
 const VARIABLE_COMPARISON_COUNT: usize = 500;
 
+/// The arguments of [`check_controller`].
 #[derive(Clone, Debug)]
 pub struct CheckSettings {
+    /// The length of a period.
     pub period_ns: i64,
     /// The periods to record for each of 4 loops. Each recorded step holds two copies of the state in memory.
     pub period_count: usize,
+    /// The threads that execute the recorded steps at the same time.
     pub thread_count: usize,
+    /// The longest time that a step may take.
     pub step_budget: Duration,
     /// The delay before the last trial.
     pub delay: Duration,
+    /// Seeds the plants and the order of the steps.
     pub seed: u64,
 }
 

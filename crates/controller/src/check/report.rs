@@ -27,35 +27,49 @@ pub enum Trial {
 pub enum Finding {
     /// The same state and input gave another result; `difference` describes the first one in `trial`.
     Mismatch {
+        /// The way in which the step was executed again.
         trial: Trial,
+        /// The loop's number.
         loop_id: u32,
+        /// The step's period.
         period: i64,
+        /// Describes the first setpoint or state byte that differs.
         difference: String,
     },
     /// A step panicked, crashed, did not return or gave a non-finite setpoint.
     StepFailure {
+        /// The loop's number.
         loop_id: u32,
+        /// The step's period.
         period: i64,
+        /// Why the step failed.
         error: StepError,
     },
     /// A step of a C library changed the library's writable memory.
     GlobalVariableWritten,
     /// No valid reading or command changed a setpoint, so equal results show nothing.
     ConstantSetpoints,
+    /// The slowest step exceeded the budget.
     OverBudget {
+        /// The time of the slowest step.
         step_time: Duration,
+        /// From the settings.
         budget: Duration,
     },
 }
 
+/// The result of [`check_controller`](crate::check_controller).
 #[derive(Clone, Debug)]
 pub struct CheckReport {
     /// Empty if the controller passed.
     pub findings: Vec<Finding>,
+    /// The number of recorded steps.
     pub step_count: usize,
     /// Each step's time is its shortest of several executions, which excludes preemption.
     pub step_time_median: Duration,
+    /// The time of the slowest step.
     pub step_time_max: Duration,
+    /// From the settings.
     pub step_budget: Duration,
 }
 

@@ -45,6 +45,7 @@ pub(super) fn describe_revision(description: &Description, fingerprint: u64) -> 
 }
 
 impl Program {
+    /// Returns the name and the revision that stored files record.
     pub fn get_identity(&self) -> ControllerIdentity {
         ControllerIdentity { name: self.0.description.name.clone(), revision: Some(*self.get_revision()) }
     }

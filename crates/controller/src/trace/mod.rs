@@ -31,10 +31,13 @@ pub const TRACE_EVENT_KIND: &str = "trace";
 /// The description lists at most this many unused columns.
 const IGNORED_NAME_COUNT_MAX: usize = 12;
 
+/// A file that cannot be read as a [`Trace`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("trace {}: {reason}", path.display())]
 pub struct TraceError {
+    /// The trace's file.
     pub path: PathBuf,
+    /// Why it was refused.
     pub reason: String,
 }
 

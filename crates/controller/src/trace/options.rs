@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer};
 /// How to read a trace file. Without a key, only what the file states unambiguously is accepted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TraceOptions {
+    /// The name of the column with the times. By default it is detected.
     pub time_column: Option<String>,
     /// A `strftime` format, for timestamps that are ambiguous or unusual.
     pub time_format: Option<String>,
@@ -19,6 +20,7 @@ pub struct TraceOptions {
     pub sample_interval_s: Option<f64>,
     /// The meaning of a jump in the time column.
     pub gaps: Option<GapPolicy>,
+    /// The name of the column with the grid's frequency. By default it is detected.
     pub frequency_column: Option<String>,
     /// One column, or one per phase. An empty list ignores the file's voltage.
     pub voltage_columns: Option<Vec<String>>,
@@ -38,16 +40,19 @@ pub struct TraceOptions {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct FeedOptions {
+    /// The name of the column, or of the COMTRADE channel.
     pub column: String,
     /// By default, a status channel of a COMTRADE record is held and any other column is linear.
     pub sampling: Option<Sampling>,
     /// The reading is the column's value times `scale`, plus `offset`.
     pub scale: Option<f64>,
+    /// Added to each value after it has been scaled.
     #[serde(default)]
     pub offset: f64,
 }
 
 impl FeedOptions {
+    /// Feeds a channel from `column`, with the default options.
     pub fn new(column: &str) -> Self {
         Self { column: column.to_owned(), sampling: None, scale: None, offset: 0.0 }
     }
@@ -88,43 +93,59 @@ pub enum Sampling {
     Rms,
 }
 
+/// The side of an instrument transformer to which values refer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransformerSide {
+    /// The values of the power system.
     Primary,
+    /// The values at the instrument's terminals.
     Secondary,
 }
 
+/// The unit of a numeric time column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum TimeUnit {
+    /// 86,400 s.
     #[serde(rename = "days")]
     Days,
+    /// 3,600 s.
     #[serde(rename = "h")]
     Hours,
+    /// 60 s.
     #[serde(rename = "min")]
     Minutes,
+    /// 1 s.
     #[serde(rename = "s")]
     Seconds,
+    /// 0.001 s.
     #[serde(rename = "ms")]
     Milliseconds,
+    /// 1e-6 s.
     #[serde(rename = "us")]
     Microseconds,
+    /// 1e-9 s.
     #[serde(rename = "ns")]
     Nanoseconds,
 }
 
+/// What a trace gives where samples are missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GapPolicy {
     /// The readings within a gap are NaN, like those of a failed sensor.
     Invalid,
+    /// Values are interpolated linearly across the gap.
     Interpolate,
 }
 
+/// A cell that marks a missing sample.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(untagged, expecting = "expected a number or a string")]
 pub enum MissingValue {
+    /// Matches a cell with this numeric value.
     Number(f64),
+    /// Matches a cell with this text.
     Text(String),
 }
 

@@ -10,9 +10,15 @@ use crate::check::{create_short_settings, get_failed_trials};
 pub const EXAMPLE: &str = include_str!("../../../../examples/c/pressure.c");
 pub const STEP_START: &str = "controller_state *state = state_bytes;";
 
+#[expect(unsafe_code, reason = "this is the C boundary")]
+pub fn load_library(path: &Path) -> Result<Registration, LibraryError> {
+    // SAFETY: the tests compile each library from their own source.
+    unsafe { Registration::load_library(path) }
+}
+
 pub fn load_source(source: &str) -> Result<Registration, LibraryError> {
     let directory = tempfile::tempdir().unwrap();
-    Registration::load_library(&compile_source(source, directory.path(), &[]))
+    load_library(&compile_source(source, directory.path(), &[]))
 }
 
 pub fn compile_source(source: &str, directory: &Path, link_arguments: &[&str]) -> PathBuf {
@@ -170,7 +176,7 @@ fn a_defective_library_is_rejected_with_its_cause() {
         let message = load_edited_example(original, replacement).unwrap_err().to_string();
         assert!(message.contains(expected) && message.contains("libcontroller.so"), "{message}");
     }
-    assert!(Registration::load_library(Path::new("absent.so")).unwrap_err().reason.contains("No such file"));
+    assert!(load_library(Path::new("absent.so")).unwrap_err().reason.contains("No such file"));
 }
 
 /// Some compilers add such an initialiser under `-ffast-math`. It affects only the loading thread.

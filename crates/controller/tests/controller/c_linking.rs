@@ -2,7 +2,7 @@
 
 use quorumloop_controller::*;
 
-use crate::c_library::{EXAMPLE, STEP_START, compile_source, create_loop, load_source};
+use crate::c_library::{EXAMPLE, STEP_START, compile_source, create_loop, load_library, load_source};
 
 fn create_source(declarations: &str, statements: &str) -> String {
     format!("#include <math.h>\n{declarations}\n{}", EXAMPLE.replace(STEP_START, &format!("{statements} {STEP_START}")))
@@ -13,12 +13,12 @@ fn overwriting_or_truncating_the_file_does_not_change_a_loaded_library() {
     let [directory, other_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let path = compile_source(&create_source("", "setpoints[0] = 0.25f; return;"), directory.path(), &[]);
     let other_path = compile_source(&create_source("", "setpoints[0] = 0.75f; return;"), other_directory.path(), &[]);
-    let mut closed_loop = create_loop(&Registration::load_library(&path).unwrap());
+    let mut closed_loop = create_loop(&load_library(&path).unwrap());
     std::fs::write(&path, []).unwrap();
     assert_eq!(closed_loop.execute_step(), Ok(vec![0.25]));
     std::fs::write(&path, std::fs::read(other_path).unwrap()).unwrap();
     assert_eq!(closed_loop.execute_step(), Ok(vec![0.25]));
-    assert_eq!(create_loop(&Registration::load_library(&path).unwrap()).execute_step(), Ok(vec![0.75]));
+    assert_eq!(create_loop(&load_library(&path).unwrap()).execute_step(), Ok(vec![0.75]));
 }
 
 /// The state holds the results as doubles, because rounding to a setpoint would hide a difference in the last bit.
@@ -33,8 +33,7 @@ fn math_functions_give_the_pinned_results_in_steps_and_initializers() {
     let source = create_source(declarations, statements).replace("sizeof(controller_state)", "48");
     for link_arguments in [&[][..], &["-lm", "-D_GNU_SOURCE", "-fno-plt", "-s"]] {
         let directory = tempfile::tempdir().unwrap();
-        let registration =
-            Registration::load_library(&compile_source(&source, directory.path(), link_arguments)).unwrap();
+        let registration = load_library(&compile_source(&source, directory.path(), link_arguments)).unwrap();
         let mut closed_loop = create_loop(&registration);
         for period in 0..2000 {
             closed_loop.run_period().unwrap();
@@ -72,7 +71,7 @@ fn code_that_can_differ_between_hosts_is_refused() {
     ] {
         let directory = tempfile::tempdir().unwrap();
         let path = compile_source(&create_source(declarations, statements), directory.path(), link_arguments);
-        let error = Registration::load_library(&path).unwrap_err();
+        let error = load_library(&path).unwrap_err();
         assert!(error.reason.contains(expected), "{error}");
     }
 }

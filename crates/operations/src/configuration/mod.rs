@@ -27,25 +27,38 @@ const DEFAULT_CANDIDATE_LIMIT: usize = 8;
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
 pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
 
+/// The role of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeKind {
+    /// Agrees on the inputs and executes the steps.
     Replica,
+    /// Publishes readings.
     Sensor,
+    /// Verifies and applies setpoints.
     Actuator,
 }
 
+/// The settings of one node.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NodeConfiguration {
+    /// The node's number in messages, and its index in [`Configuration::nodes`].
     pub id: NodeId,
+    /// The name in the configuration file.
     pub name: String,
+    /// The node's role.
     pub kind: NodeKind,
     /// The node uses UDP ports from this one up, one per shard, and this TCP port for management.
     pub address: Address,
+    /// The key by which its peers authenticate it.
     pub public_key: PublicKey,
+    /// Where it serves metrics, if that is not the default address.
     pub metrics_address: Option<Address>,
+    /// The number of worker threads, if it is not the default.
     pub worker_count: Option<usize>,
+    /// How the workers wait for datagrams, if that is not the default.
     pub polling: Option<Polling>,
+    /// The cores to which the workers are pinned; empty if they are not.
     pub cores: Vec<usize>,
     /// The settings of the user's own devices.
     pub device: Option<toml::Table>,
@@ -54,32 +67,42 @@ pub struct NodeConfiguration {
 /// Loops that share their sensor and actuator nodes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Site {
+    /// The name in the configuration file.
     pub name: String,
     /// Part of its loops' identities. It is the name, unless the site has been renamed.
     pub id: String,
+    /// The numbers of its loops.
     pub loops: Range<LoopId>,
     /// The sensor node of each source.
     pub sources: Vec<NodeId>,
+    /// The id of its actuator node.
     pub actuator: NodeId,
 }
 
+/// A deployment's validated configuration file.
 #[derive(Clone, Debug)]
 pub struct Configuration {
+    /// The file's path.
     pub path: PathBuf,
     /// The TOML source.
     pub text: String,
+    /// The loops, shards and settings that all nodes must share.
     pub cluster: Arc<Cluster>,
+    /// The selected controller and its plant.
     pub registration: Registration,
+    /// The C library from which the controller was loaded, if any.
     pub controller_library: Option<PathBuf>,
     /// By node id.
     pub nodes: Vec<NodeConfiguration>,
     /// In loop order.
     pub sites: Vec<Site>,
+    /// The key that verifies operator commands.
     pub operator_public_key: PublicKey,
     /// Holds one directory per node.
     pub data_directory: PathBuf,
     /// Per node; 0 turns recording off.
     pub recording_budget_mib: u64,
+    /// When a node saves the recording of an incident.
     pub flight_recorder: FlightRecorderSettings,
     /// `None` derives it from the size of the checkpoints.
     pub checkpoint_interval: Option<Duration>,
@@ -96,14 +119,16 @@ impl fmt::Display for NodeKind {
 }
 
 impl Configuration {
-    /// Loads the `controller_library`, if the file names one.
+    /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
+    #[expect(unsafe_code, reason = "this is the C boundary")]
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
         let text = read_text(path)?;
         let convert_text = || {
             let table = RootTable::parse(&text)?;
             let registration = match &table.controller_library {
                 Some(library) => {
-                    &Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library))?
+                    // SAFETY: the operator has named this library as the controller.
+                    &unsafe { Registration::load_library(&Path::new(".").join(path).with_file_name("").join(library)) }?
                 }
                 None => registry.get(&table.controller)?,
             };
@@ -203,10 +228,12 @@ impl Configuration {
         self.path.with_file_name("")
     }
 
+    /// Panics unless `node_id` is an index in [`nodes`](Self::nodes).
     pub fn get_node(&self, node_id: NodeId) -> &NodeConfiguration {
         &self.nodes[usize::from(node_id)]
     }
 
+    /// Returns the node that the file calls `name`.
     pub fn get_node_by_name(&self, name: &str) -> Result<&NodeConfiguration> {
         self.nodes.iter().find(|node| node.name == name).with_context(|| {
             let names: Vec<_> = self.nodes.iter().take(12).map(|node| &*node.name).collect();

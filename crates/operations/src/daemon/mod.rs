@@ -58,9 +58,12 @@ use stored_state::StoredStateSummary;
 use supervisor::{DeviceReports, Signals, supervise_node};
 use telemetry::Telemetry;
 
+/// Selects the node that [`Daemon::open`] opens, and its files.
 #[derive(Clone, Debug)]
 pub struct DaemonOptions {
+    /// The deployment's configuration file.
     pub configuration_path: PathBuf,
+    /// The node's name in that file.
     pub name: String,
     /// By default `keys/NAME.key` beside the configuration file.
     pub key_path: Option<PathBuf>,
@@ -70,7 +73,9 @@ pub struct DaemonOptions {
 
 /// A node that holds its key and its ports. One of the `run_` methods then runs it until SIGTERM or SIGINT.
 pub struct Daemon {
+    /// The configuration with which the node was opened.
     pub configuration: Arc<Configuration>,
+    /// This node's part of it.
     pub node: NodeConfiguration,
     /// Add to these before running the node.
     pub handlers: Handlers,
@@ -186,6 +191,7 @@ impl Daemon {
         Err(DeviceSettingsError(anyhow!("{name} has a table `device`, but this program has only the simulated plant")))
     }
 
+    /// Runs a replica node.
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();

@@ -15,16 +15,19 @@ pub(super) const BATCH_SIZE_MAX: usize = 512;
 /// A command for one loop.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedCommand {
+    /// The loop's number.
     #[serde(rename = "loop")]
     pub loop_id: LoopId,
     /// From [`Command::encode`].
     #[serde(with = "hex")]
     pub frame: Vec<u8>,
+    /// The operator's Ed25519 signature.
     #[serde(with = "hex", default)]
     pub signature: Vec<u8>,
 }
 
 impl SignedCommand {
+    /// Signs `command` for `loop_id`. The signature also covers the loop's name, the controller and the period.
     pub fn new(cluster: &Cluster, loop_id: LoopId, command: &Command, operator_key: &SecretKey) -> Result<Self> {
         Ok(Self::sign_all(cluster, [(loop_id, command)], operator_key)?.remove(0))
     }

@@ -17,17 +17,33 @@ const CERTIFICATE_PERIOD_COUNT: Period = 32;
 pub enum Outcome {
     /// The step of this period was the first with the command, and 3 replicas report it on their disks. So it
     /// survives a power loss on all replicas, even if one of them is faulty or loses its disk.
-    InEffect { period: Period },
+    InEffect {
+        /// The period of the first step with the command.
+        period: Period,
+    },
     /// Two replicas report that it took effect, but fewer than 3 that they have saved it.
-    Unsaved { period: Period, replies: Vec<String> },
+    Unsaved {
+        /// The period of the first step with the command.
+        period: Period,
+        /// What the replicas that have not saved it said.
+        replies: Vec<String>,
+    },
     /// At least 3 replicas refused it, and none accepted it.
-    Refused { replies: Vec<String> },
+    Refused {
+        /// What the replicas that have not saved it said.
+        replies: Vec<String>,
+    },
     /// No 2 replicas reported it in effect. It may be in effect if replicas did not answer.
-    Unconfirmed { replies: Vec<String> },
+    Unconfirmed {
+        /// What the replicas that have not saved it said.
+        replies: Vec<String>,
+    },
 }
 
+/// The result of one command of [`dispatch_commands`](super::dispatch_commands).
 #[derive(Clone, Debug)]
 pub struct DispatchResult {
+    /// What became of the command.
     pub outcome: Outcome,
     /// The command reached the replicas after its activation, so one with a later activation can succeed.
     pub is_late: bool,

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 /// Equal on all correct replicas.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandInForce {
+    /// The command's sequence number.
     pub sequence: u64,
+    /// The period of the first step with the command.
     pub effect_period: Period,
     /// In the order of the controller's command fields. After the expiry, these are the fallback values.
     pub values: Vec<f32>,
@@ -17,11 +19,14 @@ pub struct CommandInForce {
     pub expiry_period: Option<Period>,
 }
 
+/// A loop's command as `status` shows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommandReport {
+    /// The command that the replicas report.
     pub command: CommandInForce,
     /// The replica's disk holds the command.
     pub is_saved: bool,
+    /// The time until its expiry, if it has one.
     pub remaining_ms: Option<i64>,
 }
 

@@ -322,7 +322,9 @@ impl ScenarioTable {
             let name = self.controller.as_deref().unwrap_or(DEFAULT_CONTROLLER);
             return registry.get(name).cloned().map_err(|error| format!("controller: {error}"));
         };
-        let registration = Registration::load_library(&directory.join(path))
+        #[expect(unsafe_code, reason = "this is the C boundary")]
+        // SAFETY: the user has named this library in the scenario.
+        let registration = unsafe { Registration::load_library(&directory.join(path)) }
             .map_err(|error| format!("controller_library: {error}"))?;
         let library_name = &registration.program.get_description().name;
         match &self.controller {
