@@ -42,7 +42,8 @@ fn simulate_fleet(faults: &str) -> Fleet {
         observer.totals.settings = SharedSettings::new(&cluster);
         observer
     };
-    let (mut observers, mut clock) = (Vec::from_iter((0..6).map(create_observer)), Clock::default());
+    let (mut observers, mut clock) =
+        (Vec::from_iter((0..cluster.public_keys.len() as NodeId).map(create_observer)), Clock::default());
     let observe_entry = |entry: &Entry| {
         if let Entry::Block { node, shard, bytes } = *entry {
             observers[usize::from(node)].observe_block(shard, bytes).unwrap();
@@ -51,7 +52,9 @@ fn simulate_fleet(faults: &str) -> Fleet {
         }
     };
     assert_eq!(simulator.run_and_check(None, observe_entry).unwrap().violation_count, 0);
-    let configuration = Configuration { cluster, ..initialize_directory(&create_blueprint(4, 1, 4)).1 };
+    let site_count = (observers.len() - REPLICAS.len()) / 2;
+    let configuration =
+        Configuration { cluster, ..initialize_directory(&create_blueprint(4, site_count, 4 / site_count)).1 };
     Fleet { configuration, reports: observers.iter().map(|observer| observer.create_report(clock)).collect() }
 }
 
@@ -101,6 +104,22 @@ fn a_faulty_replica_cannot_hide_behind_a_healthy_report() {
         assert_eq!(fleet.get_states(), [State::Voting, expected, State::Voting, State::Voting], "{faults}");
         assert_eq!(fleet.get_stop_permissions(), [false, true, false, false], "{faults}");
     }
+}
+
+#[test]
+fn an_actuator_that_is_ahead_of_its_shard_is_named_and_does_not_count_against_the_replicas() {
+    let step = "{ kind = 'clock_offset', node = 'actuator0', offset_us = 5e6, duration_ms = 100 }";
+    let restart = "{ kind = 'restart', node = 'actuator0', at_ms = 20 }";
+    let mut fleet = simulate_fleet(&format!("device_count = 4\nshard_count = 1\nfault = [{step}, {restart}]"));
+    fleet
+        .reports
+        .iter_mut()
+        .for_each(|report| report.clock_offsets_ns = REPLICAS.map(|node| (node as NodeId, 0)).into());
+    let status = fleet.judge_fleet();
+    let warnings = Vec::from_iter(status.nodes.iter().flat_map(|node| &node.warnings));
+    assert_eq!(warnings, ["its timeline is 5.000 s ahead of its shard: restart it with a correct clock"], "{status}");
+    assert!(status.sites.iter().map(|site| site.controlled_loop_count).eq([0, 1, 1, 1].map(Some)), "{status}");
+    assert_eq!((fleet.get_states(), fleet.get_stop_permissions()), ([State::Voting; 4], [true; 4]));
 }
 
 #[test]
