@@ -35,6 +35,11 @@ fn read_utc_time() -> jiff::Timestamp {
 fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     let mut site = Site::with_flight_recorder(2);
     site.start_nodes();
+    // The alarm of the cold start would otherwise pass for that of the faults.
+    wait_until("the log shows no alarm about safe setpoints", || {
+        let log = fs::read_to_string(site.get_path("actuator0.log")).unwrap();
+        log.lines().rfind(|line| line.contains("holding safe setpoints")).is_none_or(|line| line.contains("cleared: "))
+    });
     site.stop_node("replica1", Signal::KILL);
     site.send_signal("replica2", Signal::STOP);
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
