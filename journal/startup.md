@@ -50,3 +50,22 @@ alternating runs of 4 s on a busy host, in periods:
 The threads alone gained little, because they waited for each other: glibc extends a thread's heap with one `mprotect` per
 page, under the lock of the address space. With the padding, a new heap is writable at once. On a quiet host the
 result is 14, 19 and 19 periods against 34, 34 and 32. The 315 kB per loop are unchanged.
+
+## What comes before the shards
+
+The figures are the CPU time of the starting thread until it begins to allocate the shards, for 200 `inverter` loops. Each
+is the median of 5 to 8 restarts under `perf`, in 3 alternating runs, on a machine with a load average of about 70.
+
+| Change | Measured | Before, ms | After, ms |
+|---|---|---|---|
+| The record rings are touched after the workers have started | A daemon | 43, 42, 36 | 17, 15, 20 |
+| | A node of `run`, whose launcher has allocated them | 18, 13, 16 | 14, 15, 13 |
+| The trial restarts its two timers every 10 ms, not after each step | The trial's process | 3.1, 3.3, 3.3 | 1.8, 1.6, 1.6 |
+
+A worker that reaches a page of a ring first takes the fault itself, a few per period. The daemon also parses its settings
+and starts its clock monitor only after the workers now; that was not measured by itself.
+
+What remains, from one profile on that machine: 3 to 5 ms to load the program and parse the command line, 2 ms for the
+trial, 2 ms for keys and sockets, and 3 ms to read and verify the checkpoints. The engine verifies those a second time, in
+another 3 ms, and touches about 1.5 MB of buffers per worker. The daemon's `mlockall` faults in the program's code, in 3 to
+4 ms. Doing that later would also fault in the reserved heaps and the threads' stacks, so it stays.
