@@ -114,8 +114,6 @@ impl RecordRings {
         block.resize(size.next_multiple_of(8), 0);
         let (first, second) = block.as_chunks_mut().0.split_at_mut(segments[0].len());
         for (words, chunks) in segments.into_iter().zip([first, second]) {
-            // Reading one word of each cache line first overlaps the misses.
-            words.iter().step_by(8).for_each(|word| _ = std::hint::black_box(word.load(Relaxed)));
             words.iter().zip(chunks).for_each(|(word, chunk)| *chunk = word.load(Relaxed).to_le_bytes());
         }
         block.truncate(size);

@@ -6,7 +6,7 @@ use crate::entry::Entry;
 use crate::recording::encode_entry;
 use std::cell::RefCell;
 
-/// Higher levels save under 2%, because most of a chunk is noise.
+/// The columns are under a third of a chunk, so a higher level has little to gain.
 const ZSTD_LEVEL: i32 = 1;
 /// Values whose bits are collected on the stack.
 const FLOAT_GROUP_SIZE: usize = 16;

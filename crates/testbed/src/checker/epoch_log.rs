@@ -12,13 +12,10 @@ use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, St
 use quorumloop_engine::{Decision, hash_state, truncate_digest};
 use quorumloop_wire::{CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time};
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::num::NonZeroU32;
 
 /// Slots that re-execution waits for a missing one once blocks are known to be lost.
 const GAP_SLOT_COUNT: SlotIndex = 32;
-/// The oldest slots have left the cache, and new ones take their memory. Reading several at once overlaps the misses.
-const PRELOADED_SLOT_COUNT: usize = 16;
 
 /// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
 pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
@@ -172,12 +169,6 @@ impl EpochLog {
         while self.slots.len() > capacity {
             let slot = self.slots.pop_front().expect("the log exceeds its capacity");
             self.evicted_slot = slot.index;
-            if slot.index % PRELOADED_SLOT_COUNT as SlotIndex == 0 {
-                self.slots
-                    .iter()
-                    .take(PRELOADED_SLOT_COUNT)
-                    .for_each(|slot| _ = black_box((slot.index, slot.outcome.period)));
-            }
             if is_needed(slot.index) {
                 self.retained.retain(|slot| is_needed(slot.index));
                 self.retained.push(slot);
