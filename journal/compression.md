@@ -16,7 +16,7 @@ same decision, and the votes and the application repeat its setpoints.
 
 | Option | Result |
 |---|---|
-| Zstandard on the entries | ZSTDRESULT |
+| Zstandard on the entries | 160 bytes at level 1, in 2 us per loop-period, and 158 at level 9. It finds the repeats, but not the small differences of floats |
 | Record less: one decision per slot, no votes | Not built. The checker would have to trust what it is there to check |
 | Re-execute the steps in the decoder, and store no setpoints and hashes | Not built. It saves 15 bytes, and a recording could be read only with its controller |
 | Parse records, and encode them again in the decoder | Not built. It is lossless only for blocks that parse and are canonical, and ties the file format to the `Record` type |
@@ -36,7 +36,9 @@ For 200 loops and 10 s of the built-in faults, simulated, 764.7 MB became 73.2 M
 | Signatures, paths and certificates | 20.6 | 7.5 |
 | Noise and hashes | 52.5 | 52.5 |
 
-RUNRESULT
+Real processes have more and smaller batches of votes, and noisy times. The built-in scenario took 89 bytes at a period of 10 ms, where it
+missed nothing. At 2 ms the loaded machine missed 61% of the deadlines, and the directory had 84.2 and 84.6 MB in two runs. A healthy run
+at 2 ms was not possible there. Predicting the feedback channels from the last setpoints would save about 6 bytes more, and is not built.
 
 ## CPU time
 
