@@ -22,7 +22,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
 ///
 /// It gets one call in every period of elapsed time, whatever the wall clocks do. Period numbers increase strictly, and
-/// jump ahead when the replicas' clocks do.
+/// jump ahead when the replicas' clocks do. In a shard with several devices, those of misses can go back after this
+/// node's clock was ahead, but never to an applied period.
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
     /// signed.
@@ -179,6 +180,10 @@ impl ActuatorService {
         }
         if visit.has_miss {
             timeline.owner.note_miss();
+            if node.cluster.shards[usize::from(lane.shard.id)].devices.len() > 1 {
+                let applied_period = loops.iter().map(|state| state.actuator.get_applied_period()).max();
+                timeline.owner.return_to_replicas(applied_period.unwrap_or(0), wall);
+            }
         }
         if is_due {
             let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));

@@ -50,5 +50,5 @@ pub use replica::{Output, Replica};
 pub use settings::*;
 pub use slot::{Context, Slot};
 pub use timeline::{
-    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, TimelineFollower, TimelineOwner, get_lag_tolerance,
+    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, RETURN_PERIODS, TimelineFollower, TimelineOwner, get_lag_tolerance,
 };

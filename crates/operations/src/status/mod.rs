@@ -199,7 +199,7 @@ impl NodeStatus {
         self.warnings.splice(..0, warnings.map(|peer| format!("it is {own} and refuses the {other} {}", peer.name)));
     }
 
-    /// The replicas do not follow one of several actuator nodes that is ahead, and its timeline cannot go back.
+    /// The replicas do not follow one of several actuator nodes that is ahead. It goes back once the clocks agree.
     fn evaluate_actuator(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {
         let cluster = &configuration.cluster;
         let shards =
@@ -207,10 +207,7 @@ impl NodeStatus {
         let lead = shards.filter_map(|shard| node_reports.find_timeline_lead(shard)).max();
         if let Some(lead) = lead.filter(|&lead| lead > cluster.settings.timing.period_ns / 2) {
             let lead_s = lead as f64 / 1e9;
-            self.warnings.insert(
-                0,
-                format!("its timeline is {lead_s:.3} s ahead of its shard: restart it with a correct clock"),
-            );
+            self.warnings.insert(0, format!("its timeline is {lead_s:.3} s ahead of its shard, so it applies nothing"));
         }
     }
 

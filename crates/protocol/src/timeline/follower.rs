@@ -8,8 +8,6 @@ use quorumloop_wire::{ClockMessage, Period, Time};
 
 /// An actuator node that has ignored this many requests, while another was heard, has no influence until it is heard.
 const IGNORED_REQUEST_COUNT_MAX: u32 = 4;
-/// How often one actuator node alone can move the others by a period.
-const LEAD_INTERVAL_PERIODS: Period = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FollowerKind {
@@ -32,7 +30,6 @@ struct ActuatorState {
     request_count: i64,
     ignored_count: u32,
     has_answered: bool,
-    may_lead_at: Time,
 }
 
 /// Until it hears from an actuator node, it uses the wall clock. Every `wall` argument is a reading of that clock.
@@ -45,8 +42,11 @@ pub struct TimelineFollower {
     kind: FollowerKind,
     wall_offset: Time,
     shift: Time,
+    /// The shift that the majority alone would give.
+    majority_shift: Time,
     actuators: Vec<ActuatorState>,
     /// The highest offset that a recent request has asked for, and the monotonic time until which no lower replaces it.
+    /// Following a minority does not renew it, so that ends unless the others catch up.
     requested_offset: (Time, Time),
     /// Monotonic: the earliest of the next requests, and the last message.
     request_at: Time,
@@ -56,7 +56,17 @@ pub struct TimelineFollower {
 impl TimelineFollower {
     pub fn new(timing: Timing, kind: FollowerKind) -> Self {
         let actuators = vec![ActuatorState::default(); if let FollowerKind::Replica(count) = kind { count } else { 1 }];
-        Self { timing, kind, wall_offset: 0, shift: 0, actuators, requested_offset: (0, 0), request_at: 0, heard_at: 0 }
+        Self {
+            timing,
+            kind,
+            wall_offset: 0,
+            shift: 0,
+            majority_shift: 0,
+            actuators,
+            requested_offset: (0, 0),
+            request_at: 0,
+            heard_at: 0,
+        }
     }
 
     /// Returns the shard's clock.
@@ -95,15 +105,17 @@ impl TimelineFollower {
         let offsets = active.map(|actuator| actuator.bounds.map(|(lowest, _)| lowest));
         let (active_count, limit) = (offsets.clone().count(), self.requested_offset.0 + get_lag_tolerance(self.timing));
         let has_majority = |offset| 2 * offsets.clone().filter(|&other| other >= Some(offset)).count() > active_count;
-        let follow_offset = |best: Option<Time>, offset: Time| {
-            if Some(offset) > best && (offset <= limit || has_majority(offset)) { Some(offset) } else { best }
-        };
+        let select_higher =
+            |best: Option<Time>, offset| if Some(offset) > best && has_majority(offset) { Some(offset) } else { best };
+        let majority_offset = offsets.clone().flatten().fold(None, select_higher);
+        let followed_offset = offsets.clone().flatten().filter(|&offset| offset <= limit).max().max(majority_offset);
         let compute_shift = |offset: Time| compute_shift(self.timing, offset - wall.get_offset());
         let shift_min = match (self.kind, self.actuators[0].bounds) {
             (FollowerKind::Sensor, Some((_, highest))) if highest < wall.get_offset() => compute_shift(highest),
             _ => 0,
         };
-        let shift = offsets.clone().flatten().fold(None, follow_offset).map_or(0, compute_shift).max(shift_min);
+        self.majority_shift = majority_offset.map_or(0, compute_shift).max(shift_min);
+        let shift = followed_offset.map_or(0, compute_shift).max(shift_min);
         if std::mem::replace(&mut self.shift, shift) != shift {
             self.schedule_all_requests(wall);
         }
@@ -111,20 +123,11 @@ impl TimelineFollower {
 
     /// `message` must be from the actuator node of the device `device_index`.
     pub fn store_message(&mut self, device_index: usize, message: &ClockMessage, wall: Clock) {
-        let (timing, actuator) = (self.timing, &mut self.actuators[device_index]);
+        let actuator = &mut self.actuators[device_index];
         let sent_at = actuator.token.take_if(|token| *token == message.token);
         let new_bounds = (message.time - wall.monotonic, sent_at.map_or(Time::MAX, |sent_at| message.time - sent_at));
         let common_bounds =
             actuator.bounds.map(|(lowest, highest)| (lowest.max(new_bounds.0), highest.min(new_bounds.1)));
-        // After misses, an actuator node whose ticks are off takes the next tick of its wall clock. It cannot go back.
-        let (tolerance, next_offset) = (get_lag_tolerance(timing), wall.get_offset() + self.shift + timing.period_ns);
-        if actuator.bounds.is_some_and(|(lowest, _)| new_bounds.0 - lowest > tolerance / 2)
-            && new_bounds.0.abs_diff(next_offset) <= tolerance as u64
-            && wall.monotonic >= actuator.may_lead_at
-        {
-            actuator.may_lead_at = wall.monotonic + timing.get_tick(LEAD_INTERVAL_PERIODS);
-            self.requested_offset.0 = self.requested_offset.0.max(next_offset);
-        }
         // Bounds that contradict the new ones are outdated: the timeline has moved, or the clocks have drifted.
         actuator.bounds = Some(common_bounds.filter(|(lowest, highest)| lowest <= highest).unwrap_or(new_bounds));
         actuator.has_answered |= sent_at.is_some();
@@ -168,7 +171,8 @@ impl TimelineFollower {
             actuator.request_at = timing.get_hop_time(next_period, -1) - clock.get_offset();
         }
         self.request_at = self.actuators.iter().map(|actuator| actuator.request_at).min().unwrap_or(Time::MAX);
-        let time = if log_period > period + 1 { get_unused_time(timing, log_period) } else { clock.now };
+        let majority_time = clock.now - self.shift + self.majority_shift;
+        let time = if log_period > period + 1 { get_unused_time(timing, log_period) } else { majority_time };
         if time - clock.monotonic >= self.requested_offset.0 || clock.monotonic >= self.requested_offset.1 {
             self.requested_offset = (time - clock.monotonic, clock.monotonic + timing.get_tick(REPORT_PERIODS));
         }

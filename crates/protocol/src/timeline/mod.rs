@@ -1,6 +1,6 @@
 //! A shard's *timeline*: the time that defines its periods. It equals the wall clock until a clock steps.
 //!
-//! An actuator node owns its timeline, and only moves it forward. Replicas and sensor nodes follow it by adding whole
+//! An actuator node owns its timeline, and moves it back only if nothing follows it. Replicas and sensor nodes follow it by adding whole
 //! periods to their wall clocks. So the wall clock supplies the phase of the tick, to microseconds, and messages supply
 //! only the period number, which tolerates their delay. An *offset* here is a time minus the local monotonic clock.
 
@@ -20,6 +20,9 @@ pub const CLOCK_REQUEST_PERIODS: Period = 16;
 
 /// Periods for which a replica's request counts. One of them may be lost.
 const REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
+
+/// Periods without a move or an application, after which one of several actuator nodes may go back to the replicas.
+pub const RETURN_PERIODS: Period = 64;
 
 /// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer.
 const STARTUP_PERIODS: Period = 8;

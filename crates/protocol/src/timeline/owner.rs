@@ -1,8 +1,8 @@
 //! The timeline as the actuator node keeps it: the monotonic clock plus an offset that no single clock can change.
 
-use super::{REPORT_PERIODS, compute_shift, get_unused_time};
+use super::{REPORT_PERIODS, RETURN_PERIODS, compute_shift, get_lag_tolerance, get_unused_time};
 use crate::{Clock, Settings, Timing};
-use quorumloop_wire::{ClockMessage, QUORUM_SIZE, REPLICA_COUNT, Time};
+use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
 
 /// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter.
 const ALIGNMENT_MISS_COUNT: u32 = 16;
@@ -13,6 +13,8 @@ const TIME_MAX: Time = 3 << 60;
 #[derive(Clone, Copy)]
 struct Report {
     offset: Time,
+    /// The replica's exact offset, if the request shows that it was not delayed and that the wall clocks agree.
+    exact_offset: Option<Time>,
     /// Monotonic.
     expires_at: Time,
 }
@@ -32,6 +34,8 @@ pub struct TimelineOwner {
     needs_announcement: bool,
     /// Since the ticks were last those of the wall clock.
     miss_count: u32,
+    /// Calls of [`Self::return_to_replicas`] since the last move.
+    idle_count: Period,
 }
 
 impl TimelineOwner {
@@ -46,6 +50,7 @@ impl TimelineOwner {
             has_heard_quorum: false,
             needs_announcement: true,
             miss_count: 0,
+            idle_count: 0,
         }
     }
 
@@ -73,7 +78,10 @@ impl TimelineOwner {
             time = get_unused_time(timing, request.log_period);
         }
         let expires_at = wall.monotonic + timing.get_tick(REPORT_PERIODS);
-        self.reports[replica] = (time < TIME_MAX).then_some(Report { offset: time - wall.monotonic, expires_at });
+        let is_exact = time == request.time && time.abs_diff(undelayed_time) <= get_lag_tolerance(timing) as u64;
+        let exact_offset = is_exact.then_some(undelayed_time - wall.monotonic);
+        self.reports[replica] =
+            (time < TIME_MAX).then_some(Report { offset: time - wall.monotonic, exact_offset, expires_at });
         self.follow_replicas(wall);
         if !self.has_heard_quorum && self.reports.iter().flatten().count() >= self.quorum_size {
             (self.has_heard_quorum, self.needs_announcement) = (true, true);
@@ -94,7 +102,9 @@ impl TimelineOwner {
     }
 
     fn set_offset(&mut self, offset: Time) {
-        self.needs_announcement |= std::mem::replace(&mut self.offset, offset) != offset;
+        if std::mem::replace(&mut self.offset, offset) != offset {
+            (self.needs_announcement, self.idle_count) = (true, 0);
+        }
     }
 
     /// Call once for each period in which a loop had no quorum. A step by part of a period leaves the ticks as they
@@ -105,6 +115,21 @@ impl TimelineOwner {
         if self.miss_count >= ALIGNMENT_MISS_COUNT {
             self.miss_count = 0;
             self.set_offset(aligned_offset);
+        }
+    }
+
+    /// Call after [`Self::note_miss`] if the shard has other actuator nodes, because the replicas then do not follow this
+    /// one alone. It goes back to their timeline, as a restart would, but never to `applied_period` or before.
+    pub fn return_to_replicas(&mut self, applied_period: Period, wall: Clock) {
+        self.idle_count += 1;
+        let reports = self.reports.iter().flatten().filter(|report| wall.monotonic < report.expires_at);
+        let offsets = reports.filter_map(|report| report.exact_offset);
+        let has_quorum = |&offset: &Time| offsets.clone().filter(|&other| other == offset).count() >= self.quorum_size;
+        if let Some(offset) = offsets.clone().find(has_quorum).filter(|&offset| offset < self.offset)
+            && self.idle_count >= RETURN_PERIODS
+            && self.timing.get_period(wall.monotonic + offset) >= applied_period + RETURN_PERIODS
+        {
+            self.set_offset(offset);
         }
     }
 

@@ -253,3 +253,20 @@ fn a_new_process_stays_fenced_until_the_actuator_or_two_unshifted_peers_confirm_
         }
     }
 }
+
+#[test]
+fn with_several_actuators_a_new_process_needs_most_of_them_or_one_and_two_peers() {
+    for (answer_count, peer_count, is_fenced) in [(2, 1, true), (0, 3, true), (3, 0, false), (1, 2, false)] {
+        let (settings, clock) = (&create_settings(), create_clock(START, 0));
+        let mut guard = FenceGuard::new(settings, clock);
+        let mut follower = TimelineFollower::new(TIMING, FollowerKind::Replica(5));
+        let (_, request) = follower.take_request(clock, || 0).unwrap();
+        (0..answer_count).for_each(|index| follower.store_message(index, &request, clock));
+        // An answer that is ahead confirms nothing.
+        follower.store_message(4, &ClockMessage { time: clock.now + HOUR, ..request }, clock);
+        (1..=peer_count).for_each(|peer| guard.note_peer(peer, false, clock.now, clock));
+        let renewals =
+            (START + 1..START + 12).map(|period| guard.needs_renewal(&follower, create_clock(period, 0), &[]));
+        assert_eq!(Vec::from_iter(renewals).pop(), Some(is_fenced), "{answer_count} answers, {peer_count} peers");
+    }
+}

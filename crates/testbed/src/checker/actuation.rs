@@ -24,6 +24,10 @@ impl Actuation {
         self.held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
     }
 
+    pub fn get_applied_period(&self) -> Period {
+        self.applied_period
+    }
+
     pub fn is_latched(&self) -> bool {
         self.held.is_latched()
     }

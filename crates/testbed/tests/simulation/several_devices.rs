@@ -138,15 +138,35 @@ fn a_wrong_clock_of_one_device_costs_the_others_nothing() {
 }
 
 #[test]
-fn an_actuator_that_starts_ahead_alone_holds_the_safe_setpoints() {
+fn an_actuator_that_starts_ahead_alone_misses_every_period_until_its_clock_is_right() {
     let faults = [
-        format_step("actuator1", 5_000_000, "at_ms = 10, duration_ms = 50"),
+        format_step("actuator1", 5_000_000, "at_ms = 10, duration_ms = 590"),
         format_fault("restart", "actuator1", "at_ms = 20"),
     ];
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 700"), &faults);
     expect_isolation(&run, &[1]);
-    assert!(list_misses(&run, 1).into_iter().eq(10..350), "{run}");
-    assert!(run.report.miss_causes[&MissCause::ActuatorClock] > 300, "{run}");
+    let misses = list_misses(&run, 1);
+    assert!((290..310).contains(&misses.len()) && misses.iter().copied().eq(10..10 + misses.len() as Period), "{run}");
+    assert!(run.report.miss_causes[&MissCause::ActuatorClock] > 280, "{run}");
+}
+
+#[test]
+fn an_actuator_does_not_go_back_to_replicas_whose_datagrams_are_late() {
+    let delay = "kind = 'link', to = ['actuator1'], delay_us = 6000, at_ms = 20";
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 400"), &[delay]);
+    assert!(list_misses(&run, 1).into_iter().eq(10..200), "{run}");
+}
+
+#[test]
+fn a_replica_whose_clock_was_ahead_does_not_stay_with_an_actuator_that_is_ahead() {
+    let faults = [
+        format_step("actuator1", 5_000_000, PERSISTENT),
+        format_fault("restart", "actuator1", "at_ms = 20"),
+        format_step("replica2", 10_000_000, "at_ms = 50, duration_ms = 10"),
+    ];
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 300"), &faults);
+    expect_isolation(&run, &[1]);
+    assert!(run.get_output_periods(2, 0).any(|period| period == 149), "{run}");
 }
 
 #[test]
@@ -164,14 +184,15 @@ fn the_other_devices_follow_most_actuators() {
 }
 
 #[test]
-fn an_actuator_that_takes_the_next_tick_of_its_clock_is_followed() {
+fn an_actuator_that_takes_the_next_tick_of_its_clock_returns() {
     // Each outage costs 16 misses, after which the actuator aligns its ticks: first to the wrong clock, then to the right.
-    let cut = "kind = 'link', to = ['actuator1'], loss = 1, at_ms = 20, duration_ms = 40, repeat_ms = 100";
-    let faults = [format_step("actuator1", 900, "at_ms = 10, duration_ms = 100"), cut.into()];
-    let run = Run::simulate(&format!("{KEYS}; duration_ms = 210"), &faults);
-    let (_, last_block) = run.blocks.iter().rfind(|(node, _)| *node == get_actuator(1)).unwrap();
-    assert_eq!(Block::parse(last_block).unwrap().shift, PERIOD_NS);
-    assert!(list_misses(&run, 1).iter().all(|&period| period < 90) && list_misses(&run, 0).len() <= 2, "{run}");
+    let cut = |at_ms| format!("kind = 'link', to = ['actuator1'], loss = 1, at_ms = {at_ms}, duration_ms = 40");
+    let faults = [format_step("actuator1", 900, "at_ms = 10, duration_ms = 100"), cut(20), cut(120)];
+    let run = Run::simulate(&format!("{KEYS}; duration_ms = 340"), &faults);
+    let mut blocks = run.blocks.iter().filter(|(node, _)| *node == get_actuator(1));
+    assert!(blocks.any(|(_, bytes)| Block::parse(bytes).unwrap().shift == PERIOD_NS));
+    assert!(list_misses(&run, 1).iter().all(|&period| period < 150), "{run}");
+    expect_isolation(&run, &[1]);
 }
 
 #[test]
@@ -181,7 +202,7 @@ fn a_leap_second_and_restarts_cost_nothing_while_most_devices_are_down() {
         .extend((1..5).map(|index| format_fault("crash", &format!("actuator{index}"), "at_ms = 2, duration_ms = 400")));
     faults.extend(
         [("replica0", 200), ("replica1", 300)]
-            .map(|(node, at_ms)| format_fault("restart", node, &format!("at_ms = {at_ms}"))),
+            .map(|(node, at_ms)| format_fault("restart", node, &format!("at_ms = {at_ms}, disk = 'empty'"))),
     );
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 460"), &faults);
     expect_isolation(&run, &[1, 2, 3, 4]);

@@ -362,20 +362,11 @@ impl Generator {
             let node = &nodes[self.random.draw_index(2)];
             self.add_fault(0..60, |random| match random.draw_index(6) {
                 0 | 1 => draw_stop(random, node),
-                // The shard follows an actuator node that jumps to the next tick, which can cost the others a period.
-                2 | 3 => {
-                    let offset_us = draw_clock_offset_us(random);
-                    format_clock_step(
-                        node,
-                        if node == &nodes[1] { offset_us + offset_us.signum() * 4000 } else { offset_us },
-                    )
-                }
+                2 | 3 => draw_clock_step(random, node),
                 4 => format!("kind = 'flood', node = {node}, rate_per_s = {}", random.draw_item(&[10_000, 200_000])),
                 _ => format!("{}, {} = [{node}]", draw_impairment(random), random.draw_item(&["from", "to"])),
             });
         }
-        // An actuator node whose timeline is ahead alone needs a restart.
-        self.add_fault(self.end_period..self.end_period + 1, |random| draw_restart(random, &nodes[1]));
         if self.random.draw_chance(70) {
             self.add_faulty_replica(0..100);
         }
@@ -388,9 +379,7 @@ impl Generator {
             1 => self.add_device_faults(),
             _ => self.add_timeline_faults(),
         }
-        // An actuator node that starts alone with its clock ahead would need another restart.
-        let has_step = self.faults.iter().any(|keys| keys.contains("'clock_offset'"));
-        let starts = if has_step { self.end_period..self.end_period + 40 } else { 0..100 };
+        let starts = 0..self.end_period + 40;
         for _ in 0..self.random.draw_index(4) {
             let role = self.random.draw_item(&["sensor", "actuator", "actuator"]);
             let node = format!("'{role}{}'", self.random.draw_index(self.device_count));

@@ -1,6 +1,6 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
-use super::{ShardChecker, Visit};
+use super::{LoopState, ShardChecker, Visit};
 use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, is_lie, select_replicas};
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
@@ -10,7 +10,7 @@ use crate::report::Check;
 use crate::scenario::{Fault, FaultKind, Scenario};
 use quorumloop_engine::{Clock, DropReason, LoopSet, Role, Shard};
 use quorumloop_files::entry::ProcessChange;
-use quorumloop_protocol::get_lag_tolerance;
+use quorumloop_protocol::{RETURN_PERIODS, get_lag_tolerance};
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::ops::RangeInclusive;
 
@@ -173,7 +173,7 @@ impl ShardChecker {
         visit
     }
 
-    /// An actuator node that is ahead alone stays there, and several together move the replicas before the others.
+    /// An actuator node that is ahead alone is not followed, and several together move the replicas before the others.
     #[cold]
     fn compare_timelines(&mut self, visit: &Visit, device_index: usize) {
         let (node, replicas) = (&self.nodes[visit.role], &self.nodes[..self.shard.replicas.len()]);
@@ -202,7 +202,10 @@ impl ShardChecker {
         let indexes = self.get_loop_indexes(visit.role);
         let previous_shift = self.reporter.period_shifts[indexes.start];
         self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
-        if regression > get_lag_tolerance(self.timing) && !is_new_process && self.knows_deadlines {
+        let idle_until = self.timing.get_period(visit.clock.now) - RETURN_PERIODS;
+        let is_idle = |state: &LoopState| state.actuation.get_applied_period() <= idle_until;
+        let may_return = self.shard.devices.len() > 1 && self.loops[indexes.clone()].iter().all(is_idle);
+        if regression > get_lag_tolerance(self.timing) && !is_new_process && !may_return && self.knows_deadlines {
             let detail = format_args!("the actuator extended its deadlines by {} us", regression / 1000);
             let context = &mut self.reporter.open_context(self.shard.loops.start + indexes.start as LoopId, statistics);
             context.report_violation(Check::Deadline, visit.period, detail);
