@@ -33,28 +33,25 @@ under that load missed nearly every deadline, without a violation. There is no f
 
 ## The timeline
 
-Each actuator node owns a timeline that never goes back, and the replicas' state machine has one clock. The table is for 16 devices
+Each actuator node owns a timeline, and the replicas' state machine has one clock. The table is for 16 devices
 in one shard and 500 simulated periods, with the fault in period 50.
 
 | The replicas follow | One actuator restarts an hour ahead | One announces random later times |
 |---|---|---|
 | The highest actuator | It misses 4 periods and the others none, but an hour passes for every loop's timed commands, for good | All 16 loops stop |
-| A majority, or what they asked for (chosen) | It misses every period until it is restarted. Nothing changes for the others | No miss |
+| A majority, or what they asked for (chosen) | It misses every period until its clock is right. Nothing changes for the others | No miss |
 
-So the choice has a price: a device that starts with its clock ahead does not recover by itself, as it does in a shard of its own.
-`status` names it. It holds the safe setpoints, whereas a jump of the time would start or end other devices' commands. Letting an actuator
-node go back by itself would break the promise that a device's period numbers increase. Translating periods per device would put
-a second period number into every signed statement and recording.
+So the choice has a price: a device whose clock is ahead holds the safe setpoints, where in a shard of its own it would move the time and
+go on. `status` names it. But a jump of the time would start or end other devices' commands. Translating periods per device would put a second
+period number into every signed statement and recording.
 
-A plain majority is not enough, for three reasons. Each has a test.
+A plain majority is not enough, for two reasons. Each has a test and a mutation.
 
 - After a restart of all nodes, each actuator node resumes 2 s past the logs from the moment at which it hears them. The first to return
   is therefore ahead of the majority. It got there by the replicas' own requests, so they follow any actuator up to what they recently asked for.
 - With most devices down, a restarted replica would never find a shifted timeline. So an actuator node that ignores 4 requests stops
   counting. Requests are counted rather than time, and only while another node is heard. Otherwise the first to answer after a pause or a
   partition would be a majority of one.
-- An actuator node whose ticks are off takes the next tick after 16 misses, which can leave it one period ahead. That jump is followed,
-  at a limited rate per device.
 
 **The fence.** A new process is safe if its clock is not behind the timeline of the old one. One answer no longer shows that: an
 actuator node that was cut off during a jump still answers with the earlier timeline. A majority of all actuator nodes intersects
@@ -65,3 +62,15 @@ delayed by the jump, which is the existing limit in `docs/promises.md`.
 
 Requests to the actuator nodes are spread over the 16 periods, and an announcement causes a request only to its sender. Otherwise
 one device could make a replica send 32 datagrams for each of its own.
+
+## What went wrong
+
+- **An actuator node that was ahead alone stayed there for good.** The first design asked for a restart, to keep period numbers increasing,
+  and followed only a jump of one tick, which the alignment after 16 misses causes. The campaign failed on 2 of 2,400 `several-devices` cases, in which
+  the actuator nodes started around a brief clock error. Such a node now goes back by itself, which also replaced the rule for one tick. Only the numbers
+  of missed periods can repeat. It goes back to its wall clock plus the replicas' shift, and never to a reported time, because over a slow link that would
+  make it apply late setpoints.
+- **A replica that had once asked for a later time stayed with a wrong actuator node,** because each request renewed the limit. Only its wall clock,
+  its log and the majority now renew it.
+- **Two tests passed with their rules broken.** A restarted replica's saved log already lets it follow a minority, so that test needs an empty disk. A replica
+  that is behind does not vote in `simulate` whatever its fence is, so the fence guard has a test of its own.
