@@ -1,6 +1,7 @@
 //! The file beside a recording that says which controller its node ran. Version 0.1.0 wrote none.
 
-use anyhow::{Context, Result, ensure};
+use super::json_file::read_json_file;
+use anyhow::Result;
 use quorumloop_controller::{Description, Program};
 use quorumloop_node::write_atomically;
 use serde::{Deserialize, Serialize};
@@ -27,14 +28,7 @@ impl ControllerFile {
 
     /// Returns `None` for a segment of version 0.1.0.
     pub fn read_from(segment: &Path) -> Result<Option<Self>> {
-        let path = segment.join(FILE_NAME);
-        let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let file: Self = serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
-        ensure!(file.version == VERSION, "{}: version is {}, expected {VERSION}", path.display(), file.version);
-        Ok(Some(file))
+        read_json_file(&segment.join(FILE_NAME), VERSION, |file: &Self| file.version)
     }
 
     pub(super) fn write_to(&self, segment: &Path) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The file in a segment that says why the flight recorder saved it. A segment of a continuous recording has none.
 
-use anyhow::{Context, Result, ensure};
+use super::json_file::read_json_file;
+use anyhow::Result;
 use quorumloop_node::write_atomically;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -27,14 +28,7 @@ impl IncidentFile {
     }
 
     pub fn read_from(segment: &Path) -> Result<Option<Self>> {
-        let path = segment.join(FILE_NAME);
-        let bytes = match std::fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let file: Self = serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
-        ensure!(file.version == VERSION, "{}: version is {}, expected {VERSION}", path.display(), file.version);
-        Ok(Some(file))
+        read_json_file(&segment.join(FILE_NAME), VERSION, |file: &Self| file.version)
     }
 
     pub(super) fn write_to(&self, segment: &Path) -> io::Result<()> {

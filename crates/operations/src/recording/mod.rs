@@ -7,6 +7,7 @@ mod controller_file;
 mod free_space;
 mod history;
 mod incident_file;
+mod json_file;
 mod limit;
 mod notices;
 mod recorder;
