@@ -27,18 +27,23 @@ impl Site {
     }
 }
 
-fn read_utc_time() -> chrono::DateTime<chrono::Utc> {
-    chrono::DateTime::from_timestamp_nanos(quorumloop_node::read_system_clock().now)
+fn read_utc_time() -> jiff::Timestamp {
+    jiff::Timestamp::from_nanosecond(quorumloop_node::read_system_clock().now.into()).unwrap()
 }
 
 #[test]
 fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
     let mut site = Site::with_flight_recorder(2);
     site.start_nodes();
+    // The alarm of the cold start would otherwise pass for that of the faults.
+    wait_until("the log shows no alarm about safe setpoints", || {
+        let log = fs::read_to_string(site.get_path("actuator0.log")).unwrap();
+        log.lines().rfind(|line| line.contains("holding safe setpoints")).is_none_or(|line| line.contains("cleared: "))
+    });
     site.stop_node("replica1", Signal::KILL);
     site.send_signal("replica2", Signal::STOP);
     site.wait_for_alarm("actuator0", "holding safe setpoints", true);
-    let time = read_utc_time().format("%T%.3f");
+    let time = read_utc_time().strftime("%T%.3f");
     std::thread::sleep(std::time::Duration::from_millis(200));
     site.send_signal("replica2", Signal::CONT);
 
@@ -88,7 +93,7 @@ fn a_trip_and_a_request_of_the_operator_are_saved_and_the_metrics_show_each_loop
         let age_s = metrics.lines().find_map(|line| line.split_once(&sample[..sample.len() - 1])).unwrap().1;
         age_s.parse::<f64>().unwrap() >= 0.3
     });
-    let time = read_utc_time().to_rfc3339();
+    let time = read_utc_time().strftime("%FT%T%.9f%:z");
     std::thread::sleep(std::time::Duration::from_millis(200));
     assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
     // What was confirmed does not depend on the processes.

@@ -40,5 +40,5 @@ pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{StepFailure, StepJob};
 pub use timeline::{
-    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, TimelineFollower, TimelineOwner, get_lag_tolerance,
+    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, RETURN_PERIODS, TimelineFollower, TimelineOwner, get_lag_tolerance,
 };

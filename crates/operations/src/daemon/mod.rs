@@ -58,9 +58,12 @@ use stored_state::StoredStateSummary;
 use supervisor::{DeviceReports, Signals, supervise_node};
 use telemetry::Telemetry;
 
+/// Selects the node that [`Daemon::open`] opens, and its files.
 #[derive(Clone, Debug)]
 pub struct DaemonOptions {
+    /// The deployment's configuration file.
     pub configuration_path: PathBuf,
+    /// The node's name in that file.
     pub name: String,
     /// By default `keys/NAME.key` beside the configuration file.
     pub key_path: Option<PathBuf>,
@@ -70,7 +73,9 @@ pub struct DaemonOptions {
 
 /// A node that holds its key and its ports. One of the `run_` methods then runs it until SIGTERM or SIGINT.
 pub struct Daemon {
+    /// The configuration with which the node was opened.
     pub configuration: Arc<Configuration>,
+    /// This node's part of it.
     pub node: NodeConfiguration,
     /// Add to these before running the node.
     pub handlers: Handlers,
@@ -186,6 +191,7 @@ impl Daemon {
         Err(DeviceSettingsError(anyhow!("{name} has a table `device`, but this program has only the simulated plant")))
     }
 
+    /// Runs a replica node.
     pub fn run_replica(mut self) -> Result<()> {
         self.check_kind(NodeKind::Replica)?;
         let operator_key = self.reloader.operator_key.clone();
@@ -280,9 +286,6 @@ impl Daemon {
         let telemetry = Telemetry::start_threads(&host, &configuration, self.data_directory, self.created_at)?;
         stored_state.unwrap_or_default().pass_to_observer(&mut telemetry.observer.lock_observer());
         telemetry.observer.lock_observer().totals.is_simulated = self.is_simulated;
-        telemetry.observer.lock_observer().totals.node_settings =
-            SettingsFile::parse(&configuration.text)?.list_settings(&node);
-        let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let observer = telemetry.observer.clone();
         let report_disk = move |alarm: Option<std::io::Error>| {
             observer.set_alarm(AlarmKind::CheckpointsUnsaved, alarm.map(|error| error.to_string()));
@@ -290,6 +293,9 @@ impl Daemon {
         host.get_store().set_save_interval(configuration.checkpoint_interval);
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 
+        telemetry.observer.lock_observer().totals.node_settings =
+            SettingsFile::parse(&configuration.text)?.list_settings(&node);
+        let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
             Ok(NodeReport { commands: Some(list_commands_in_force(&engine_node)), ..observer.create_report() })
