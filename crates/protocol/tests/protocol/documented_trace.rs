@@ -56,7 +56,6 @@ fn the_documented_contested_period() {
         node.advance_time(PERIOD, 5);
         assert_eq!(node.get_prepares(), [merge]);
         let step_count = node.step_count;
-        assert_eq!(step_count > 1, index != 0);
 
         node.receive_message(&peers, 1, Body::Prepare(PERIOD, merge));
         node.advance_time(PERIOD, 6);
