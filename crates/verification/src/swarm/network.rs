@@ -101,7 +101,7 @@ impl<'a> Network<'a> {
     /// Returns the delay of each copy of `packet` that arrives.
     pub fn draw_delays(&mut self, now: Time, recipient: usize, packet: &Packet) -> [Option<Time>; 2] {
         let (sender, fault) = (packet.sender, self.schedule.scenario.network_fault);
-        let key = [now as u64, (sender * NODE_COUNT + recipient) as u64, packet.compute_datagram_key()];
+        let key = [now as u64, (sender * NODE_COUNT + recipient) as u64, packet.datagram_key];
         let random =
             &mut Random::new(xxh3_64_with_seed(key.map(u64::to_le_bytes).as_flattened(), self.schedule.network_seed));
         let delay = self.draw_timely_delay(now, sender, recipient, random);

@@ -1,10 +1,12 @@
 //! What travels between nodes: one message, frame or statement in its production encoding.
 
+use super::schedule::SENSOR;
 use crate::proposal::Proposal;
 use quorumloop_wire::{
-    Body, Certificate, Checkpoint, ClockMessage, Kind, Message, MessageGroup, OutputStatement, REPLICA_COUNT, Reader,
-    ReplicaSet, Report, Sample, Status,
+    Body, Certificate, Checkpoint, ClockMessage, GroupWriter, Kind, Message, MessageGroup, OutputStatement,
+    REPLICA_COUNT, Reader, ReplicaSet, Report, Sample, Status,
 };
+use std::cell::RefCell;
 use std::fmt;
 use std::rc::Rc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -59,6 +61,8 @@ pub struct Packet {
     /// Only for packets between replicas.
     pub class: Option<Class>,
     pub sender: usize,
+    /// Equal for the packets of different loops that a node would send in one datagram.
+    pub datagram_key: u64,
     pub bytes: Rc<Vec<u8>>,
 }
 
@@ -66,11 +70,27 @@ impl Packet {
     pub fn new(kind: Kind, class: Option<Class>, sender: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
         let mut bytes = Vec::with_capacity(128);
         encode(&mut bytes);
-        Self { kind, class, sender, bytes: bytes.into() }
+        Self { kind, class, sender, datagram_key: kind as u64, bytes: bytes.into() }
     }
 
     pub fn from_message(sender: usize, message: &Message) -> Self {
-        Self::new(Kind::Messages, Some(Class::from_body(&message.body)), sender, |bytes| message.encode(bytes))
+        thread_local!(static WRITER: RefCell<GroupWriter> = RefCell::default());
+        let encode = |bytes: &mut Vec<u8>| {
+            WRITER.with_borrow_mut(|writer| {
+                writer.push_message(message, |_| {});
+                writer.finish_group(|group| bytes.extend_from_slice(group));
+            });
+        };
+        let Message { slot, body, .. } = message;
+        let number = if let Body::Checkpoint(part) = body { part.index.into() } else { body.get_ballot().unwrap_or(0) };
+        let header = [body.get_type() as i64, slot.epoch, slot.previous_period, number].map(i64::to_le_bytes);
+        let packet = Self::new(Kind::Messages, Some(Class::from_body(body)), sender, encode);
+        Self { datagram_key: xxh3_64(header.as_flattened()), ..packet }
+    }
+
+    pub fn from_sample(sample: &Sample) -> Self {
+        let packet = Self::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
+        Self { datagram_key: !(sample.source as u64), ..packet }
     }
 
     pub fn from_signature(signer: usize, checkpoint: &Checkpoint) -> Self {
@@ -79,21 +99,6 @@ impl Packet {
 
     pub fn decode_message(&self) -> Message<'_> {
         decode_group(&self.bytes).get_messages().next().expect("an encoded message decodes")
-    }
-
-    /// Equal for the packets of different loops that a node would send in one datagram.
-    pub fn compute_datagram_key(&self) -> u64 {
-        let numbers = match self.kind {
-            Kind::Messages => {
-                let Message { slot, body, .. } = self.decode_message();
-                let number =
-                    if let Body::Checkpoint(part) = body { part.index.into() } else { body.get_ballot().unwrap_or(0) };
-                [body.get_type() as i64, slot.epoch, slot.previous_period, number]
-            }
-            Kind::Frames => [-1, self.decode_sample().source as i64, 0, 0],
-            _ => [self.kind as i64, 0, 0, 0],
-        };
-        xxh3_64(numbers.map(i64::to_le_bytes).as_flattened())
     }
 
     pub fn decode_sample(&self) -> Sample<'_> {

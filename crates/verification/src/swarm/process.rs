@@ -214,6 +214,9 @@ impl<'a> Process<'a> {
         let replica = &mut self.replica;
         for packet in self.packets.drain(..) {
             match packet.kind {
+                Kind::Messages if self.schedules.len() == 1 => {
+                    _ = replica.store_messages(packet.sender, &decode_group(&packet.bytes))
+                }
                 Kind::Messages => self.group_writers[packet.sender].push_message(&packet.decode_message(), |group| {
                     _ = replica.store_messages(packet.sender, &decode_group(group));
                 }),

@@ -210,7 +210,7 @@ impl<'a> Simulation<'a> {
         for (source, frames) in frames.iter().enumerate() {
             for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
                 let sample = Sample { loop_id, period, source, values: get_readings(frame.variant) };
-                let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
+                let packet = Packet::from_sample(&sample);
                 let delay = self.loops[index].sensors.draw_send_delay() + frame.lateness;
                 self.send_packet(index, replica, &packet, delay);
             }

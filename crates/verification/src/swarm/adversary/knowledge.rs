@@ -13,6 +13,8 @@ pub struct Votes {
     pub prepare: Option<Proposal>,
     pub commit: Option<(Ballot, Proposal)>,
     pub status: Option<(Ballot, Vec<u8>)>,
+    relay_ballot: Ballot,
+    has_sent_readings: bool,
 }
 
 /// A checkpoint that a correct replica signed, which the adversary's own signature turns into a certificate.
@@ -34,7 +36,8 @@ impl Knowledge {
         self.slots.get(&slot).map(|votes| &votes[replica])
     }
 
-    pub fn record_message(&mut self, sender: usize, message: &Message) {
+    /// Returns true for the sender's first relay of a ballot, and for its first readings in a slot.
+    pub fn record_message(&mut self, sender: usize, message: &Message) -> bool {
         let votes = &mut self.slots.entry(message.slot).or_default()[sender];
         match &message.body {
             Body::Prepare(0, value) => votes.observation = Some(Proposal::from_value(value)),
@@ -42,8 +45,11 @@ impl Knowledge {
             Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
             Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
             Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),
+            Body::Relay(ballot, _) => return std::mem::replace(&mut votes.relay_ballot, *ballot) != *ballot,
+            Body::Readings(_) => return !std::mem::replace(&mut votes.has_sent_readings, true),
             _ => {}
         }
+        false
     }
 
     pub fn record_signature(

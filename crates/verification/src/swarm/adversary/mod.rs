@@ -113,7 +113,8 @@ impl<'a> Adversary<'a> {
     /// Learns from a correct replica's packet, and answers it in kind.
     pub fn observe_packet(&mut self, view: &SystemView, recipients: ReplicaSet, packet: &Packet) {
         let Some(class) = packet.class else { return };
-        let mut slot = view.get_open_slot(packet.sender);
+        // A packet for a single recipient usually repeats an earlier one, in reply to `FETCH`.
+        let (mut slot, mut is_new) = (view.get_open_slot(packet.sender), recipients.len() > 1);
         if class == Class::Signature {
             let signers = ReplicaSet::from_replica(packet.sender).add_replica(self.index);
             let checkpoint = packet.decode_checkpoint();
@@ -124,7 +125,7 @@ impl<'a> Adversary<'a> {
         } else {
             let message = packet.decode_message();
             slot = message.slot;
-            self.knowledge.record_message(packet.sender, &message);
+            is_new |= self.knowledge.record_message(packet.sender, &message);
             if let Body::Report(report) = message.body {
                 if self.strategy.resumes_for_new_epoch && report.proposal.is_some() {
                     self.strategy.omitted_recipients = ReplicaSet::EMPTY;
@@ -132,8 +133,7 @@ impl<'a> Adversary<'a> {
                 return self.run_epoch_attack(|adversary| adversary.answer_report(view, packet.sender, slot, report));
             }
         }
-        // These two have one recipient each. Any other such packet is a reply to `FETCH`.
-        if recipients.len() == 1 && !matches!(class, Class::Relay | Class::Readings) {
+        if !is_new {
             return;
         }
         for recipient in self.peers {
