@@ -55,7 +55,8 @@ struct Slot {
     observed_at: Time,
     committed_at: Time,
     value_count: ValueId,
-    chosen_id: ValueId,
+    /// The last choice of rule V, in whatever ballot.
+    chosen_id: Option<ValueId>,
     decided_id: ValueId,
 }
 

@@ -103,13 +103,19 @@ impl Agreement {
     }
 
     /// The peers from which a message of `slot` may have been lost. If a round of a ballot waits for only one, the others
-    /// would repeat what is here, in every loop of the shard at once.
+    /// would repeat what is here, in every loop of the shard at once. After a miss all are asked, because each `FETCH` of a
+    /// stalled slot could fall into such a round.
     pub fn select_fetch_recipients(&self, slot: usize) -> ReplicaSet {
         let (statuses, own, peers) = (&self.statuses, self.replica_index, self.get_peers());
         let received = if statuses.has_relay[own].contains(slot) { &statuses.has_relay } else { &statuses.has_status };
         let missing: ReplicaSet = peers.iter().filter(|&peer| !received[peer].contains(slot)).collect();
         let is_in_round = statuses.has_status[own].contains(slot) && !statuses.has_vector.contains(slot);
-        if is_in_round && missing.len() == 1 && !self.masks.settled.contains(slot) { missing } else { peers }
+        let is_current = self.ids[slot].previous_period + 1 == self.period;
+        if is_current && is_in_round && missing.len() == 1 && !self.masks.settled.contains(slot) {
+            missing
+        } else {
+            peers
+        }
     }
 
     /// Rule R.
@@ -164,7 +170,7 @@ impl Agreement {
     #[inline(always)]
     fn store_choices(&mut self, slots: SlotSet, choose: impl Fn(&Self, usize) -> Option<Value>) {
         let chosen = (slots - self.statuses.has_choice).select_members(|slot| {
-            choose(self, slot).map(|value| self.slots[slot].chosen_id = self.intern_value(slot, &value)).is_some()
+            choose(self, slot).map(|value| self.slots[slot].chosen_id = Some(self.intern_value(slot, &value))).is_some()
         });
         self.statuses.has_choice |= chosen;
         self.statuses.unprepared |= chosen;
@@ -197,7 +203,8 @@ impl Agreement {
     /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
     fn send_prepares(&mut self, running: SlotSet, send: &mut impl MessageSink) -> SlotSet {
         let prepared = (running & self.statuses.unprepared).select_members(|slot| {
-            let vote = Vote { ballot: self.slots[slot].ballot, value_id: self.slots[slot].chosen_id };
+            let value_id = self.slots[slot].chosen_id.expect("an unprepared slot has a choice");
+            let vote = Vote { ballot: self.slots[slot].ballot, value_id };
             let has_readings = match self.masks.decided.contains(slot) {
                 true => vote.value_id == self.slots[slot].decided_id,
                 false => self.frames.keep_prepared_frames(slot, &self.values[usize::from(vote.value_id)][slot]),

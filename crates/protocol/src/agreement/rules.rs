@@ -247,9 +247,8 @@ impl Agreement {
 
     /// Returns a value of the open `slot` that a rule is waiting for the readings of. `carried_value` is that of rule N.
     pub fn find_missing_value(&mut self, slot: usize, carried_value: Option<Value>) -> Option<Value> {
-        let chosen_id = self.statuses.unprepared.contains(slot).then_some(self.slots[slot].chosen_id);
         let [committed, chosen] =
-            [self.find_committed_id(slot), chosen_id].map(|id| id.map(|id| *self.get_value(slot, id)));
+            [self.find_committed_id(slot), self.slots[slot].chosen_id].map(|id| id.map(|id| *self.get_value(slot, id)));
         let mut values = [committed, carried_value, chosen].into_iter().flatten();
         values.find(|value| !self.frames.has_readings(get_loop_index(slot), value))
     }

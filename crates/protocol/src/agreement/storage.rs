@@ -124,7 +124,8 @@ impl Agreement {
         let tallies = [&self.observations, &self.prepares, &self.commits].into_iter();
         let votes =
             tallies.flat_map(|tally| (0..REPLICA_COUNT).filter_map(move |sender| tally.find_vote(sender, slot)));
-        let used_ids = votes.map(|vote| vote.value_id).chain([self.slots[slot].chosen_id, self.slots[slot].decided_id]);
+        let used_ids =
+            votes.map(|vote| vote.value_id).chain(self.slots[slot].chosen_id).chain([self.slots[slot].decided_id]);
         let mut ids = 0..VALUE_COUNT_MAX as ValueId;
         ids.find(|&id| used_ids.clone().all(|used_id| used_id != id)).expect("there are more values than votes")
     }

@@ -412,7 +412,10 @@ impl<'a> Simulation<'a> {
                 self.run_adversary(index, |adversary, view| adversary.observe_vote(view, &vote));
             }
             Effect::EarlyVote(vote) => self.send_early_vote(index, vote)?,
-            Effect::Claimed(proposal) => control_loop.safety.check_frames(proposal)?,
+            Effect::Claimed(proposal) => {
+                trace!(self, "step replica={replica} loop={loop_id} {proposal:?}");
+                control_loop.safety.check_frames(proposal)?;
+            }
             Effect::Executed(executed) => {
                 trace!(self, "execute replica={replica} loop={loop_id} {executed:?}");
                 control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
