@@ -10,13 +10,14 @@ pub const READ_COST: usize = 200;
 /// Copying a datagram and checking its MAC.
 pub const DATAGRAM_COST: usize = 32;
 /// Building and sending a datagram in reply to a `FETCH`.
-pub const REPLY_COST: usize = 64;
+pub const REPLY_COST: usize = 160;
 const GROUP_COST: usize = 8;
 /// Each loop in the mask of a group without rows.
 const MASK_BIT_COST: usize = 1;
 const ROW_COST: usize = 10;
 /// A `LOGGED` or a checkpoint statement, which must be hashed.
 pub const HASH_COST: usize = 32;
+const HASHED_SIZE_PER_TOKEN: usize = 8;
 pub const VERIFICATION_COST: usize = 3000;
 
 /// Returns the tokens per period, and at once, by which a replica's input may exceed that of the second busiest peer:
@@ -29,12 +30,15 @@ pub fn get_input_rate(loop_count: usize) -> usize {
 #[inline]
 pub fn compute_payload_cost(kind: Kind, payload: &[u8]) -> usize {
     let get_group_cost = |group: MessageGroup| {
-        let message_cost = match group.header.message_type {
-            MessageType::CommitObserved | MessageType::DecidedObserved | MessageType::Contested => MASK_BIT_COST,
-            MessageType::Logged => HASH_COST,
-            _ => ROW_COST,
-        };
-        GROUP_COST + message_cost * group.mask.count_ones() as usize
+        let message_count = group.mask.count_ones() as usize;
+        GROUP_COST
+            + match group.header.message_type {
+                MessageType::CommitObserved | MessageType::DecidedObserved | MessageType::Contested => {
+                    MASK_BIT_COST * message_count
+                }
+                MessageType::Logged => HASH_COST * message_count + group.rows.len() / HASHED_SIZE_PER_TOKEN,
+                _ => ROW_COST * message_count,
+            }
     };
     match kind {
         Kind::Messages => MessageGroup::decode_all(payload).map(get_group_cost).sum(),

@@ -83,14 +83,16 @@ fn create_link_budget(node: &Node, shard: &Shard, role: Role) -> Budget {
     Budget::new(rate, period_ns, 8 * rate)
 }
 
-/// It suffices for a reply to `FETCH` in every loop and period. The burst lets a replica that rejoins verify all its
-/// certificates.
+/// The rate suffices to repeat the votes of every loop in every period. The burst is for a replica that rejoins: a
+/// certificate and a few logged slots per loop in one direction, and their verification in the other.
 fn create_background_budget(node: &Node, shard: &Shard) -> Budget {
     let settings = &node.cluster.settings;
-    let reply_size = 2000 + 4 * settings.frame_layout.get_total_size() + settings.state_size / 4;
-    let verification_cost = VERIFICATION_COST * shard.get_batch_count();
-    let rate = REPLY_COST * (24 + shard.loops.len() * reply_size / PAYLOAD_SIZE_MAX) + verification_cost;
-    Budget::new(rate, settings.timing.period_ns, rate + 8 * verification_cost)
+    let (row_size, verification_cost) =
+        (settings.frame_layout.get_total_size(), VERIFICATION_COST * shard.get_batch_count());
+    let get_reply_cost = |loop_size: usize| REPLY_COST * (12 + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX);
+    let rate = get_reply_cost(400 + row_size) + verification_cost;
+    let burst = rate + get_reply_cost(2000 + 12 * row_size + settings.state_size) + 8 * verification_cost;
+    Budget::new(rate, settings.timing.period_ns, burst)
 }
 
 impl Link {

@@ -41,6 +41,14 @@ impl<const WORD_COUNT: usize> BitSet<WORD_COUNT> {
         self.0.iter().fold(0, |bits, word| bits | word) == 0
     }
 
+    /// Returns a mask whose bit `i` is set if `first_index + i` is a member.
+    #[inline]
+    pub fn get_mask(&self, first_index: usize) -> u64 {
+        let [low, high] =
+            [0, 1].map(|offset| self.0.get(first_index / WORD_SIZE + offset).map_or(0, |&word| u128::from(word)));
+        ((high << WORD_SIZE | low) >> (first_index % WORD_SIZE)) as u64
+    }
+
     /// Returns the empty set unless `condition` holds.
     #[inline(always)]
     pub fn keep_if(self, condition: bool) -> Self {

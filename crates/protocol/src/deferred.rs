@@ -3,11 +3,13 @@
 use crate::{
     DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, allocate_vector,
 };
-use quorumloop_wire::{GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, SlotIndex};
+use quorumloop_wire::{
+    GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, Reader, SlotIndex,
+};
 use std::ops::Range;
 
 /// More than a `LOGGED` of one loop needs beside its readings, if it is alone in its group.
-const ROW_OVERHEAD: usize = GROUP_HEADER_SIZE + 21;
+const ROW_OVERHEAD: usize = GROUP_HEADER_SIZE + 23;
 /// Groups of one loop each that can wait, per logged slot that can. A contested slot has about this many.
 const GROUP_COUNT_PER_SLOT: usize = 8;
 
@@ -18,7 +20,8 @@ struct Entry {
     mask: u64,
     /// The part of `mask` that is still waiting.
     pending_mask: u64,
-    /// Counts the bytes that have been dropped too.
+    /// One for each bit of `mask`, after its size, so that replaying one loop decodes no other. Empty for a type without
+    /// rows. The offsets count the bytes that have been dropped too.
     rows: Range<usize>,
     received_period: Period,
 }
@@ -61,22 +64,25 @@ impl DeferredMessages {
 
     /// Keeps the messages of `group` that are in `pending_mask`.
     pub fn push_group(&mut self, group: &MessageGroup, pending_mask: u64, received_period: Period) {
+        let size_max = group.rows.len() + size_of::<u16>() * pending_mask.count_ones() as usize;
         while !self.entries.is_empty()
-            && (self.entries.len() == self.limits.0 || self.bytes.len() + group.rows.len() > self.limits.1)
+            && (self.entries.len() == self.limits.0 || self.bytes.len() + size_max > self.limits.1)
         {
             self.drop_oldest(self.entries.len().div_ceil(2));
         }
-        let (MessageGroup { header, first_loop_id, mask, rows }, offset) =
-            (*group, self.dropped_size + self.bytes.len());
-        self.bytes.extend_from_slice(rows);
-        self.entries.push(Entry {
-            header,
-            first_loop_id,
-            mask,
-            pending_mask,
-            rows: offset..offset + rows.len(),
-            received_period,
-        });
+        let (offset, mut mask) = (self.dropped_size + self.bytes.len(), 0);
+        match group.rows.is_empty() {
+            true => mask = pending_mask,
+            false => {
+                for (bit, row) in group.split_rows().filter(|(bit, _)| pending_mask >> bit & 1 == 1) {
+                    self.bytes.extend((row.len() as u16).to_le_bytes());
+                    self.bytes.extend_from_slice(row);
+                    mask |= 1 << bit;
+                }
+            }
+        }
+        let (MessageGroup { header, first_loop_id, .. }, rows) = (*group, offset..self.dropped_size + self.bytes.len());
+        self.entries.push(Entry { header, first_loop_id, mask, pending_mask: mask, rows, received_period });
     }
 
     /// Call whenever the period changes.
@@ -90,17 +96,30 @@ impl DeferredMessages {
         self.entries.is_empty()
     }
 
-    /// Calls `store` with each group that `is_due` and its pending mask. `store` returns what must wait longer.
+    /// Calls `store` with the waiting messages whose bits `select_due` returns for the header and the first loop of their
+    /// group. `store` returns the part of its group's mask that must wait longer.
     pub fn replay_groups(
         &mut self,
-        is_due: impl Fn(&GroupHeader) -> bool,
-        mut store: impl FnMut(&MessageGroup, u64) -> u64,
+        select_due: impl Fn(&GroupHeader, LoopId) -> u64,
+        mut store: impl FnMut(&MessageGroup) -> u64,
     ) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.pending_mask != 0 && is_due(&entry.header)) {
-            let rows = &self.bytes[entry.rows.start - self.dropped_size..entry.rows.end - self.dropped_size];
-            let group =
-                MessageGroup { header: entry.header, first_loop_id: entry.first_loop_id, mask: entry.mask, rows };
-            entry.pending_mask = store(&group, entry.pending_mask);
+        for entry in self.entries.iter_mut().filter(|entry| entry.pending_mask != 0) {
+            let (header, first_loop_id, mut mask) = (entry.header, entry.first_loop_id, entry.mask);
+            let mut due_mask = entry.pending_mask & select_due(&header, first_loop_id);
+            entry.pending_mask ^= due_mask;
+            if entry.rows.is_empty() && due_mask != 0 {
+                entry.pending_mask |= store(&MessageGroup { header, first_loop_id, mask: due_mask, rows: &[] });
+                continue;
+            }
+            let mut reader = Reader::new(&self.bytes[entry.rows.start - self.dropped_size..]);
+            while due_mask != 0 {
+                let (bit_mask, rows) =
+                    (mask & mask.wrapping_neg(), reader.read_sized_bytes().expect("each bit has a row"));
+                if due_mask & bit_mask != 0 {
+                    entry.pending_mask |= store(&MessageGroup { header, first_loop_id, mask: bit_mask, rows });
+                }
+                (mask, due_mask) = (mask ^ bit_mask, due_mask & !bit_mask);
+            }
         }
     }
 }

@@ -51,6 +51,16 @@ impl<'a> MessageGroup<'a> {
         reader.check_end()
     }
 
+    /// Returns each message's position in the mask and its encoded row, up to the first malformed one.
+    pub fn split_rows(self) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let mut reader = Reader::new(self.rows);
+        (0..u64::BITS).filter(move |bit| self.mask >> bit & 1 == 1).map_while(move |bit| {
+            let remainder = reader.get_remainder();
+            Body::decode_row(self.header.message_type, self.header.ballot, &mut reader).ok()?;
+            Some((bit, &remainder[..remainder.len() - reader.get_remainder().len()]))
+        })
+    }
+
     /// Returns the messages up to the first malformed row.
     pub fn get_messages(self) -> impl Iterator<Item = Message<'a>> + Clone {
         let (mut reader, GroupHeader { message_type, slot, ballot }) = (Reader::new(self.rows), self.header);

@@ -35,7 +35,9 @@ impl Replica {
             self.unexecuted_loops |= loops;
             self.executable_loops |= loops;
             self.early_voted_loops -= loops;
-            self.replay_deferred_messages(|header| (first_period..=last_period).contains(&header.slot.previous_period));
+            self.replay_deferred_messages(loops, |header| {
+                (first_period..=last_period).contains(&header.slot.previous_period)
+            });
         }
     }
 

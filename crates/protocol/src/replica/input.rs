@@ -1,8 +1,8 @@
 //! Validates and stores frames and messages. It applies no rule.
 
 use super::Replica;
-use crate::Rejection;
-use quorumloop_wire::{Body, GroupHeader, MessageGroup, MessageType, Sample, SlotId};
+use crate::{LoopSet, Rejection};
+use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Sample, SlotId};
 
 impl Replica {
     #[inline]
@@ -27,7 +27,7 @@ impl Replica {
             if message_type == MessageType::Prepare {
                 self.voted_at[sender] = self.clock.monotonic;
             }
-            let early_mask = self.store_votes(sender, group, group.mask, &mut result);
+            let early_mask = self.store_votes(sender, group, &mut result);
             if early_mask != 0 {
                 self.deferred[sender].push_group(group, early_mask, self.period);
             }
@@ -40,17 +40,11 @@ impl Replica {
         result
     }
 
-    /// Stores the messages of `group` that are in `mask`. Returns the part of `mask` that is too early.
-    fn store_votes(
-        &mut self,
-        sender: usize,
-        group: &MessageGroup,
-        mask: u64,
-        result: &mut Result<(), Rejection>,
-    ) -> u64 {
+    /// Stores the messages of `group`. Returns the part of its mask that is too early.
+    fn store_votes(&mut self, sender: usize, group: &MessageGroup, result: &mut Result<(), Rejection>) -> u64 {
         let GroupHeader { message_type, slot: id, ballot } = group.header;
         if matches!(message_type, MessageType::Status | MessageType::Relay) && ballot > self.period {
-            return mask;
+            return group.mask;
         }
         let (first_index, mut early_mask) = ((group.first_loop_id - self.first_loop_id) as usize, 0);
         let decoded = group.decode_rows(
@@ -58,7 +52,6 @@ impl Replica {
             |bit, body| {
                 let index = first_index + bit as usize;
                 match self.agreement.find_slot(index, id) {
-                    _ if mask >> bit & 1 == 0 => {}
                     Some(slot) => *result = self.agreement.store_message(sender, slot, &body).and(*result),
                     None if id > self.log.heads[index].get_open_slot_id() => early_mask |= 1 << bit,
                     None => *result = Err(Rejection::OutOfRange),
@@ -70,12 +63,16 @@ impl Replica {
         early_mask
     }
 
-    /// Stores the deferred messages that `is_due` selects, if their slots are open now.
-    pub(super) fn replay_deferred_messages(&mut self, is_due: impl Fn(&GroupHeader) -> bool) {
+    /// Stores the deferred messages of `loops` that `is_due` selects, if their slots are open now.
+    pub(super) fn replay_deferred_messages(&mut self, loops: LoopSet, is_due: impl Fn(&GroupHeader) -> bool) {
+        let first_loop_id = self.first_loop_id;
+        let select_due = |header: &GroupHeader, loop_id: LoopId| {
+            if is_due(header) { loops.get_mask((loop_id - first_loop_id) as usize) } else { 0 }
+        };
         for peer in self.get_peers().iter() {
             if !self.deferred[peer].is_empty() {
                 let mut deferred = std::mem::take(&mut self.deferred[peer]);
-                deferred.replay_groups(&is_due, |group, mask| self.store_votes(peer, group, mask, &mut Ok(())));
+                deferred.replay_groups(select_due, |group| self.store_votes(peer, group, &mut Ok(())));
                 self.deferred[peer] = deferred;
             }
         }

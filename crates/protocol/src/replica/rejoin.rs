@@ -141,7 +141,7 @@ impl Replica {
             }
             self.move_head(index, id, period);
             self.restart_fetch_timer(index, id.epoch > head.position.epoch);
-            self.replay_deferred_messages(|header| header.slot.previous_period == period);
+            self.replay_deferred_messages(LoopSet::from_iter([index]), |header| header.slot.previous_period == period);
         }
         self.start_next_decision(index);
         self.voting_loops.set_member(index, false);

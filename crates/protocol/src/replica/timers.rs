@@ -55,7 +55,7 @@ impl Replica {
         self.stalled_loops = lagging_loops | (self.loops - self.undecided_loops) | (self.loops - self.voting_loops);
         self.rejoining_loops |= std::mem::take(&mut self.installing_loops);
         self.deferred.iter_mut().for_each(|deferred| deferred.expire_groups(period));
-        self.replay_deferred_messages(|header| header.ballot > last_period);
+        self.replay_deferred_messages(self.loops, |header| header.ballot > last_period);
     }
 
     /// A slot that stays open keeps its votes, and those of a repaired peer could combine with those of the next faulty one.

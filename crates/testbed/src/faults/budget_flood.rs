@@ -198,7 +198,8 @@ impl BudgetFlooder {
 
     /// Its state has the right digest, and its signatures cost a full verification to reject.
     fn push_certificate(&mut self, Target { node, slot, period }: Target, loop_id: LoopId) {
-        let (state, mut signature, mut proof) = (vec![0; node.cluster.settings.state_size], [0; 64], Vec::new());
+        let (mut state, mut signature, mut proof) = (vec![0; node.cluster.settings.state_size], [0; 64], Vec::new());
+        node.cluster.program.write_initial_state(loop_id, &mut state);
         self.traffic.random.fill(&mut signature[..63]);
         Proof { leaf_count: 1, first_index: 0, signature: &signature, path: &[] }.encode(&mut proof);
         let id = CheckpointId { epoch: slot.epoch, slot: period };

@@ -126,7 +126,9 @@ impl ReplicaShard {
             let mut datagram_count = 0;
             while self.replica.has_request(peer) && datagram_count < REPLY_DATAGRAM_COUNT {
                 self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
-                (datagram_count, has_answered) = (effects.outbox.count_datagrams(peer) - first_count, true);
+                // Finding nothing to send is work too.
+                datagram_count = (effects.outbox.count_datagrams(peer) - first_count).max(datagram_count + 1);
+                has_answered = true;
             }
             link.background_budget.spend_tokens(REPLY_COST * datagram_count, clock.monotonic);
         }
