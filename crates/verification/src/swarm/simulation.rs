@@ -210,7 +210,7 @@ impl<'a> Simulation<'a> {
         for (source, frames) in frames.iter().enumerate() {
             for (replica, frame) in frames.iter().enumerate().filter(|(_, frame)| frame.variant != ABSENT) {
                 let sample = Sample { loop_id, period, source, values: get_readings(frame.variant) };
-                let packet = Packet::new(Kind::Frames, None, SENSOR, |bytes| sample.encode(bytes));
+                let packet = Packet::from_sample(&sample);
                 let delay = self.loops[index].sensors.draw_send_delay() + frame.lateness;
                 self.send_packet(index, replica, &packet, delay);
             }
@@ -412,7 +412,10 @@ impl<'a> Simulation<'a> {
                 self.run_adversary(index, |adversary, view| adversary.observe_vote(view, &vote));
             }
             Effect::EarlyVote(vote) => self.send_early_vote(index, vote)?,
-            Effect::Claimed(proposal) => control_loop.safety.check_frames(proposal)?,
+            Effect::Claimed(proposal) => {
+                trace!(self, "step replica={replica} loop={loop_id} {proposal:?}");
+                control_loop.safety.check_frames(proposal)?;
+            }
             Effect::Executed(executed) => {
                 trace!(self, "execute replica={replica} loop={loop_id} {executed:?}");
                 control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
