@@ -222,7 +222,8 @@ impl Executor {
         Some((value, speculation, failure))
     }
 
-    /// Copies the best waiting step into `job`. A candidate for which `find_input` has no readings is dropped instead.
+    /// Copies the best waiting step into `job`. If `find_input` has no readings for it, a candidate that has never
+    /// started is dropped, and any other is left to its first worker.
     #[inline]
     pub fn claim_step<'a>(
         &mut self,
@@ -232,11 +233,11 @@ impl Executor {
     ) -> bool {
         let Some(candidate) = self.loops[index].find_waiting_candidate() else { return false };
         (job.candidate_id, job.priority, job.failure) = (candidate.id, candidate.priority, None);
+        let is_new = std::mem::replace(&mut candidate.progress, Progress::Running) == Progress::Queued;
         let Some(input) = find_input(&candidate.value) else {
-            self.drop_candidates(index, |candidate| candidate.id == job.candidate_id);
+            self.drop_candidates(index, |candidate| is_new && candidate.id == job.candidate_id);
             return false;
         };
-        candidate.progress = Progress::Running;
         let execution = &self.loops[index];
         (job.previous_period, job.is_state_lost) = (execution.period, execution.position.slot == 0);
         job.set_input(&input);
