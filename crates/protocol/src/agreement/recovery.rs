@@ -66,8 +66,11 @@ impl Agreement {
 
     /// Rule S.
     fn send_statuses(&mut self, slots: SlotSet, now: Time, send: &mut impl MessageSink) -> SlotSet {
-        let due = slots - self.statuses.has_status[self.replica_index] - self.get_waiting_slots(now);
-        let started = due.select_members(|slot| {
+        let pending = slots - self.statuses.has_status[self.replica_index];
+        if pending.is_empty() {
+            return pending;
+        }
+        let started = (pending - self.get_waiting_slots(now)).select_members(|slot| {
             let ballot = self.statuses.get_due_ballot(slot);
             let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_observation(slot).period;
             if is_enabled {

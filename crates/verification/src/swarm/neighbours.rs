@@ -5,6 +5,10 @@ use super::schedule::Schedule;
 use crate::random::Random;
 use quorumloop_protocol::SHARD_SIZE_MAX;
 use quorumloop_wire::Period;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Scenarios with longer faults get smaller shards, which keeps their time down.
+const SHORT_PERIODS_MAX: Period = 100;
 
 struct Neighbour {
     scenario: Scenario,
@@ -42,13 +46,18 @@ fn draw_disturbance(scenario: &Scenario, random: &mut Random) -> Scenario {
 
 impl ShardLayout {
     pub fn draw(scenario: &Scenario, seed: u64) -> Self {
-        let random = &mut Random::new(seed.rotate_left(24) ^ 0x5eed_5eed_5eed_5eed);
+        let random = &mut Random::new(xxh3_64_with_seed(scenario.name.as_bytes(), seed));
+        let is_short = scenario.onset_periods + scenario.sustained_periods <= SHORT_PERIODS_MAX;
         let (neighbour_count, idle_count) = match random.draw_index(100) {
             _ if scenario.has_wide_shard => (random.draw_item(&[15, 15, 31, 69]), random.draw_item(&[0, 0, 70])),
-            0..55 => (0, 0),
-            55..85 => (random.draw_item(&[1, 1, 1, 2, 3]), 0),
-            85..99 => (random.draw_index(3), random.draw_item(&[3, 70])),
-            _ => (random.draw_index(3), SHARD_SIZE_MAX),
+            0..60 => (0, 0),
+            60..85 if is_short => (random.draw_item(&[1, 1, 1, 2, 3]), 0),
+            85..99 if is_short => (random.draw_index(3), random.draw_item(&[3, 70, 70])),
+            99 if is_short => (random.draw_index(3), SHARD_SIZE_MAX),
+            60..70 => (1, 0),
+            // From here on, a reply to `FETCH` has fewer slots than the log.
+            70..75 => (0, random.draw_item(&[15, 70])),
+            _ => (0, 0),
         };
         let loop_count = SHARD_SIZE_MAX.min(1 + neighbour_count + idle_count);
         let (disturbed_percent, common_seed) = (random.draw_item(&[0, 50, 50, 100]), random.draw_seed());
