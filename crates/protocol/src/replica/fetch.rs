@@ -4,7 +4,9 @@ use super::{Replica, create_sink};
 use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::transfer::split_certificate;
-use crate::{Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_REPLY_SLOT_COUNT, LoopSet, SHARD_SIZE_MAX, SlotSet};
+use crate::{
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_REPLY_SLOT_COUNT, LoopSet, SHARD_SIZE_MAX, SlotSet,
+};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
 
@@ -39,7 +41,14 @@ impl Replica {
     /// that is merely slow would only add load. Nodes that need a sensor delay take about as long for a round.
     #[inline]
     fn get_postponed_fetch_time(&self) -> Time {
-        self.clock.monotonic + 3 * self.settings.timing.delay_bound_ns / 2 + self.settings.timing.sensor_delay_ns
+        self.sending_at + 3 * self.settings.timing.delay_bound_ns / 2 + self.settings.timing.sensor_delay_ns
+    }
+
+    /// Tells the monotonic time at which the input was stored, if that took long after [`Self::set_clock`]. Peers cannot
+    /// answer a vote before it has left.
+    #[inline]
+    pub fn set_sending_time(&mut self, monotonic: Time) {
+        self.sending_at = monotonic;
     }
 
     pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
@@ -61,7 +70,8 @@ impl Replica {
         }
     }
 
-    /// Sends `FETCH` from 2Δ into a loop's first undecided period, at intervals that double.
+    /// Sends `FETCH` from 2Δ into a loop's first undecided period, at intervals that double. A contested slot waits until its
+    /// ballot is due, because its peers are waiting too, and would repeat every message of the shard.
     pub(super) fn send_fetches(&mut self, effects: &mut impl Effects) {
         let (timing, clock) = (self.settings.timing, self.clock);
         if clock.now < self.fetch_check_at {
@@ -72,13 +82,15 @@ impl Replica {
         self.fetch_check_at = Time::MAX;
         for index in self.undecided_loops {
             let (head, progress) = (self.log.heads[index], &mut self.progress[index]);
+            let slot = self.agreement.get_open_slot(index);
+            let hop_count = if self.agreement.is_contested(slot) { BALLOT_START_HOP_COUNT } else { 2 };
             let get_due_time =
-                |fetch_at: Time| timing.get_hop_time(head.period + 1, 2).max(fetch_at.saturating_add(offset));
+                |fetch_at: Time| timing.get_hop_time(head.period + 1, hop_count).max(fetch_at.saturating_add(offset));
             if clock.now >= get_due_time(progress.fetch_at) {
                 progress.fetch_at = clock.monotonic + progress.fetch_interval;
                 progress.fetch_interval =
                     (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
-                let (slot, recovery) = (self.agreement.get_open_slot(index), &self.recoveries[index]);
+                let recovery = &self.recoveries[index];
                 let missing_value =
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });

@@ -77,6 +77,8 @@ pub struct Replica {
     period: Period,
     /// For how long the process has been stopped, which says nothing about its loops.
     stopped_duration: Time,
+    /// See [`Self::set_sending_time`].
+    sending_at: Time,
     /// The result of [`Self::get_wake_time`].
     wake_at: Time,
     /// By peer: the monotonic time of its last `PREPARE`.
@@ -158,6 +160,7 @@ impl Replica {
             clock,
             period,
             stopped_duration: 0,
+            sending_at: clock.monotonic,
             wake_at: clock.now,
             voted_at: [clock.monotonic; _],
             throttled_peers: ReplicaSet::EMPTY,

@@ -16,7 +16,7 @@ impl Replica {
         if last_clock.now < due_at && due_at <= clock.now {
             self.refill_late_join_budgets();
         }
-        self.clock = clock;
+        (self.clock, self.sending_at) = (clock, clock.monotonic);
         self.stopped_duration += (clock.monotonic - last_clock.monotonic - 2 * timing.period_ns).max(0);
         if clock.get_offset() != last_clock.get_offset() {
             (0..self.progress.len()).for_each(|index| self.update_fence(index));

@@ -104,6 +104,7 @@ impl ReplicaShard {
                 (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
         }
         if self.deferral_count == 0 {
+            self.replica.set_sending_time(host.read_clock().monotonic);
             self.replica.apply_rules(effects);
             self.wake_at = self.replica.get_wake_time() - clock.get_offset();
         }
