@@ -86,7 +86,7 @@ impl Replica {
                 self.store_request(sender, index, slot, request);
             }
             Body::Checkpoint(part) if part.id > checkpoints.certified.id => {
-                self.transfers[sender].store_part(index, part)?
+                self.transfers[sender].store_part(index, part, self.period)?
             }
             Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}
