@@ -241,7 +241,7 @@ impl ReplicaFuzzer {
             Body::Contested,
             Body::Status(ballot, status),
             Body::Relay(ballot, copies),
-            Body::Fetch(Request { certified: CheckpointId::default(), missing_value }),
+            Body::Fetch(Request { missing_value, ..Request::default() }),
             Body::Readings(input),
             Body::Checkpoint(CheckpointPart {
                 id: CheckpointId { slot: NUMBER_MAX, ..head },

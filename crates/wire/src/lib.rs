@@ -35,7 +35,7 @@ pub use group::{GROUP_HEADER_SIZE, GroupHeader, GroupWriter, MessageGroup};
 pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey};
 pub use merkle::MerkleTree;
 pub use message::{
-    Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, get_relayed_origins,
+    Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, StoredVotes, get_relayed_origins,
 };
 pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, Report};

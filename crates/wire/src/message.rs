@@ -2,7 +2,8 @@
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    Ballot, CheckpointId, DecodeError, Epoch, Input, LoopId, Period, REPLICA_COUNT, Reader, Report, Status, Value,
+    Ballot, CheckpointId, DecodeError, Epoch, Input, LoopId, Period, REPLICA_COUNT, Reader, ReplicaSet, Report, Status,
+    Value,
 };
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
@@ -54,6 +55,16 @@ pub struct Request {
     pub certified: CheckpointId,
     /// A value whose readings the sender needs.
     pub missing_value: Option<Value>,
+    pub stored_votes: StoredVotes,
+}
+
+/// The replicas whose messages the sender of a `FETCH` stores for its open slot, itself included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoredVotes {
+    pub observations: ReplicaSet,
+    /// Of the ballot that is due, as are the relays.
+    pub statuses: ReplicaSet,
+    pub relays: ReplicaSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,10 +165,12 @@ impl<'a> Body<'a> {
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
             Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
-            Self::Fetch(Request { certified, missing_value }) => {
+            Self::Fetch(Request { certified, missing_value, stored_votes }) => {
                 certified.encode(output);
                 output.push(missing_value.is_some().into());
                 missing_value.inspect(|value| value.encode(output));
+                let StoredVotes { observations, statuses, relays } = *stored_votes;
+                output.extend([observations, statuses, relays].map(ReplicaSet::to_bits));
             }
             Self::Checkpoint(part) => {
                 part.id.encode(output);
@@ -191,6 +204,11 @@ impl<'a> Body<'a> {
                 missing_value: (reader.read_index("value_count", 2)? == 1)
                     .then(|| Value::decode(reader))
                     .transpose()?,
+                stored_votes: StoredVotes {
+                    observations: ReplicaSet::decode(reader)?,
+                    statuses: ReplicaSet::decode(reader)?,
+                    relays: ReplicaSet::decode(reader)?,
+                },
             }),
             MessageType::Checkpoint => Self::Checkpoint(CheckpointPart {
                 id: CheckpointId::decode(reader)?,

@@ -5,8 +5,8 @@ use proptest::option;
 use proptest::prelude::*;
 use quorumloop_wire::{
     Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, DecodeError, EpochProposal, FRAME_SIZE_MAX,
-    History, Input, Message, MessageGroup, PAYLOAD_SIZE_MAX, REPORT_CHECKPOINT_COUNT_MAX, Reader, Report, Request,
-    SOURCE_COUNT_MAX, STATUS_SIZE_MAX, Sample, SlotId, Status, Value,
+    History, Input, Message, MessageGroup, PAYLOAD_SIZE_MAX, REPORT_CHECKPOINT_COUNT_MAX, Reader, ReplicaSet, Report,
+    Request, SOURCE_COUNT_MAX, STATUS_SIZE_MAX, Sample, SlotId, Status, StoredVotes, Value,
 };
 
 fn generate_number() -> impl Strategy<Value = i64> {
@@ -68,6 +68,8 @@ proptest! {
         let proposal = Some(EpochProposal { base, state_digest: value.frames[0] });
         let largest = Status::from_bytes(&[1; STATUS_SIZE_MAX]);
         let report = Report { status, is_voting, certified: base, proposal, checkpoints, period: slot };
+        let [observations, statuses, relays] = [0, 2, 4].map(|shift| ReplicaSet::from_bits((loop_id >> shift) as u8));
+        let stored_votes = StoredVotes { observations, statuses, relays };
         let bodies = [
             Body::Logged(input), Body::Readings(input), Body::Contested, Body::CommitObserved, Body::DecidedObserved,
             Body::Prepare(0, value), Body::Prepare(ballot, value),
@@ -75,7 +77,7 @@ proptest! {
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),
             Body::Relay(ballot, [Some(status), None]), Body::Relay(ballot, [None, Some(Status::UNKNOWN)]),
             Body::Relay(ballot, [Some(largest); 2]),
-            Body::Fetch(Request { certified: base, missing_value: is_voting.then_some(value) }), Body::Checkpoint(part),
+            Body::Fetch(Request { certified: base, missing_value: is_voting.then_some(value), stored_votes }), Body::Checkpoint(part),
             Body::Report(report), Body::Report(Report { status: largest, ..report }),
             Body::Report(Report { status: Status::UNKNOWN, proposal: None, ..report }),
         ];

@@ -4,7 +4,9 @@ use super::choice::choose_value;
 use super::tally::{ReplicaSlots, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink};
 use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
-use quorumloop_wire::{Body, History, REPLICA_COUNT, ReplicaSet, Status, Time, Value, get_relayed_origins};
+use quorumloop_wire::{
+    Body, History, REPLICA_COUNT, ReplicaSet, Status, StoredVotes, Time, Value, get_relayed_origins,
+};
 
 impl Agreement {
     /// The slots in whose recovery ballots this replica takes part.
@@ -103,22 +105,6 @@ impl Agreement {
         let [first, second, third] = [1, 2, 3].map(|offset| received[(self.replica_index + offset) % REPLICA_COUNT]);
         let waiting = unite_slots(context.awaited_peers.iter(), |peer| SlotSet::ALL - received[peer]);
         (first & (second | third) | second & third) - (waiting - self.get_timed_out_slots(round, context.now))
-    }
-
-    /// The peers from which a message of `slot` may have been lost. If a round of a ballot waits for only one, the others
-    /// would repeat what is here, in every loop of the shard at once. After a miss all are asked, because each `FETCH` of a
-    /// stalled slot could fall into such a round.
-    pub fn select_fetch_recipients(&self, slot: usize) -> ReplicaSet {
-        let (statuses, own, peers) = (&self.statuses, self.replica_index, self.get_peers());
-        let received = if statuses.has_relay[own].contains(slot) { &statuses.has_relay } else { &statuses.has_status };
-        let missing: ReplicaSet = peers.iter().filter(|&peer| !received[peer].contains(slot)).collect();
-        let is_in_round = statuses.has_status[own].contains(slot) && !statuses.has_vector.contains(slot);
-        let is_current = self.ids[slot].previous_period + 1 == self.period;
-        if is_current && is_in_round && missing.len() == 1 && !self.masks.settled.contains(slot) {
-            missing
-        } else {
-            peers
-        }
     }
 
     /// Rule R.
@@ -234,10 +220,22 @@ impl Agreement {
         });
     }
 
-    pub(super) fn resend_recovery_votes(&self, recipient: usize, slots: SlotSet, send: &mut impl MessageSink) {
+    pub(super) fn resend_recovery_votes(
+        &self,
+        recipient: usize,
+        slots: SlotSet,
+        send: &mut impl MessageSink,
+        get_stored_votes: impl Fn(usize) -> StoredVotes,
+    ) {
         let (recipients, own) = (ReplicaSet::from_replica(recipient), self.replica_index);
-        self.send_own_statuses(recipients, slots & self.statuses.has_status[own], send);
-        self.send_own_relays(recipient, slots & self.statuses.has_relay[own], send);
+        let (statuses, relays) = (slots & self.statuses.has_status[own], slots & self.statuses.has_relay[own]);
+        let statuses = statuses.select_members(|slot| !get_stored_votes(slot).statuses.contains(own));
+        self.send_own_statuses(recipients, statuses, send);
+        self.send_own_relays(
+            recipient,
+            relays.select_members(|slot| !get_stored_votes(slot).relays.contains(own)),
+            send,
+        );
         self.send_own_prepares(recipients, slots & self.prepares.present[own], send);
     }
 }

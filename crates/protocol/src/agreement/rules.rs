@@ -1,9 +1,11 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
-use super::tally::{DECIDED_BALLOT, ValueId, Vote, unite_slots};
+use super::tally::{DECIDED_BALLOT, ReplicaSlots, ValueId, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LoopSet, SlotSet};
-use quorumloop_wire::{Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Time, Value, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{
+    Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
+};
 
 impl Agreement {
     /// Sends one message in each of `slots`.
@@ -253,27 +255,45 @@ impl Agreement {
         values.find(|value| !self.frames.has_readings(get_loop_index(slot), value))
     }
 
-    /// Repeats this replica's votes in `slots`, other than `DECIDED`. For an open slot it adds the readings of the value
-    /// that `find_missing_value` returns if all are here, or else those of the observation, which they would replace.
+    /// Returns what a `FETCH` for `slot` does not ask for. Repeating all would double the load of a shard that is merely slow.
+    pub fn get_stored_votes(&self, slot: usize) -> StoredVotes {
+        let select_senders = |slots: &ReplicaSlots| ReplicaSet::from_predicate(|sender| slots[sender].contains(slot));
+        StoredVotes {
+            observations: select_senders(&self.observations.present),
+            statuses: select_senders(&self.statuses.has_status),
+            relays: select_senders(&self.statuses.has_relay),
+        }
+    }
+
+    /// Repeats this replica's votes in `slots`, other than `DECIDED` and those that the request for the slot lists as stored.
+    ///
+    /// For an open slot it adds the readings of the missing value if all are here, or else those of the observation, which
+    /// they would replace. A recipient that has observed, names no value and has missed no period gets none.
     pub fn resend_votes(
         &self,
         recipient: usize,
         slots: SlotSet,
         send: &mut impl MessageSink,
-        find_missing_value: impl Fn(usize) -> Option<Value>,
+        get_request: impl Fn(usize) -> Request,
     ) {
         let (recipients, own) = (ReplicaSet::from_replica(recipient), self.replica_index);
         self.send_messages(recipients, slots & self.masks.sent_contested, send, |_| Body::Contested);
         // Two correct replicas have logged a slot that is decided and settled, and their `DECIDED`s suffice.
         let observed = (slots & self.observations.present[own]) - (self.masks.decided & self.masks.settled);
-        self.send_messages(recipients, observed, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+        let unstored = observed.select_members(|slot| !get_request(slot).stored_votes.observations.contains(own));
+        self.send_messages(recipients, unstored, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
         self.send_own_commits(recipients, observed & self.commits.present[own], send);
-        self.resend_recovery_votes(recipient, observed, send);
-        let is_here = |slot, value: &Value| self.frames.get_input(get_loop_index(slot), value).1;
-        let get_value =
-            |slot| find_missing_value(slot).filter(|value| is_here(slot, value)).unwrap_or(*self.get_observation(slot));
-        self.send_messages(recipients, observed & self.masks.open, send, |slot| {
-            self.create_readings(slot, &get_value(slot))
+        self.resend_recovery_votes(recipient, observed, send, |slot| get_request(slot).stored_votes);
+        let lacking = (observed & self.masks.open).select_members(|slot| {
+            let Request { missing_value, stored_votes, .. } = get_request(slot);
+            missing_value.is_some()
+                || !stored_votes.observations.contains(recipient)
+                || self.ids[slot].previous_period + 1 < self.period
+        });
+        self.send_messages(recipients, lacking, send, |slot| {
+            let is_here = |value: &Value| self.frames.get_input(get_loop_index(slot), value).1;
+            let value = get_request(slot).missing_value.filter(is_here).unwrap_or(*self.get_observation(slot));
+            self.create_readings(slot, &value)
         });
     }
 }

@@ -93,8 +93,10 @@ impl Replica {
                 let recovery = &self.recoveries[index];
                 let missing_value =
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
-                let body = Body::Fetch(Request { certified: recovery.checkpoints.certified.id, missing_value });
-                self.send_message(self.agreement.select_fetch_recipients(slot), index, body, effects);
+                let (certified, stored_votes) =
+                    (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
+                let body = Body::Fetch(Request { certified, missing_value, stored_votes });
+                self.send_message(self.get_peers(), index, body, effects);
             }
             self.fetch_check_at = self.fetch_check_at.min(get_due_time(self.progress[index].fetch_at));
         }
@@ -161,7 +163,7 @@ impl Replica {
         }
         self.agreement.resend_votes(peer, slots, &mut create_sink(effects), |slot| {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
-            request.missing_value.filter(|_| open_slot == self.agreement.get_slot_id(slot))
+            if open_slot == self.agreement.get_slot_id(slot) { request } else { Request::default() }
         });
     }
 

@@ -48,7 +48,7 @@ pub fn get_slot_id(slot: SlotIndex) -> SlotId {
 }
 
 pub fn create_fetch(certified: CheckpointId) -> Body<'static> {
-    Body::Fetch(Request { certified, missing_value: None })
+    Body::Fetch(Request { certified, ..Request::default() })
 }
 
 /// The status of a replica that has only observed `observation`.

@@ -3,7 +3,7 @@
 use crate::fixture::{
     EPOCH, Node, create_checkpoint, create_input, create_value, decode_message, encode_status, get_slot_id,
 };
-use quorumloop_wire::{Body, Request, SlotIndex, Status, Value};
+use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
     create_value(EPOCH + slot, readings)
@@ -26,7 +26,11 @@ fn decide_slot(node: &mut Node, slot: SlotIndex) {
 
 /// Returns whether the reply to a `FETCH` for `missing_value` has `readings`.
 fn fetch_readings(node: &mut Node, missing_value: Option<Value>, readings: &[u8; 4]) -> bool {
-    node.receive_message(&[3], 1, Body::Fetch(Request { certified: create_checkpoint(0).id, missing_value }));
+    node.receive_message(
+        &[3],
+        1,
+        Body::Fetch(Request { certified: create_checkpoint(0).id, missing_value, ..Request::default() }),
+    );
     node.recorder.sent.clear();
     node.replica.answer_requests(3, 1, &mut node.recorder);
     node.has_sent(1, |body| body == Body::Readings(create_input(EPOCH + 1, readings)))
@@ -39,6 +43,31 @@ fn an_uncontested_slot_is_decided_without_readings() {
     decide_slot(&mut node, 1);
     assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"true"))));
     assert_eq!(get_readings_recipients(&node, 1), []);
+}
+
+#[test]
+fn a_reply_omits_what_the_fetch_lists_as_stored() {
+    use MessageType::{Contested, Prepare, Readings, Relay, Status as StatusType};
+    let (all, none) = (ReplicaSet::ALL, ReplicaSet::EMPTY);
+    for ([observations, statuses, relays], expected) in [
+        ([none, none, none], &[Contested, Prepare, StatusType, Relay, Readings][..]),
+        ([all.remove_replica(3), all, all], &[Contested, Readings]),
+        ([all.remove_replica(0), all, all], &[Contested, Prepare]),
+        ([all, none, all], &[Contested, StatusType]),
+        ([all, all, none], &[Contested, Relay]),
+    ] {
+        let mut node = Node::start_voting(0);
+        node.observe_slot(1);
+        let status = encode_status(get_value(1, b"else"));
+        node.receive_message(&[1, 2, 3], 1, Body::Status(EPOCH + 1, Status::from_bytes(&status)));
+        node.advance_time(EPOCH + 1, 3);
+        let stored_votes = StoredVotes { observations, statuses, relays };
+        let request = Request { certified: create_checkpoint(0).id, missing_value: None, stored_votes };
+        node.receive_message(&[3], 1, Body::Fetch(request));
+        node.recorder.sent.clear();
+        node.replica.answer_requests(3, 1, &mut node.recorder);
+        assert_eq!(Vec::from_iter(node.get_sent_messages().map(|message| message.body.get_type())), expected);
+    }
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Forger<'_> {
                 let far_id = CheckpointId { epoch: NUMBER_MAX, slot: NUMBER_MAX };
                 let certified = self.random.draw_item(&[CheckpointId::default(), CheckpointId::default(), far_id]);
                 let values = [None, Some(proposal.to_value()), Some(self.draw_unknown_value(proposal))];
-                Body::Fetch(Request { certified, missing_value: self.random.draw_item(&values) })
+                Body::Fetch(Request { certified, missing_value: self.random.draw_item(&values), ..Request::default() })
             }
             Class::Status => {
                 let (ballot, status) = (self.draw_due_ballot(), self.draw_status());
