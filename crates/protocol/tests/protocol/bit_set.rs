@@ -53,6 +53,10 @@ fn each_loop_has_two_slots() {
     for model in list_models() {
         let loops: LoopSet = model.iter().map(|slot| slot % SHARD_SIZE_MAX).collect();
         assert_eq!(create_set(&model).to_loops(), loops);
+        for first_index in [0, 1, 63, 64, SHARD_SIZE_MAX - 64, SHARD_SIZE_MAX - 1] {
+            let bits = (0..64.min(SHARD_SIZE_MAX - first_index)).filter(|bit| loops.contains(first_index + bit));
+            assert_eq!(loops.get_mask(first_index), bits.map(|bit| 1 << bit).sum(), "first_index={first_index}");
+        }
         assert_eq!(loops.to_slots(), loops.into_iter().flat_map(|index| [index, index + SHARD_SIZE_MAX]).collect());
     }
 }

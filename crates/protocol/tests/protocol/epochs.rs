@@ -1,6 +1,6 @@
 //! What a stalled replica signs as the start of a new epoch.
 
-use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input};
+use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input, encode_certificate};
 use quorumloop_protocol::STALL_PERIODS;
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
 
@@ -12,15 +12,29 @@ const RESET_PERIOD: Period = EPOCH + STALL_PERIODS + 8;
 struct Peer {
     index: usize,
     is_restarted: bool,
+    /// It has signed a `RESET`, and so is not voting.
+    is_fenced: bool,
+    /// The slot of a checkpoint that it vouches for.
+    vouched_slot: Option<i64>,
     /// The readings that it claims to have committed.
     commit: Option<&'static [u8; 4]>,
     /// The fixture's state counts the steps.
     proposed_state: i64,
+    has_proposal: bool,
     /// The periods for which its reports are on their way.
     report_age: Period,
 }
 
-const VOTER: Peer = Peer { index: 1, is_restarted: false, commit: None, proposed_state: 0, report_age: 0 };
+const VOTER: Peer = Peer {
+    index: 1,
+    is_restarted: false,
+    is_fenced: false,
+    vouched_slot: None,
+    commit: None,
+    proposed_state: 0,
+    has_proposal: true,
+    report_age: 0,
+};
 const RESTARTED: Peer = Peer { index: 2, is_restarted: true, ..VOTER };
 
 fn receive_report(node: &mut Node, peer: Peer, period: Period) {
@@ -30,12 +44,14 @@ fn receive_report(node: &mut Node, peer: Peer, period: Period) {
         .encode(&mut bytes);
     let status = if peer.is_restarted { Status::UNKNOWN } else { Status::from_bytes(&bytes) };
     let (base, state_digest) = (create_checkpoint(0).id, create_checkpoint(peer.proposed_state).state_digest);
+    let mut checkpoints = Vec::new();
+    peer.vouched_slot.inspect(|&slot| create_checkpoint(slot).encode(&mut checkpoints));
     let report = Report {
         status,
-        is_voting: !peer.is_restarted,
+        is_voting: !peer.is_restarted && !peer.is_fenced,
         certified: base,
-        proposal: Some(EpochProposal { base, state_digest }),
-        checkpoints: &[],
+        proposal: peer.has_proposal.then_some(EpochProposal { base, state_digest }),
+        checkpoints: &checkpoints,
         period,
     };
     for body in input.map(Body::Readings).into_iter().chain([Body::Report(report)]) {
@@ -75,6 +91,36 @@ fn a_voter_signs_only_with_a_quorum_that_includes_a_replica_unable_to_vote() {
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[RESTARTED]), None);
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, Peer { index: 2, ..VOTER }]), None);
     assert_eq!(find_signed_state(&mut Node::start_voting(0), &[VOTER, RESTARTED]), Some(0));
+}
+
+/// The others may be too few to resume, and one last decision may have ended the earlier stall.
+#[test]
+fn half_a_stall_suffices_beside_a_replica_that_has_signed_a_reset() {
+    let signer = Peer { index: 2, is_fenced: true, has_proposal: false, ..VOTER };
+    for (peer, stall_periods) in [(signer, STALL_PERIODS / 2), (RESTARTED, STALL_PERIODS)] {
+        assert_eq!(run_stall(&mut Node::start_voting(0), &[VOTER, peer]).unwrap().period, EPOCH + stall_periods);
+    }
+}
+
+/// All replicas have restarted. This one signs a state that only replica 2 has offered, which may be false.
+#[test]
+fn a_replica_vouches_for_its_reset_once_a_second_peer_confirms_the_state() {
+    let mut node = Node::start_at(0, EPOCH + 20, 0);
+    let (offerer, other) = (Peer { proposed_state: 16, ..RESTARTED }, Peer { index: 1, ..RESTARTED });
+    let reset = (EPOCH + 21..EPOCH + 2 * STALL_PERIODS).find_map(|period| {
+        node.set_time(period, 0);
+        node.receive_certificate(&[2], &create_certificate(16));
+        [offerer, other].into_iter().for_each(|peer| receive_report(&mut node, peer, period));
+        node.apply_rules();
+        node.take_unsigned_checkpoint()
+    });
+    let reset = reset.expect("the replica signs the offered state");
+    for (vouched_slot, expected_epoch) in [(None, EPOCH), (Some(16), reset.period)] {
+        receive_report(&mut node, Peer { vouched_slot, ..other }, reset.period);
+        node.receive_certificate(&[2], &encode_certificate(&reset, &16_i64.to_le_bytes()));
+        node.apply_rules();
+        assert_eq!(node.replica.get_head(0).0.epoch, expected_epoch, "vouched_slot={vouched_slot:?}");
+    }
 }
 
 #[test]

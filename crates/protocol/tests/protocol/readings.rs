@@ -173,6 +173,26 @@ fn a_fetch_names_the_value_whose_readings_are_missing() {
     assert!(node.has_sent(1, |body| matches!(body, Body::Fetch(request) if request.missing_value == Some(value))));
 }
 
+#[test]
+fn the_digest_of_another_period_has_no_readings() {
+    let mut node = Node::start_voting(0);
+    (1..=2).for_each(|slot| node.observe_slot(slot));
+    node.receive_message(&[1, 2, 3], 1, Body::Commit(0, Value { period: EPOCH + 2, ..get_value(1, b"true") }));
+    node.apply_rules();
+    assert_eq!(node.recorder.executions, []);
+}
+
+#[test]
+fn each_slot_keeps_the_readings_of_its_own_observation() {
+    let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"else"));
+    node.receive_message(&[1, 2], 1, Body::Logged(input));
+    node.apply_rules();
+    node.observe_slot(2);
+    node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"true")));
+    node.apply_rules();
+    assert!(node.has_sent(1, |body| body == Body::Readings(input)));
+}
+
 /// The readings are equal, but a peer that gets them computes another value than the digests name.
 #[test]
 fn the_digest_of_another_period_is_not_adopted() {

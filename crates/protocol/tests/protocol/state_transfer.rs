@@ -62,6 +62,18 @@ fn a_checkpoint_and_a_decision_for_one_slot_make_one_transition() {
     }
 }
 
+/// Otherwise an early certificate would cost the actuator this replica's signature.
+#[test]
+fn a_checkpoint_is_installed_only_after_its_period() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=15);
+    node.set_time(EPOCH + 16, 1);
+    node.receive_certificate(&[1, 2], &create_certificate(16));
+    node.apply_rules();
+    node.run_slots(16..=16);
+    assert_eq!(node.recorder.output_periods.last(), Some(&(EPOCH + 16)));
+}
+
 /// The replica is voting but far behind. It keeps the messages of later slots.
 #[test]
 fn votes_that_arrive_before_the_checkpoint_still_decide() {

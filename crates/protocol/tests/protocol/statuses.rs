@@ -1,8 +1,8 @@
 //! Which statuses and relays a ballot uses, and how much room they have.
 
-use crate::fixture::{EPOCH, Node, create_value, encode_status};
+use crate::fixture::{EPOCH, Node, create_input, create_value, encode_status};
 use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_TIMEOUT_PERIODS};
-use quorumloop_wire::{Ballot, Body, LoopId, STATUS_SIZE_MAX, Status};
+use quorumloop_wire::{Ballot, Body, History, LoopId, STATUS_SIZE_MAX, Status};
 
 const BALLOT: Ballot = EPOCH + 1;
 
@@ -42,6 +42,29 @@ fn a_relay_counts_only_in_its_own_ballot() {
         node.apply_rules();
         assert_eq!(node.get_prepares().len(), usize::from(is_counted), "period={period}, ballot={ballot}");
     }
+}
+
+/// A peer may have committed any of them, and needs this replica's support.
+#[test]
+fn a_status_supports_every_earlier_prepare() {
+    let mut node = start_contested(1);
+    let prepares = [(BALLOT, b"left"), (BALLOT + 1, b"rite"), (BALLOT + 2, b"true")];
+    for (ballot, readings) in prepares {
+        let bytes = encode_status(create_value(BALLOT, readings));
+        node.set_time(ballot, 3);
+        node.receive_message(&[1], 1, Body::Readings(create_input(BALLOT, readings)));
+        node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::from_bytes(&bytes)));
+        node.receive_message(&[1, 2, 3], 1, Body::Relay(ballot, [Some(Status::from_bytes(&bytes)); 2]));
+        node.apply_rules();
+    }
+    node.advance_time(BALLOT + 3, 0);
+    let is_complete = |history: History| {
+        prepares.iter().all(|&(ballot, readings)| history.supports_commit(ballot, &create_value(BALLOT, readings)))
+    };
+    assert!(node.has_sent(
+        1,
+        |body| matches!(body, Body::Status(_, status) if status.decode_history().is_some_and(is_complete))
+    ));
 }
 
 /// Slots 1 and 3 use the same memory, and are in the same ballot.
