@@ -1,6 +1,7 @@
 //! Draws single faults. Each is the keys of one `[[fault]]` table, without its times.
 
 use crate::random::Random;
+use quorumloop_testbed::scenario::FloodInput;
 
 const HOUR_US: i64 = 3_600_000_000;
 
@@ -57,6 +58,11 @@ pub fn draw_flood(random: &mut Random, node: &str) -> String {
         0 => format!("kind = 'flood', node = {node}, rate_per_s = {rate_per_s}"),
         choice => format!("kind = 'vote_flood', node = {node}, rate_per_s = {rate_per_s}, is_signed = {}", choice == 1),
     }
+}
+
+pub fn draw_budget_flood(random: &mut Random, node: &str) -> String {
+    let (input, interval_periods) = (random.draw_item(&FloodInput::NAMES), random.draw_item(&[1, 1, 2, 3, 16]));
+    format!("kind = 'budget_flood', node = {node}, input = '{input}', interval_periods = {interval_periods}")
 }
 
 /// Loses, delays or reorders the actuator's feedback, by up to 100 periods.

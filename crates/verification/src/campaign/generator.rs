@@ -54,12 +54,14 @@ pub enum Family {
     FaultyDevice,
     /// As `timeline`, `outage` or `devices`, with several devices in a shard, which also stop one by one.
     SeveralDevices,
+    /// One replica spends the budgets of its links and lies, and then another stops. No deadline may be missed.
+    BudgetFlood,
 }
 
 impl Family {
     pub fn is_within_fault_limit(self) -> bool {
         use Family::*;
-        matches!(self, SingleFault | FaultPerLoop | SensorDelay | LargeShard | MovingFault | ExcessInput)
+        matches!(self, SingleFault | FaultPerLoop | SensorDelay | LargeShard | MovingFault | ExcessInput | BudgetFlood)
     }
 }
 
@@ -105,6 +107,7 @@ impl Case {
             Family::Timeline => generator.add_timeline_faults(),
             Family::MovingFault => generator.add_moving_fault(),
             Family::ExcessInput => generator.add_excess_input(),
+            Family::BudgetFlood => generator.add_budget_flood(),
             Family::LastingFault => generator.add_lasting_fault(),
             Family::FaultyDevice => generator.add_faulty_device(),
             Family::SeveralDevices => generator.add_several_devices(),
@@ -133,6 +136,7 @@ impl Generator {
         let loop_count = match family {
             Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, quorumloop_wire::BATCH_SIZE_MAX]),
             Family::FaultyDevice | Family::SeveralDevices => random.draw_item(&[2, 2, 3, 4, 4, 7]),
+            Family::BudgetFlood => random.draw_item(&[1, 2, 3, 16, 64]),
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };
@@ -247,6 +251,18 @@ impl Generator {
             }
             self.end_period += gap_periods;
         }
+    }
+
+    fn add_budget_flood(&mut self) {
+        let [flooder, next, ..] = &self.draw_replicas().map(format_replica);
+        for _ in 0..=self.random.draw_index(2) {
+            self.add_fault(0..20, |random| draw_budget_flood(random, flooder));
+        }
+        for _ in 0..self.random.draw_index(3) {
+            self.add_fault(0..20, |random| draw_lie(random, flooder));
+        }
+        let start = self.end_period + LIE_HANDOVER_PERIODS;
+        self.add_fault(start..start + 25, |random| draw_stop(random, next));
     }
 
     fn add_excess_input(&mut self) {
