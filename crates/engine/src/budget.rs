@@ -19,6 +19,8 @@ const ROW_COST: usize = 10;
 pub const HASH_COST: usize = 32;
 const HASHED_SIZE_PER_TOKEN: usize = 8;
 pub const VERIFICATION_COST: usize = 3000;
+/// What a read holds is not known before it is made. With this overdraft, a correct peer's reply to `FETCH` fits.
+pub const OVERDRAFT_MAX: usize = 8000;
 
 /// Returns the tokens per period, and at once, by which a replica's input may exceed that of the second busiest peer:
 /// a batch of checkpoint signatures, and the first rounds of a contested period.
@@ -79,10 +81,10 @@ impl Budget {
         self.full_at.fetch_max(now + self.burst_interval + self.token_interval, Relaxed);
     }
 
-    /// True if the bucket is overdrawn by more than its size.
+    /// True if the bucket is overdrawn by more than [`OVERDRAFT_MAX`].
     #[inline]
     pub fn is_overdrawn(&self, now: Time) -> bool {
-        self.get_ready_time() - self.burst_interval > now
+        self.get_ready_time() - OVERDRAFT_MAX as Time * self.token_interval > now
     }
 
     /// The time until the bucket is full.

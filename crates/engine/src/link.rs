@@ -214,7 +214,6 @@ impl Inbox {
             return Err(DropReason::Malformed);
         }
         if link.is_replica_pair {
-            // A read may overdraw the budget, so that a correct peer's largest send is never cut short.
             if link.budget.is_overdrawn(self.polled_at) {
                 return Err(DropReason::OverBudget);
             }

@@ -38,13 +38,17 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-const FAULTS: [(&str, &str); 10] = [
+/// The most expensive input within the budget of a link; see `journal/link-budget.md`.
+const BUDGET_FLOOD: &str = "[[fault]]\nkind = 'budget_flood'\nnode = 'replica3'\ninput = 'deferred_masks'\n";
+
+const FAULTS: [(&str, &str); 11] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
     ("liar", LIAR),
     ("quiet-liar", QUIET_LIAR),
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
+    ("budget-flood", BUDGET_FLOOD),
     ("vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\n"),
     ("signed-vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\nis_signed = true\n"),
     ("pause", "[[fault]]\nkind = 'pause'\nnode = 'replica3'\nat_ms = 0.7\nduration_ms = 300\nrepeat_ms = 1000.3\n"),
@@ -99,6 +103,7 @@ pub fn create_cases(duration_ms: f64) -> Vec<Case> {
         create("recovery/liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{LIAR}")),
         create("recovery/crash", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{}", FAULTS[1].1)),
         create("capacity/none", "controller = 'droop'\nloop_count = 2000", ""),
+        create("capacity/budget-flood", "controller = 'droop'\nloop_count = 2000", BUDGET_FLOOD),
         create("capacity/liar", "controller = 'droop'\nloop_count = 2000", LIAR),
     ];
     let slow_steps = [600, 1100, 1200, 1300, 1400, 1500, 1600]

@@ -5,7 +5,9 @@ use super::extra_traffic::ExtraTraffic;
 use super::links::Route;
 use super::transport::decode_messages;
 use crate::scenario::{Fault, FaultKind, FloodInput};
-use quorumloop_engine::budget::{DATAGRAM_COST, READ_COST, VERIFICATION_COST, compute_payload_cost, get_input_rate};
+use quorumloop_engine::budget::{
+    DATAGRAM_COST, OVERDRAFT_MAX, READ_COST, VERIFICATION_COST, compute_payload_cost, get_input_rate,
+};
 use quorumloop_engine::{Host, Node};
 use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_wire::{
@@ -16,8 +18,6 @@ use quorumloop_wire::{
 use std::collections::HashMap;
 use std::ops::Range;
 
-/// A link's burst, and the overdraft that one read may cause.
-const SAVED_PERIODS_MAX: Period = 2;
 /// The loops of one group.
 const MASK_SIZE: u32 = u64::BITS;
 
@@ -90,7 +90,7 @@ impl BudgetFlooder {
         *flooded_period = period;
         let (mut loops, target) =
             (node.cluster.shards[usize::from(shard)].loops.clone(), Target { node, slot, period });
-        let mut token_count = get_input_rate(loops.len()) * interval_periods.min(SAVED_PERIODS_MAX) as usize;
+        let mut token_count = get_input_rate(loops.len()) + if interval_periods > 1 { OVERDRAFT_MAX } else { 0 };
         if matches!(input, FloodInput::TinyDatagrams | FloodInput::StaggeredCommits) {
             let is_staggered = input == FloodInput::StaggeredCommits;
             token_count /= 1 + usize::from(is_staggered);

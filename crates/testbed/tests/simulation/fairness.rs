@@ -1,9 +1,10 @@
 //! A peer that sends far more messages than the others cannot delay them.
 
 use crate::fixture::*;
+use quorumloop_engine::budget::compute_payload_cost;
 use quorumloop_engine::{DropReason, Record};
-use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::NodeId;
+use quorumloop_testbed::scenario::{FloodInput, get_replica_node};
+use quorumloop_wire::{Body, NodeId};
 use std::collections::BTreeSet;
 
 /// Runs a ballot in every period on a full shard. Returns the peers whose excess a correct replica discarded.
@@ -30,4 +31,35 @@ fn no_peer_is_excessive_while_one_is_down_or_rejoins() {
     for fault in ["kind = 'crash'", "kind = 'restart', at_ms = 5", "kind = 'pause', duration_ms = 20"] {
         assert_eq!(find_excessive_peers(fault).first(), None, "{fault}");
     }
+}
+
+/// The second run saves the budget, and spends it just before the votes of a period.
+#[test]
+fn no_input_within_the_budget_delays_a_setpoint_by_more_than_a_delay_bound() {
+    let keys = "duration_ms = 24; loop_count = 50; shard_count = 1; worker_count = 1";
+    let usual_max = Run::simulate(keys, NO_FAULT).report.latency_us.max;
+    for (input, interval_periods) in FloodInput::NAMES.into_iter().flat_map(|input| [(input, 1), (input, 4)]) {
+        let fault = format!(
+            "kind = 'budget_flood', node = 'replica3', input = '{input}', interval_periods = {interval_periods}"
+        );
+        let run = Run::simulate_with_probe(keys, &[fault]).expect_no_miss();
+        assert!(run.report.latency_us.max <= usual_max + 200, "usual_max={usual_max}\n{run}");
+        assert_eq!((run.count_drops("malformed"), run.report.stale_input_count), (0, 0), "{run}");
+        let [flood_cost, usual_cost] = [3, 1].map(|sender| {
+            let datagrams = run.get_datagrams(get_replica_node(sender));
+            let datagrams = datagrams.filter(|(delivery, ..)| delivery.recipient == get_replica_node(0));
+            datagrams.map(|(_, _, kind, payload)| compute_payload_cost(kind, payload)).sum::<usize>()
+        });
+        assert!(flood_cost > usual_cost, "flood_cost={flood_cost}, usual_cost={usual_cost}\n{run}");
+    }
+}
+
+#[test]
+fn a_round_that_waits_for_a_silent_replica_asks_no_other_to_repeat_its_votes() {
+    let faults = ["kind = 'divergent_sensor'", "kind = 'crash', node = 'replica3', at_ms = 10"];
+    let run = Run::simulate_with_probe("duration_ms = 40; loop_count = 8; shard_count = 1", &faults).expect_no_miss();
+    // The ballots wait for the timeouts of both rounds, by which a `FETCH` is due.
+    assert!(run.report.latency_us.p50 > 5 * 200, "{run}");
+    let mut messages = run.get_messages(0).filter(|(delivery, _)| delivery.recipient != get_replica_node(3));
+    assert!(!messages.any(|(_, message)| matches!(message.body, Body::Fetch(_))), "{run}");
 }
