@@ -6,6 +6,9 @@
 //!
 //! The sensor node's table `device` can set a `gain` for all readings. An invalid reading raises an alarm.
 
+// A link to the controller of `examples/tank`. That crate is not published, so a package cannot depend on it.
+mod tank;
+
 use quorumloop::anyhow::{Context, Result};
 use quorumloop::operations::{Daemon, DeviceReporter};
 use quorumloop::{ActuatorDevice, Devices, SETPOINT_COUNT_MAX, SensorDevice};
