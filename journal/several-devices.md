@@ -47,8 +47,8 @@ period number into every signed statement and recording.
 
 A plain majority is not enough, for two reasons. Each has a test and a mutation.
 
-- After a restart of all nodes, each actuator node resumes 2 s past the logs from the moment at which it hears them. The first to return
-  is therefore ahead of the majority. It got there by the replicas' own requests, so they follow any actuator up to what they recently asked for.
+- Actuator nodes that were cut off during a jump answer with the earlier timeline until 2 replicas have reached them. So a replica
+  follows any actuator node up to what it recently asked for. That also covers a restart of all nodes, after which the first to return is ahead of the others.
 - With most devices down, a restarted replica would never find a shifted timeline. So an actuator node that ignores 4 requests stops
   counting. Requests are counted rather than time, and only while another node is heard. Otherwise the first to answer after a pause or a
   partition would be a majority of one.

@@ -226,6 +226,20 @@ fn a_restarted_replica_does_not_take_the_word_of_an_actuator_that_missed_a_jump(
 }
 
 #[test]
+fn an_actuator_that_missed_a_jump_does_not_take_a_replica_back() {
+    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 1_000_000, "at_ms = 20, duration_ms = 200")));
+    // It hears replica 0 for 20 periods before it hears a second replica, which moves it.
+    for (senders, duration_ms) in [("'replica0'", 390), ("'replica1', 'replica2', 'replica3'", 430)] {
+        faults.push(format!(
+            "kind = 'link', from = [{senders}], to = ['actuator1'], loss = 1, at_ms = 10, duration_ms = {duration_ms}"
+        ));
+    }
+    let run = Run::simulate("loop_count = 2; device_count = 2; shard_count = 1; duration_ms = 520", &faults);
+    assert!(run.get_output_periods(0, 0).filter(|period| (120..260).contains(period)).eq(120..260), "{run}");
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 240), "{run}");
+}
+
+#[test]
 fn all_nodes_restart_on_a_shifted_timeline_and_every_device_resumes() {
     let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 3_600_000_000, "at_ms = 10, duration_ms = 100")));
     // The first actuator node to return chooses a timeline that is ahead of what later ones would choose.
