@@ -235,7 +235,12 @@ fn an_actuator_that_missed_a_jump_does_not_take_a_replica_back() {
         ));
     }
     let run = Run::simulate("loop_count = 2; device_count = 2; shard_count = 1; duration_ms = 520", &faults);
-    assert!(run.get_output_periods(0, 0).filter(|period| (120..260).contains(period)).eq(120..260), "{run}");
+    let clocks = run
+        .blocks
+        .iter()
+        .filter(|(node, _)| *node == get_replica_node(0))
+        .map(|(_, bytes)| Block::parse(bytes).unwrap().clock);
+    assert!(clocks.map(|clock| clock.get_offset()).is_sorted(), "{run}");
     assert!(run.report.missed_periods.iter().all(|missed| missed.period < 240), "{run}");
 }
 
