@@ -1,14 +1,13 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
+use crate::constants::{ROOT_BURST, WITNESS_PERIODS};
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, OwnedTimeline};
-use crate::vote_verifier::{ROOT_BURST, SharedLane, VoteVerifier};
-use crate::{
-    BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, WITNESS_PERIODS, Work, Worker,
-};
+use crate::vote_verifier::{SharedLane, VoteVerifier};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::HeldSetpoints;
 use quorumloop_protocol::{Action, Actuator, Clock, Timing, allocate_vector};
 use quorumloop_wire::{

@@ -1,14 +1,12 @@
 //! Hashes a batch of votes once, however many replicas send it. Their batches differ only in the signature.
 
+use crate::constants::DIGEST_CACHE_ENTRY_COUNT;
 use quorumloop_protocol::allocate_vector;
 use quorumloop_wire::{DecodeError, Digest, MerkleTree, PAYLOAD_SIZE_MAX, Root, SignedBatch};
 
-/// The datagrams of the largest shard, with up to 8 setpoints per loop.
-const ENTRY_COUNT: usize = 32;
-
 /// One worker's recently computed Merkle roots, each with the bytes that determine it.
 pub struct DigestCache {
-    entries: [(Vec<u8>, Digest); ENTRY_COUNT],
+    entries: [(Vec<u8>, Digest); DIGEST_CACHE_ENTRY_COUNT],
     next_index: usize,
     tree: MerkleTree,
     key: Vec<u8>,
@@ -32,7 +30,7 @@ impl DigestCache {
         let root = batch.compute_root(&mut self.tree)?;
         let (key, digest) = &mut self.entries[self.next_index];
         std::mem::swap(key, &mut self.key);
-        (*digest, self.next_index) = (root.digest, (self.next_index + 1) % ENTRY_COUNT);
+        (*digest, self.next_index) = (root.digest, (self.next_index + 1) % DIGEST_CACHE_ENTRY_COUNT);
         Ok(root)
     }
 }

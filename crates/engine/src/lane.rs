@@ -1,6 +1,7 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
 use crate::budget::{Budget, DATAGRAM_COST, REPLY_COST, VERIFICATION_COST, get_input_rate};
+use crate::constants::{DISCARD_BURST, DISCARD_INTERVAL, LOCK_TIMEOUT};
 use crate::link::select_links;
 use crate::timeline::PublishedTimeline;
 use crate::vote_verifier::get_vote_datagram_rate;
@@ -11,14 +12,6 @@ use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
-
-/// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
-const LOCK_TIMEOUT: Time = 1_000_000;
-
-/// Such a read takes about 1 us, so a flood gets a quarter of an idle worker at most, and a full socket buffer is empty
-/// 3 to 11 ms after the flood has ended.
-const DISCARD_INTERVAL: Time = 4_000;
-const DISCARD_BURST: usize = 256;
 
 pub struct Link {
     pub peer: NodeId,

@@ -10,6 +10,7 @@ pub mod budget;
 mod certificates;
 mod cluster;
 mod commands;
+mod constants;
 mod digest_cache;
 mod feedback;
 mod host;
@@ -33,6 +34,7 @@ pub use actuator::{ActuatorDevice, create_actuator_workers};
 pub use certificates::{CertificateOpener, EarlierLayouts, OpenError};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
+pub use constants::WITNESS_PERIODS;
 pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
 pub use layout::{Layout, LoopName, Sites};
 pub use placement::{
@@ -43,7 +45,7 @@ pub use quorumloop_protocol::{
     Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, Settings, StepFailure, Timing,
     allocate_vector,
 };
-pub use record::{Block, BlockWriter, Decision, DropReason, Record, WITNESS_PERIODS, hash_state, truncate_digest};
+pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};
 pub use replica::create_replica_workers;
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
@@ -52,10 +54,10 @@ pub use timeline::PublishedTimeline;
 /// The parts of which the roles are built, for a role that is defined outside this crate.
 pub mod service {
     pub use crate::budget::Budget;
+    pub use crate::constants::{ROOT_BURST, ROOT_RATE};
     pub use crate::lane::Lane;
     pub use crate::link::Datagram;
     pub use crate::output_sender::send_outputs;
     pub use crate::schedule::{Service, WorkerContext, create_workers};
     pub use crate::timeline::{ClockOutbox, follow_timeline};
-    pub use crate::vote_verifier::{ROOT_BURST, ROOT_RATE};
 }

@@ -1,22 +1,17 @@
 //! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
 
 use crate::budget::{DATAGRAM_COST, READ_COST, compute_payload_cost};
+use crate::constants::{
+    DISCARD_PIECE_TOKEN_COUNT, DISCARD_READ_COUNT_MAX, DISCARD_TOKEN_DATAGRAM_COUNT, VISIT_DATAGRAM_COUNT,
+    WITNESS_PERIODS,
+};
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role, WITNESS_PERIODS};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
 use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-
-/// Datagrams read from one link per visit, so that a busy link cannot delay the others.
-const VISIT_DATAGRAM_COUNT: usize = 32;
-/// Tokens of a discard budget that a worker spends before it looks for other work.
-const DISCARD_PIECE_TOKEN_COUNT: usize = 8;
-/// Coalesced datagrams that cost as much to discard as one read.
-const DISCARD_TOKEN_DATAGRAM_COUNT: usize = 8;
-/// Reads that empty a full socket buffer.
-const DISCARD_READ_COUNT_MAX: usize = 4096;
 
 /// An authenticated datagram in the [`Inbox`].
 #[derive(Clone, Copy)]

@@ -1,5 +1,6 @@
 //! Which lane a worker serves next: its usual ones, then those whose lease has expired or whose work is overdue.
 
+use crate::constants::{LEASE_RENEWAL_INTERVAL, LOCK_RETRY_DELAY};
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::parallel::map_in_parallel;
@@ -9,11 +10,6 @@ use quorumloop_protocol::Timing;
 use quorumloop_wire::Time;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
-
-/// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
-const LEASE_RENEWAL_INTERVAL: Time = 20_000;
-/// How soon to look again at a lane that another worker is using.
-const LOCK_RETRY_DELAY: Time = 20_000;
 
 /// A worker's claim on its usual lanes and on its unfinished work. Every poll renews it. Times are monotonic.
 struct Lease {

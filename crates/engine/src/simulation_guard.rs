@@ -5,16 +5,11 @@
 //! simulated readings when a real actuator node takes over from a simulated one, so the sensor node also announces
 //! itself in every period, and a real actuator node applies nothing meanwhile, nor before it can have heard that.
 
+use crate::constants::{REFUSAL_PERIODS, REFUSAL_STARTUP_PERIODS};
 use crate::{DropReason, Node};
-use quorumloop_protocol::{Clock, FRAME_PERIODS};
+use quorumloop_protocol::Clock;
 use quorumloop_wire::{DatagramBuffer, Kind, Period, Reader, Time};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-
-/// How long an announcement is in force. It names its period, so a delayed or repeated one changes nothing.
-const REFUSAL_PERIODS: Period = 32;
-
-/// Twice the time for which a simulated sensor node goes on without feedback.
-const STARTUP_PERIODS: Period = 2 * FRAME_PERIODS;
 
 /// What a sensor or actuator node drives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,7 +41,7 @@ pub struct SimulationGuard {
 
 impl SimulationGuard {
     pub fn new(node: &Node, started_at: Clock) -> Self {
-        let period_count = if node.device_kind == DeviceKind::Real { STARTUP_PERIODS } else { 0 };
+        let period_count = if node.device_kind == DeviceKind::Real { REFUSAL_STARTUP_PERIODS } else { 0 };
         let startup_ends_at = started_at.monotonic + node.cluster.settings.timing.get_tick(period_count);
         Self { startup_ends_at, ..Self::default() }
     }

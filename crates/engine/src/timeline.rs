@@ -1,5 +1,6 @@
 //! Connects a lane to its shard's timeline: converts its clock, and exchanges the clock messages.
 
+use crate::constants::CLOCK_ANSWER_RATE;
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role};
@@ -7,8 +8,6 @@ use quorumloop_protocol::{Clock, TimelineFollower, TimelineOwner};
 use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, REPLICA_COUNT, SOURCE_COUNT_MAX, Time};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
-/// Answers per link and period, at most. It bounds the system calls that a faulty replica can cause.
-const ANSWER_RATE: Time = 4;
 /// The links of an actuator node.
 const DEVICE_LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
 
@@ -134,7 +133,7 @@ impl OwnedTimeline {
     pub fn new(node: &Node, wall: Clock) -> Self {
         Self {
             owner: TimelineOwner::new(&node.cluster.settings, wall),
-            answer_interval: node.cluster.settings.timing.period_ns / ANSWER_RATE,
+            answer_interval: node.cluster.settings.timing.period_ns / CLOCK_ANSWER_RATE,
             answer_times: [Time::MIN; _],
             follower_links: 0,
         }

@@ -1,6 +1,7 @@
 //! Decides whether a batch of votes is worth verifying, charges its sender's budgets, and only then hashes it.
 
 use crate::budget::Budget;
+use crate::constants::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE, VOTE_RATE};
 use crate::digest_cache::DigestCache;
 use crate::lane::Link;
 use crate::link::Datagram;
@@ -9,18 +10,6 @@ use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
 use crate::{Clock, DropReason, Host, Node, Role, Settings, Shard, Work};
 use quorumloop_wire::{Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, SignedBatch, Time};
-
-/// How often a replica signs a shard's waiting outputs per period, and how often at once. Each time yields up to
-/// [`Shard::get_batch_count`] signed batches. The actuator verifies 1.5 times as many, so a correct replica is never
-/// refused and a faulty one cannot use up its time.
-pub const ROOT_RATE: usize = 8;
-pub const ROOT_BURST: usize = 4;
-/// The same for early votes. Both ends budget them separately, so they never take a token from a final vote.
-pub(crate) const EARLY_ROOT_RATE: usize = 4;
-pub(crate) const EARLY_ROOT_BURST: usize = 2;
-/// Votes of one replica that are hashed per loop and period, and at once: its vote, another worker's repetition of it,
-/// and a late vote that shares their batch.
-pub(crate) const VOTE_RATE: usize = 3;
 
 /// Datagrams per period that a correct replica's link to the actuator stays under.
 pub fn get_vote_datagram_rate(settings: &Settings, shard: &Shard) -> usize {

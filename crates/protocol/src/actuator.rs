@@ -1,11 +1,8 @@
 //! One loop's actuator: counts signed votes, and either applies before the deadline or signals the miss.
 
 use crate::output_tally::{Quorum, Tally};
-use crate::{Clock, Rejection, Settings, Timing};
+use crate::{ACTUATOR_SUSPICION_PERIODS, Clock, Rejection, Settings, Timing};
 use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, Time};
-
-/// Periods for which a replica is suspected after it has contradicted an applied quorum.
-pub const ACTUATOR_SUSPICION_PERIODS: Period = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action<'a> {

@@ -1,7 +1,7 @@
-//! Every limit and interval of a replica's protocol, with its reason. No rule's safety depends on their values, except
+//! Every limit and interval of the protocol, with its reason. No rule's safety depends on their values, except
 //! where a comment says so.
 
-use quorumloop_wire::{Period, QUORUM_SIZE, SlotIndex};
+use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, SlotIndex, Time};
 
 /// The most loops in one state machine. Their frames take about one default Δ to hash.
 pub const SHARD_SIZE_MAX: usize = 512;
@@ -36,6 +36,9 @@ pub const SPECULATING_LOOP_COUNT: usize = 8;
 /// Matching votes on which an actuator applies if some are early. Two are from correct replicas, which is as many
 /// `COMMIT`s as a decision guarantees. Safety depends on this.
 pub const EARLY_VOTE_QUORUM: usize = QUORUM_SIZE;
+/// Periods for which an actuator verifies no vote of a replica that has contradicted an applied quorum. Each expiry costs a
+/// third verification in every shard at once, so it must be rare.
+pub const ACTUATOR_SUSPICION_PERIODS: Period = 512;
 
 // Catching up
 
@@ -53,6 +56,8 @@ pub const DEFERRAL_PERIODS: Period = 8;
 pub const DEFERRED_SLOT_COUNT: usize = 4;
 /// A small shard so catches up on its whole log with one reply.
 pub const DEFERRED_EXTRA_LOOP_COUNT: usize = 16;
+/// Groups of one loop each that can wait, per logged slot that can. A contested slot has about this many.
+pub const DEFERRED_GROUP_COUNT_PER_SLOT: usize = 8;
 /// Certificates that one peer can have in transfer. Each is verified within microseconds.
 pub const TRANSFER_COUNT_MAX: usize = 32;
 /// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
@@ -84,3 +89,35 @@ pub const REPORT_INTERVAL_PERIODS: Period = RESET_PERIODS / 2;
 pub const REPORT_LIFETIME_PERIODS: Period = 2 * RESET_PERIODS;
 /// Periods for which a quorum must have reported before an attempt. After an outage, voters resume within them.
 pub const QUORUM_DELAY_PERIODS: Period = 16;
+/// Periods of one rotation of attempts. The first leaves out no replica, and the next 4 each leave out one.
+pub const ROTATION_PERIODS: Period = (REPLICA_COUNT as Period + 1) * RESET_PERIODS;
+/// Distinct states that a replica remembers having signed a `RESET` for. Each is a value that one of 4 replicas committed.
+pub const RESET_STATE_COUNT_MAX: usize = 8;
+
+// Timeline
+
+/// Periods between a follower's requests while nothing changes. A follower asks at once after a step of its own clock, so
+/// these requests can be rare. `docs/wire-format.md` specifies the value.
+pub const CLOCK_REQUEST_PERIODS: Period = 16;
+/// Periods for which a replica's request counts. One of them may be lost.
+pub const CLOCK_REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
+/// Periods without a move or an application, after which one of several actuator nodes may go back to the replicas. It
+/// exceeds [`CLOCK_REPORT_PERIODS`], so the requests that caused the last move have expired.
+pub const RETURN_PERIODS: Period = 64;
+/// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer. That
+/// tolerates lost requests, and delays a rejoin only while the actuator node is down.
+pub const CLOCK_STARTUP_PERIODS: Period = 8;
+/// How much older than the last decision a checkpoint from a working disk can be, beside [`CHECKPOINT_PERIODS`].
+/// Safety depends on this after a restart of all nodes with clocks that are behind.
+pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
+/// An actuator node that has ignored this many requests, while another was heard, has no influence until it is heard. Fewer
+/// may be lost datagrams.
+pub const IGNORED_REQUEST_COUNT_MAX: u32 = 4;
+/// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter. Without misses,
+/// its ticks still match those of the other nodes.
+pub const ALIGNMENT_MISS_COUNT: u32 = 16;
+
+// Defaults
+
+/// The loop counts between which the default sensor delay rises from 0. The frames of fewer loops are sent within Δ.
+pub const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 200];

@@ -1,7 +1,8 @@
 //! One peer's messages that came before their slot had opened, or before their ballot was due.
 
 use crate::{
-    DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, allocate_vector,
+    DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_GROUP_COUNT_PER_SLOT, DEFERRED_SLOT_COUNT, FrameLayout,
+    LOG_LENGTH, allocate_vector,
 };
 use quorumloop_wire::{
     GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, Reader, SlotIndex,
@@ -10,8 +11,6 @@ use std::ops::Range;
 
 /// More than a `LOGGED` of one loop needs beside its readings, if it is alone in its group.
 const ROW_OVERHEAD: usize = GROUP_HEADER_SIZE + 23;
-/// Groups of one loop each that can wait, per logged slot that can. A contested slot has about this many.
-const GROUP_COUNT_PER_SLOT: usize = 8;
 
 #[derive(Clone)]
 struct Entry {
@@ -44,7 +43,7 @@ pub fn get_reply_slot_count(loop_count: usize) -> SlotIndex {
 impl DeferredMessages {
     pub fn new(layout: FrameLayout, loop_count: usize) -> Self {
         let slot_count = DEFERRED_SLOT_COUNT * (loop_count + DEFERRED_EXTRA_LOOP_COUNT);
-        let entry_count = GROUP_COUNT_PER_SLOT * DEFERRED_SLOT_COUNT * DEFERRED_EXTRA_LOOP_COUNT + loop_count;
+        let entry_count = DEFERRED_GROUP_COUNT_PER_SLOT * DEFERRED_SLOT_COUNT * DEFERRED_EXTRA_LOOP_COUNT + loop_count;
         let size = slot_count * (layout.get_total_size() + ROW_OVERHEAD) + 2 * PAYLOAD_SIZE_MAX;
         Self {
             entries: Vec::with_capacity(entry_count),

@@ -28,7 +28,7 @@ mod timeline;
 mod transfer;
 mod vouchers;
 
-pub use actuator::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator};
+pub use actuator::{Action, Actuator};
 pub use agreement::{Agreement, CarryContext, Context, Priority};
 pub use bit_set::{BitSet, LoopSet, SlotSet};
 pub use certificate::OpenedCertificate;
@@ -39,6 +39,4 @@ pub use memory::{allocate_bytes, allocate_vector};
 pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{StepFailure, StepJob};
-pub use timeline::{
-    CLOCK_REQUEST_PERIODS, FenceGuard, FollowerKind, RETURN_PERIODS, TimelineFollower, TimelineOwner, get_lag_tolerance,
-};
+pub use timeline::{FenceGuard, FollowerKind, TimelineFollower, TimelineOwner, get_lag_tolerance};

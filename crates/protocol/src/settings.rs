@@ -1,10 +1,7 @@
 //! The timing and the settings that all replicas of a loop share.
 
-use crate::FrameLayout;
+use crate::{FrameLayout, SENSOR_DELAY_LOOP_COUNTS};
 use quorumloop_wire::{Period, Time, WEAK_QUORUM_SIZE};
-
-/// The loop counts between which the default sensor delay rises from 0 to its maximum.
-const SENSOR_DELAY_LOOP_COUNTS: [usize; 2] = [50, 200];
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

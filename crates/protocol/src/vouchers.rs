@@ -3,15 +3,12 @@
 //! Signatures outlive the fault of their signer, so replicas that are faulty one after the other could assemble a false
 //! certificate. A certificate therefore counts only while 2 replicas stand behind it. See `journal/expiring-evidence.md`.
 
-use crate::OFFER_PERIODS;
+use crate::{OFFER_PERIODS, RESET_STATE_COUNT_MAX};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Checkpoint, CheckpointId, Digest, Period, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet, Time,
 };
 use std::ops::RangeInclusive;
-
-/// Distinct states that a replica remembers having signed a `RESET` for. Each is a value that one of 4 replicas committed.
-const RESET_STATE_COUNT_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct Vouchers {

@@ -1,14 +1,12 @@
 //! What a node's workers and its ordinary threads know together about each loop's commands.
 
+use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
 use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-
-/// The most commands that wait for their activation in one loop.
-pub(super) const PENDING_COMMAND_COUNT_MAX: usize = 16;
 
 /// One replica's view of a loop's commands.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -1,6 +1,7 @@
 //! The workers' side of the mailbox, for one shard.
 
-use super::mailbox::{PENDING_COMMAND_COUNT_MAX, ShardMailbox};
+use super::mailbox::ShardMailbox;
+use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Shard};
 use quorumloop_controller::{COMMAND_SOURCE, Command};

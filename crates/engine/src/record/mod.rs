@@ -11,9 +11,6 @@ use quorumloop_wire::{
     CheckpointId, Digest, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
 };
 
-/// The interval at which a node records evidence that its peers are working.
-pub const WITNESS_PERIODS: Period = 8;
-
 /// Setpoints are little-endian `f32`. Times are on the recording node's shared clock.
 #[derive(Clone, Copy, Debug)]
 pub enum Record<'a> {
@@ -98,7 +95,7 @@ pub enum Record<'a> {
     },
     /// A worker repeated the shard's work because another had held it for too long.
     Repeated,
-    /// An authentic datagram of `peer` was accepted. Recorded once per link and [`WITNESS_PERIODS`].
+    /// An authentic datagram of `peer` was accepted. Recorded once per link and [`crate::WITNESS_PERIODS`].
     Heard {
         peer: NodeId,
     },
@@ -113,7 +110,7 @@ pub enum Record<'a> {
         ages: &'a [u8],
     },
     /// An actuator node no longer needed this batch of outputs, so it checked only the MAC. Recorded in one period of
-    /// every [`WITNESS_PERIODS`], so that the slower replicas can be judged too.
+    /// every [`crate::WITNESS_PERIODS`], so that the slower replicas can be judged too.
     SurplusVotes {
         replica: usize,
         payload: &'a [u8],

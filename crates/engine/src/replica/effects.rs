@@ -1,13 +1,11 @@
 //! Turns the effects of a visit into messages and records.
 
 use super::outbox::Outbox;
+use crate::constants::RECORDED_CHECKPOINT_STRIDE;
 use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state, truncate_digest};
 use quorumloop_controller::AcceptedCommand;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
 use quorumloop_wire::{Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
-
-/// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
-const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
 
 pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,

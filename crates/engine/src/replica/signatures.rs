@@ -1,6 +1,7 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
 use crate::budget::{HASH_COST, VERIFICATION_COST};
+use crate::constants::{CERTIFICATE_COUNT_MAX, PRECOMPUTED_SHARD_COUNT_MIN};
 use crate::lane::{Lane, Link};
 use crate::link::Inbox;
 use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
@@ -10,10 +11,6 @@ use quorumloop_wire::{
     SignedBatch, Time,
 };
 use std::ops::Range;
-
-const CERTIFICATE_COUNT_MAX: usize = 16;
-/// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
-const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
 
 /// Shortens the verification of the peers' checkpoints, which on a fully loaded worker delays another shard's votes.
 pub fn precompute_peer_keys(node: &Node) {

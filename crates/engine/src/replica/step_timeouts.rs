@@ -2,15 +2,9 @@
 //!
 //! A timeout is no result: the replica restarts that loop, as if it had crashed. So timeouts may differ between replicas.
 
-use quorumloop_wire::{Period, Time};
+use crate::constants::{STEP_RESTRICTION_PERIODS, STEP_TIMEOUT_PERIODS, TIMEOUT_BURST_PERIODS};
+use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-
-/// With the time to detect it, the first timeout blocks a worker for at most 5.5 periods.
-const LONG_TIMEOUT_PERIODS: Period = 4;
-/// A loop keeps the short timeout for this long after its last timeout.
-const RESTRICTION_PERIODS: Period = 30_000;
-/// One reading often reaches many loops. So all have the short timeout for this long after a loop's first timeout.
-const BURST_PERIODS: Period = 4;
 
 /// The timeouts of one node. Times are monotonic.
 pub struct StepTimeouts {
@@ -31,13 +25,13 @@ impl StepTimeouts {
     pub fn get_timeout(&self, duration: Time, restricted_until: Time, now: Time) -> Time {
         match now < restricted_until.max(self.burst_ends_at.load(Relaxed)) {
             true => self.get_short_timeout(duration),
-            false => self.configured_timeout.unwrap_or(LONG_TIMEOUT_PERIODS * self.period_ns),
+            false => self.configured_timeout.unwrap_or(STEP_TIMEOUT_PERIODS * self.period_ns),
         }
     }
 
     /// It exceeds the budget of `check-controller`, and fits into the idle part of a period.
     pub fn get_short_timeout(&self, duration: Time) -> Time {
-        let timeout = (2 * duration).clamp(self.period_ns / 3, LONG_TIMEOUT_PERIODS * self.period_ns);
+        let timeout = (2 * duration).clamp(self.period_ns / 3, STEP_TIMEOUT_PERIODS * self.period_ns);
         self.configured_timeout.unwrap_or(timeout)
     }
 
@@ -45,9 +39,9 @@ impl StepTimeouts {
     #[cold]
     pub fn note_timeout(&self, restricted_until: Time, now: Time) -> Time {
         if now >= restricted_until {
-            self.burst_ends_at.store(now + BURST_PERIODS * self.period_ns, Relaxed);
+            self.burst_ends_at.store(now + TIMEOUT_BURST_PERIODS * self.period_ns, Relaxed);
         }
-        now + RESTRICTION_PERIODS * self.period_ns
+        now + STEP_RESTRICTION_PERIODS * self.period_ns
     }
 
     /// Returns true if a loop whose last step timed out may execute one now. Such steps get at most half of one worker.

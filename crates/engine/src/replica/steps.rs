@@ -1,19 +1,12 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
 
 use super::step_timeouts::StepTimeouts;
+use crate::constants::{SHORT_STEP_DURATION, SLOW_STEP_DURATION, STEP_BATCH_DURATION, STEP_BATCH_SIZE_MAX};
 use crate::{Host, Node, Step};
 use quorumloop_controller::{StepContext, StepError};
 use quorumloop_protocol::{Settings, StepFailure, StepJob};
 use quorumloop_wire::Time;
 use std::sync::Arc;
-
-/// The expected execution time at which a batch is full. A worker polls its links between batches.
-const BATCH_DURATION: Time = 20_000;
-const BATCH_SIZE: usize = 64;
-/// Claiming a step and returning its result costs about this much.
-const SHORT_STEP_DURATION: Time = 1_200;
-/// A step that takes longer runs alone, and only on a worker that has nothing urgent to do.
-const SLOW_STEP_DURATION: Time = 30_000;
 
 /// The lower of a loop's last two step durations, which ignores a single preemption.
 #[derive(Clone, Copy, Default)]
@@ -79,7 +72,7 @@ pub struct StepBatch {
 
 impl StepBatch {
     pub fn new(settings: &Settings, timeouts: Arc<StepTimeouts>) -> Self {
-        let steps = (0..BATCH_SIZE).map(|_| ClaimedStep {
+        let steps = (0..STEP_BATCH_SIZE_MAX).map(|_| ClaimedStep {
             loop_index: 0,
             job: StepJob::new(settings),
             error: None,
@@ -109,7 +102,7 @@ impl StepBatch {
     }
 
     pub fn is_full(&self) -> bool {
-        self.step_count == BATCH_SIZE || self.expected_duration >= BATCH_DURATION
+        self.step_count == STEP_BATCH_SIZE_MAX || self.expected_duration >= STEP_BATCH_DURATION
     }
 
     pub fn is_slow(&self) -> bool {
@@ -143,7 +136,7 @@ impl StepBatch {
 
     pub fn execute_steps(&mut self, node: &Node, host: &mut dyn Host) {
         let (program, period_ns) = (&node.cluster.program, node.cluster.settings.timing.period_ns);
-        let group_size = if self.needs_timing { 1 } else { BATCH_SIZE };
+        let group_size = if self.needs_timing { 1 } else { STEP_BATCH_SIZE_MAX };
         let mut started_at = host.read_clock().monotonic;
         for group in self.steps[..self.step_count].chunks_mut(group_size) {
             let mut has_timed_out = false;

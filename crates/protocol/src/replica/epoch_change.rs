@@ -8,16 +8,13 @@ use crate::reports::{Reports, StoredReport};
 use crate::{
     ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, Execution, IDLE_PERIODS, Milestones, Priority,
     QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
-    RESUMED_STALL_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
+    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Period, REPLICA_COUNT, ReplicaSet, Report, SlotId,
     Status, Time, Value, WEAK_QUORUM_SIZE,
 };
-
-/// The first attempt leaves out no replica, and the next 4 each leave out one.
-const ROTATION_PERIODS: Period = (REPLICA_COUNT as Period + 1) * RESET_PERIODS;
 
 /// What an attempt ignores of the replica that it leaves out. A faulty one can make the proposals differ in each of these
 /// ways, but ignoring more of a correct one loses more slots. So each level is tried for a whole rotation first.

@@ -1,7 +1,7 @@
 //! A replica's fence protects the votes of its earlier process only if it is set on that process's timeline.
 
-use super::{STARTUP_PERIODS, TimelineFollower, get_unused_time};
-use crate::{Clock, LoopSet, Replica, Settings, Timing};
+use super::{TimelineFollower, get_unused_time};
+use crate::{CLOCK_STARTUP_PERIODS, Clock, LoopSet, Replica, Settings, Timing};
 use quorumloop_wire::{Period, ReplicaSet, Time, WEAK_QUORUM_SIZE};
 
 /// Tells a new process when to call [`Replica::renew_fences`]: in every period until it has evidence that its clock is
@@ -31,7 +31,7 @@ impl FenceGuard {
             timing: settings.timing,
             reached_peers: ReplicaSet::EMPTY,
             confirming_peers: ReplicaSet::EMPTY,
-            peers_count_at: clock.monotonic + settings.timing.get_tick(STARTUP_PERIODS),
+            peers_count_at: clock.monotonic + settings.timing.get_tick(CLOCK_STARTUP_PERIODS),
             period: settings.timing.get_period(clock.now),
             offset: clock.get_offset(),
             was_in_doubt: true,

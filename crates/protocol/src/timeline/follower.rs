@@ -1,13 +1,10 @@
 //! The timeline as a replica or a sensor node keeps it.
 
-use super::{
-    CLOCK_REQUEST_PERIODS, REPORT_PERIODS, STARTUP_PERIODS, compute_shift, get_lag_tolerance, get_unused_time,
+use super::{compute_shift, get_lag_tolerance, get_unused_time};
+use crate::{
+    CLOCK_REPORT_PERIODS, CLOCK_REQUEST_PERIODS, CLOCK_STARTUP_PERIODS, Clock, IGNORED_REQUEST_COUNT_MAX, Timing,
 };
-use crate::{Clock, Timing};
 use quorumloop_wire::{ClockMessage, Period, Time};
-
-/// An actuator node that has ignored this many requests, while another was heard, has no influence until it is heard.
-const IGNORED_REQUEST_COUNT_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FollowerKind {
@@ -164,7 +161,7 @@ impl TimelineFollower {
             actuator.request_count += 1;
             let is_ignored = actuator.token.replace(token).is_some_and(|sent_at| sent_at < self.heard_at);
             actuator.ignored_count = actuator.ignored_count.saturating_add(is_ignored.into());
-            let is_starting = !actuator.has_answered && actuator.request_count < STARTUP_PERIODS;
+            let is_starting = !actuator.has_answered && actuator.request_count < CLOCK_STARTUP_PERIODS;
             let interval = if is_starting { 1 } else { CLOCK_REQUEST_PERIODS };
             // In the last Δ of a period no vote is on its way. The actuator nodes have different periods.
             let next_period = ((period + 1 + index) / interval + 1) * interval - index;
@@ -174,7 +171,7 @@ impl TimelineFollower {
         let majority_time = clock.now - self.shift + self.majority_shift;
         let time = if log_period > period + 1 { get_unused_time(timing, log_period) } else { majority_time };
         if time - clock.monotonic >= self.requested_offset.0 || clock.monotonic >= self.requested_offset.1 {
-            self.requested_offset = (time - clock.monotonic, clock.monotonic + timing.get_tick(REPORT_PERIODS));
+            self.requested_offset = (time - clock.monotonic, clock.monotonic + timing.get_tick(CLOCK_REPORT_PERIODS));
         }
         (recipients, ClockMessage { time: clock.now, token, shift: self.shift.max(0), log_period })
     }

@@ -12,23 +12,8 @@ pub use fence_guard::FenceGuard;
 pub use follower::{FollowerKind, TimelineFollower};
 pub use owner::TimelineOwner;
 
-use crate::{CHECKPOINT_PERIODS, Timing};
+use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, Timing};
 use quorumloop_wire::{Period, Time};
-
-/// Periods between a follower's requests while nothing changes.
-pub const CLOCK_REQUEST_PERIODS: Period = 16;
-
-/// Periods for which a replica's request counts. One of them may be lost.
-const REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
-
-/// Periods without a move or an application, after which one of several actuator nodes may go back to the replicas.
-pub const RETURN_PERIODS: Period = 64;
-
-/// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer.
-const STARTUP_PERIODS: Period = 8;
-
-/// How much older than the last decision a checkpoint from a working disk can be, beside [`CHECKPOINT_PERIODS`].
-const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
 
 /// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
 fn get_unused_time(timing: Timing, saved_period: Period) -> Time {

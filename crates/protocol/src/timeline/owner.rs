@@ -1,11 +1,9 @@
 //! The timeline as the actuator node keeps it: the monotonic clock plus an offset that no single clock can change.
 
-use super::{REPORT_PERIODS, RETURN_PERIODS, compute_shift, get_lag_tolerance, get_unused_time};
-use crate::{Clock, Settings, Timing};
+use super::{compute_shift, get_lag_tolerance, get_unused_time};
+use crate::{ALIGNMENT_MISS_COUNT, CLOCK_REPORT_PERIODS, Clock, RETURN_PERIODS, Settings, Timing};
 use quorumloop_wire::{ClockMessage, Period, QUORUM_SIZE, REPLICA_COUNT, Time};
 
-/// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter.
-const ALIGNMENT_MISS_COUNT: u32 = 16;
 /// The year 2079. It leaves room below the largest time that a message can hold.
 const TIME_MAX: Time = 3 << 60;
 
@@ -70,14 +68,14 @@ impl TimelineOwner {
         // A delayed request understates the timeline, and a setpoint would be late by that delay. A larger difference
         // means that the wall clocks disagree.
         let undelayed_time = wall.now.saturating_add(request.shift);
-        if !self.has_heard_quorum && (0..=timing.get_tick(REPORT_PERIODS)).contains(&(undelayed_time - time)) {
+        if !self.has_heard_quorum && (0..=timing.get_tick(CLOCK_REPORT_PERIODS)).contains(&(undelayed_time - time)) {
             time = undelayed_time;
         }
         if request.log_period > timing.get_period(time.max(wall.monotonic + self.offset)) + 1 {
             // The nodes that knew the timeline have restarted. They may have used periods that no disk holds.
             time = get_unused_time(timing, request.log_period);
         }
-        let expires_at = wall.monotonic + timing.get_tick(REPORT_PERIODS);
+        let expires_at = wall.monotonic + timing.get_tick(CLOCK_REPORT_PERIODS);
         let is_exact = time == request.time && time.abs_diff(undelayed_time) <= get_lag_tolerance(timing) as u64;
         let exact_offset = is_exact.then_some(undelayed_time - wall.monotonic);
         self.reports[replica] =

@@ -2,14 +2,12 @@
 
 use super::ReplicaShard;
 use crate::Record;
+use crate::constants::CAUSE_SIZE_MAX;
 use crate::replica::effects::VisitEffects;
 use crate::replica::steps::ClaimedStep;
 use quorumloop_protocol::{Clock, Priority, StepFailure};
 use quorumloop_wire::LoopId;
 use std::io::{Cursor, Write};
-
-/// A panic's message has any length.
-const CAUSE_SIZE_MAX: usize = 240;
 
 impl ReplicaShard {
     #[cold]

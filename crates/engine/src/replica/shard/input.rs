@@ -1,6 +1,7 @@
 //! Gives a shard's replica its input: a worker's results, and the frames and messages of a visit.
 
 use super::ReplicaShard;
+use crate::constants::DEFERRAL_COUNT_MAX;
 use crate::lane::{Lane, Link};
 use crate::link::{Datagram, Inbox};
 use crate::replica::effects::VisitEffects;
@@ -9,9 +10,6 @@ use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
-
-/// Visits in a row that may only store input, while a backlog is read.
-const DEFERRAL_COUNT_MAX: u32 = 64;
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.

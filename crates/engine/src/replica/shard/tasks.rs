@@ -2,20 +2,13 @@
 
 use super::ReplicaShard;
 use crate::budget::REPLY_COST;
+use crate::constants::{REPLY_DATAGRAM_COUNT, REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
 use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use quorumloop_protocol::{Clock, LoopSet, Priority};
 use quorumloop_wire::{BatchBuilder, Time};
-
-/// The undecided steps of a shard run in this many batches, unless those would be smaller than the minimum.
-const STEP_BATCH_COUNT: usize = 3;
-const STEP_BATCH_SIZE_MIN: usize = 8;
-/// Datagrams of replies per peer and visit, so that they delay urgent work by only microseconds.
-const REPLY_DATAGRAM_COUNT: usize = 12;
-/// Loops that are answered at once. They share their groups.
-const REPLY_LOOP_COUNT: usize = 8;
 
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.

@@ -1,0 +1,109 @@
+//! Every limit and interval of the engine, with its reason. Times are in nanoseconds. The costs of a link's input are in
+//! [`crate::budget`], and the limits from which ports follow are in `placement.rs`.
+
+use quorumloop_protocol::FRAME_PERIODS;
+use quorumloop_wire::{Period, Time};
+
+// Workers
+
+/// A visit holds the lock for tens of microseconds. A holder that takes this long has been descheduled.
+pub const LOCK_TIMEOUT: Time = 1_000_000;
+/// How soon to look again at a lane that another worker is using. This is about the duration of a visit.
+pub const LOCK_RETRY_DELAY: Time = 20_000;
+/// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
+pub const LEASE_RENEWAL_INTERVAL: Time = 20_000;
+
+// Input
+
+/// Datagrams read from one link per visit, so that a busy link cannot delay the others.
+pub const VISIT_DATAGRAM_COUNT: usize = 32;
+/// Visits in a row that may only store input, while a backlog is read. Rules that ran on a part of it would act on periods
+/// that have passed. The limit keeps continuous input from blocking them.
+pub const DEFERRAL_COUNT_MAX: u32 = 64;
+/// The time per read that discards the input of a link over its budget. Such a read takes about 1 us, so a flood gets a
+/// quarter of an idle worker at most, and a full socket buffer is empty 3 to 11 ms after the flood has ended.
+pub const DISCARD_INTERVAL: Time = 4_000;
+/// The tokens of about 1 ms, so that a worker that is idle only in a part of each period can use them.
+pub const DISCARD_BURST: usize = 256;
+/// Tokens of a discard budget that a worker spends before it looks for other work, which so waits only microseconds.
+pub const DISCARD_PIECE_TOKEN_COUNT: usize = 8;
+/// Coalesced datagrams that cost as much to discard as one read.
+pub const DISCARD_TOKEN_DATAGRAM_COUNT: usize = 8;
+/// Reads that empty a full socket buffer.
+pub const DISCARD_READ_COUNT_MAX: usize = 4096;
+/// Answers to clock requests per link and period, at most. It bounds the system calls that a faulty replica can cause.
+pub const CLOCK_ANSWER_RATE: Time = 4;
+
+// Steps
+
+/// The expected execution time at which a batch is full. A worker polls its links between batches, so input waits at most
+/// a tenth of the default Δ.
+pub const STEP_BATCH_DURATION: Time = 20_000;
+/// The steps for which a worker has buffers. This many steps of 0.3 us fill [`STEP_BATCH_DURATION`].
+pub const STEP_BATCH_SIZE_MAX: usize = 64;
+/// The undecided steps of a shard run in this many batches, so that the rounds of agreement go on between them.
+pub const STEP_BATCH_COUNT: usize = 3;
+/// Overrides [`STEP_BATCH_COUNT`] in a small shard, because each batch costs a visit.
+pub const STEP_BATCH_SIZE_MIN: usize = 8;
+/// Claiming a step and returning its result costs about this much.
+pub const SHORT_STEP_DURATION: Time = 1_200;
+/// A step that takes longer runs alone, and only on a worker that has nothing urgent to do. It would delay a round of
+/// agreement by more than a batch does.
+pub const SLOW_STEP_DURATION: Time = 30_000;
+/// With the time to detect it, the first timeout blocks a worker for at most 5.5 periods.
+pub const STEP_TIMEOUT_PERIODS: Period = 4;
+/// A loop keeps the short timeout for this long after its last timeout. At the default period, it so blocks a worker for
+/// [`STEP_TIMEOUT_PERIODS`] at most once per minute.
+pub const STEP_RESTRICTION_PERIODS: Period = 30_000;
+/// One reading often reaches many loops. So all have the short timeout for this long after a loop's first timeout.
+pub const TIMEOUT_BURST_PERIODS: Period = 4;
+
+// Catching up
+
+/// Datagrams of replies per peer and visit, so that they delay urgent work by only microseconds.
+pub const REPLY_DATAGRAM_COUNT: usize = 12;
+/// Loops that are answered at once. They share their groups.
+pub const REPLY_LOOP_COUNT: usize = 8;
+/// Certificates that a worker verifies in one task. Its buffers hold a state for each.
+pub const CERTIFICATE_COUNT_MAX: usize = 16;
+/// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
+pub const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
+
+// Votes
+
+/// How often a replica signs a shard's waiting outputs per period. Each time yields up to [`crate::Shard::get_batch_count`]
+/// signed batches. The actuator verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot
+/// use up its time.
+pub const ROOT_RATE: usize = 8;
+/// How often it signs at once, so that loops that decide at different times need not wait for each other.
+pub const ROOT_BURST: usize = 4;
+/// [`ROOT_RATE`] for early votes. Both ends budget them separately, so they never take a token from a final vote.
+pub const EARLY_ROOT_RATE: usize = 4;
+/// [`ROOT_BURST`] for early votes. It is lower because no deadline depends on them.
+pub const EARLY_ROOT_BURST: usize = 2;
+/// Votes of one replica that are hashed per loop and period, and at once: its vote, another worker's repetition of it,
+/// and a late vote that shares their batch.
+pub const VOTE_RATE: usize = 3;
+/// Merkle roots that a worker of an actuator node keeps: one per datagram of the largest shard, with up to 8 setpoints
+/// per loop.
+pub const DIGEST_CACHE_ENTRY_COUNT: usize = 32;
+
+// Simulated sensor nodes
+
+/// How long an announcement is in force. It names its period, so a delayed or repeated one changes nothing.
+pub const REFUSAL_PERIODS: Period = 32;
+/// Periods for which a new real actuator node waits for an announcement: twice the time for which a simulated sensor node
+/// goes on without feedback.
+pub const REFUSAL_STARTUP_PERIODS: Period = 2 * FRAME_PERIODS;
+
+// Commands and records
+
+/// The most commands that wait for their activation in one loop. Their memory is allocated at start.
+pub const PENDING_COMMAND_COUNT_MAX: usize = 16;
+/// The interval at which a node records evidence that its peers are working. Recording it in every period would add
+/// a record per link and the votes of 2 more replicas.
+pub const WITNESS_PERIODS: Period = 8;
+/// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
+pub const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
+/// The recorded bytes of a failed step's cause. A panic's message has any length, and recording it must not allocate.
+pub const CAUSE_SIZE_MAX: usize = 240;
