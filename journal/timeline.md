@@ -60,7 +60,26 @@ other on without end. Here a follower ends up less than 3/4 of a period ahead of
   replica that was ahead alone restarts itself, which beside a liar needs a new epoch. They now have the limits of the other scenarios with
   lost votes. The maxima over 5,000 schedules each were 31 and 107.
 
+## Saved periods
+
+The rule "2 s past the saved log" assumed a checkpoint file that is written every 250 ms. The flight recorder raised that
+interval to up to 60 s, so a power loss with the clocks behind could repeat that many period numbers.
+`no_period_repeats_after_all_nodes_are_killed_with_old_checkpoints_and_clocks_behind` shows it on daemons. A test cannot set their
+wall clocks, so it starts them from checkpoints that are an hour ahead.
+
+| Option | Result |
+|---|---|
+| A margin of `checkpoint_interval_ms` | Device nodes have the 2 s in their wire format. The replica could add the interval to its log period, but that would then be ahead of a correct clock, and fence every restart for as long |
+| Reserve periods ahead on the disk | The same fence after every crash |
+| Checkpoints every 500 ms | 56 GB a day for 200 inverters |
+| Save the clock's period | One replica whose clock was ahead would not vote after its restart. A certified period has a correct signer |
+| A file with only the certified periods, overwritten in place (chosen) | 4 KiB every 500 ms, a computed 0.7 GB a day. A rename would cost about 32 KiB per write |
+
+Both files share one write request and its timeout of 1 s, and the next request follows a slow one at once. So the saved period
+is at most 2 s old without an alarm. An entry is keyed by a loop's binding, because a period number of another period length
+could move the timeline by decades.
+
 ## Not done
 
-The shift is not saved. Nothing else depends on a disk, and the saved checkpoints restore it except in the window that
+The shift is not saved. Nothing else depends on a disk, and the saved periods restore it except in the window that
 `docs/promises.md` names. A shift also never shrinks, except by a forward step of the wall clocks.

@@ -18,6 +18,8 @@ mod real_devices;
 mod shared_shard;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
+#[path = "deployment/timeline.rs"]
+mod timeline;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -38,7 +38,7 @@ impl Site {
     }
 
     /// Returns the period of the certificate of loop 0 on a replica's disk.
-    fn read_saved_period(&self, name: &str) -> i64 {
+    pub(crate) fn read_saved_period(&self, name: &str) -> i64 {
         let configuration = fs::read_to_string(self.get_path("quorumloop.toml")).unwrap();
         let digits = &configuration.split_once("cluster_id = \"").unwrap().1[..32];
         let cluster_id = u128::from_str_radix(digits, 16).unwrap().to_be_bytes();

@@ -69,7 +69,7 @@ impl Site {
         status
     }
 
-    fn stop_sites(&mut self) {
+    pub(crate) fn stop_sites(&mut self) {
         self.processes.values().for_each(|process| kill_process(Pid::from_child(process), Signal::KILL).unwrap());
         std::mem::take(&mut self.processes).values_mut().for_each(|process| _ = process.wait().unwrap());
     }

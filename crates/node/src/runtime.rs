@@ -1,7 +1,7 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
 use crate::host::create_sleep;
-use crate::saving::{DiskThread, save_certificates};
+use crate::saving::{DiskThread, WriteRequest, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
 use crate::{CheckpointFile, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
@@ -121,18 +121,18 @@ impl Runtime {
         Ok(runtime)
     }
 
-    /// Passes the newest certificates to `write` periodically, after a command, and once more on shutdown. `file` is
+    /// Passes the newest certificates and periods to `write` periodically, after a command, and once more on shutdown. `file` is
     /// what the disk holds. `report` gets each change of the disk's health: the cause of the alarm, or `None` at its end.
-    pub fn start_saving(
+    pub(crate) fn start_saving(
         &mut self,
         file: CheckpointFile,
-        mut write: impl FnMut(&[u8]) -> io::Result<()> + Send + 'static,
+        mut write: impl FnMut(WriteRequest) -> io::Result<()> + Send + 'static,
         report: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<()> {
         let (host, is_stopping) = (self.host.clone(), self.is_stopping.clone());
-        let ((requests, pending_requests), (result_sender, results)) = (channel::<Vec<u8>>(), channel());
+        let ((requests, pending_requests), (result_sender, results)) = (channel(), channel());
         self.spawn_thread("disk".into(), move || {
-            pending_requests.iter().for_each(|bytes| _ = result_sender.send(write(&bytes)))
+            pending_requests.iter().for_each(|request| _ = result_sender.send(write(request)))
         })?;
         let disk = DiskThread { requests, results };
         self.spawn_thread("storage".into(), move || save_certificates(&host, file, &disk, &is_stopping, report))

@@ -1,6 +1,6 @@
-//! The loop of the thread that writes a node's certificates.
+//! The loop of the thread that writes a node's certificates and their periods.
 
-use crate::{CheckpointFile, SAVE_INTERVAL, SystemHost, read_system_clock};
+use crate::{CheckpointFile, SAVE_INTERVAL, SavedPeriods, SystemHost, read_system_clock};
 use quorumloop_engine::{CertificateOpener, Node};
 use quorumloop_wire::{Certificate, Period};
 use std::io;
@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 
 /// A write that takes longer raises the disk alarm.
 pub const SAVE_DURATION_MAX: Duration = Duration::from_secs(1);
+/// The time between writes of [`SavedPeriods`], which add 0.7 GB a day. Without a disk alarm, the saved periods are
+/// at most twice [`SAVE_DURATION_MAX`] old, which is the age that a restarted timeline allows for.
+const PERIOD_SAVE_INTERVAL: Duration = Duration::from_millis(500);
 /// The default interval keeps the periodic writes to this many bytes per second, which is 2.6 GB a day.
 const WRITE_RATE: f64 = 30e3;
 /// What a file system writes for a synchronized rename, besides the file.
@@ -21,9 +24,15 @@ fn get_default_save_interval(file_size: usize) -> Duration {
     Duration::from_secs_f64((file_size + WRITE_OVERHEAD_SIZE) as f64 / WRITE_RATE).min(DEFAULT_INTERVAL_MAX)
 }
 
+/// The files to write. They share one timeout.
+pub(crate) struct WriteRequest {
+    pub periods: Option<SavedPeriods>,
+    pub checkpoints: Option<Vec<u8>>,
+}
+
 /// The thread that does the writes, so that one which never returns still raises the alarm.
 pub(crate) struct DiskThread {
-    pub requests: Sender<Vec<u8>>,
+    pub requests: Sender<WriteRequest>,
     pub results: Receiver<io::Result<()>>,
 }
 
@@ -38,24 +47,34 @@ pub(crate) fn save_certificates(
     let (node, store) = (host.get_node(), host.get_store());
     let first_period = node.cluster.settings.timing.get_period(read_system_clock().now);
     let (mut has_alarm, mut has_unsaved_changes, mut is_last) = (false, false, false);
-    let (started_at, mut due_at) = (Instant::now(), Instant::now());
+    let started_at = Instant::now();
+    let (mut due_at, mut periods_due_at, mut collected_at) = (started_at, started_at, started_at);
+    let mut saved_periods = SavedPeriods::default();
     while !is_last {
         if !is_stopping.load(Relaxed) {
-            store.wait_for_request(SAVE_INTERVAL);
+            store.wait_for_request(SAVE_INTERVAL.saturating_sub(collected_at.elapsed()));
         }
-        is_last = is_stopping.load(Relaxed);
+        (is_last, collected_at) = (is_stopping.load(Relaxed), Instant::now());
         let collection = store.collect_certificates(&mut file);
         has_unsaved_changes |= collection.has_changes;
-        if has_unsaved_changes || has_alarm {
-            if !(collection.is_requested || has_alarm || is_last || Instant::now() >= due_at) {
-                continue;
+        let mut request = WriteRequest { periods: None, checkpoints: None };
+        if has_alarm || is_last || collected_at >= periods_due_at {
+            periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
+            let periods = SavedPeriods::collect_periods(node, &file);
+            if has_alarm || periods != saved_periods {
+                saved_periods.clone_from(&periods);
+                request.periods = Some(periods);
             }
+        }
+        if has_alarm || (has_unsaved_changes && (collection.is_requested || is_last || collected_at >= due_at)) {
             let bytes = file.encode(&node.cluster.id);
             let interval = store.find_save_interval().unwrap_or(get_default_save_interval(bytes.len()));
             // The interval grows with the uptime, so that the state after a start or a conversion is saved soon.
             due_at = Instant::now() + interval.min(started_at.elapsed()).saturating_sub(SAVE_INTERVAL / 2);
-            has_unsaved_changes = false;
-            _ = disk.requests.send(bytes);
+            (has_unsaved_changes, request.checkpoints) = (false, Some(bytes));
+        }
+        if request.periods.is_some() || request.checkpoints.is_some() {
+            _ = disk.requests.send(request);
             let result = disk.results.recv_timeout(SAVE_DURATION_MAX);
             let is_overdue = result.is_err();
             let error = result.unwrap_or_else(|_| Err(create_write_timeout())).err();
@@ -65,6 +84,9 @@ pub(crate) fn save_certificates(
             if has_alarm && !(is_overdue && matches!(disk.results.recv(), Ok(Ok(())))) {
                 continue;
             }
+        }
+        if has_unsaved_changes {
+            continue;
         }
         node.command_mailbox.note_saved_certificates(|loop_id| file.find_certificate(loop_id));
         if file.layouts.len() > 1 {

@@ -1,9 +1,11 @@
 //! Starts a node. The launcher's processes and deployed nodes both come through here.
 
+use crate::saved_periods::PeriodWriter;
+use crate::saving::WriteRequest;
 use crate::system::heap::reserve_whole_heaps;
 use crate::{
-    CheckpointFile, Network, NetworkError, RecordRings, Runtime, Scheduling, StorageError, StoredState, SystemHost,
-    draw_random_bytes, load_stored_state, write_atomically,
+    CheckpointFile, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError, StoredState,
+    SystemHost, draw_random_bytes, load_stored_state, write_atomically,
 };
 use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
 use quorumloop_wire::{NodeId, SecretKey};
@@ -43,6 +45,7 @@ pub struct OpenNode {
     /// Empty unless the node is a replica.
     pub stored: StoredState,
     checkpoint_path: PathBuf,
+    period_writer: PeriodWriter,
 }
 
 /// A replica has a socket per device node, which can exceed the usual soft limit of 1,024 files.
@@ -61,14 +64,17 @@ impl OpenNode {
         let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, nonce_seed)?;
         let network = Network::open(&node, addresses)?;
         let (checkpoint_path, mut stored) = (CheckpointFile::get_path(data_directory), StoredState::default());
+        let periods_path = SavedPeriods::get_path(data_directory);
         if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
             stored = load_stored_state(&mut node, data_directory, settings.list_recorded_layouts)
                 .map_err(|cause| StartupError::Storage { path: checkpoint_path.clone(), cause })?;
+            node.saved_periods = Arc::new(SavedPeriods::read_shard_periods(&periods_path, &node));
         }
-        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, checkpoint_path })
+        let period_writer = PeriodWriter::new(periods_path, cluster.id);
+        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, checkpoint_path, period_writer })
     }
 
-    /// `prepare_write` runs before each write of the checkpoints, so that the testbed can delay or fail it.
+    /// `prepare_write` runs before each write of the checkpoints or periods, so that the testbed can delay or fail it.
     /// `report_disk` gets the cause of each disk alarm, and `None` when the alarm ends.
     pub fn start_threads(
         self,
@@ -78,9 +84,13 @@ impl OpenNode {
         report_disk: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<Runtime> {
         let mut runtime = Runtime::start_workers(&self.host, workers, scheduling)?;
-        let path = self.checkpoint_path;
-        let write_file = move |bytes: &[u8]| prepare_write().and_then(|()| write_atomically(&path, bytes));
-        runtime.start_saving(self.stored.file, write_file, report_disk)?;
+        let (path, mut period_writer) = (self.checkpoint_path, self.period_writer);
+        let write_files = move |WriteRequest { periods, checkpoints }| {
+            prepare_write()?;
+            let period_result = periods.map_or(Ok(()), |periods| period_writer.write_periods(&periods));
+            checkpoints.map_or(Ok(()), |bytes| write_atomically(&path, &bytes)).and(period_result)
+        };
+        runtime.start_saving(self.stored.file, write_files, report_disk)?;
         // This takes up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
         self.host.get_rings().touch_pages();
         Ok(runtime)

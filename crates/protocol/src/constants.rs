@@ -107,7 +107,7 @@ pub const RETURN_PERIODS: Period = 64;
 /// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer. That
 /// tolerates lost requests, and delays a rejoin only while the actuator node is down.
 pub const CLOCK_STARTUP_PERIODS: Period = 8;
-/// How much older than the last decision a checkpoint from a working disk can be, beside [`CHECKPOINT_PERIODS`].
+/// How much older than the last decision the newest period on a working disk can be, beside [`CHECKPOINT_PERIODS`].
 /// Safety depends on this after a restart of all nodes with clocks that are behind.
 pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
 /// An actuator node that has ignored this many requests, while another was heard, has no influence until it is heard. Fewer

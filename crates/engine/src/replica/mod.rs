@@ -69,6 +69,7 @@ pub fn create_replica_workers<'a>(
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         let replica = &mut state.replica;
+        replica.set_saved_period(node.saved_periods.get(&shard.id).copied().unwrap_or(0));
         replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
         for loop_id in shard.loops.clone() {
             let may_verify = &mut || {

@@ -75,6 +75,8 @@ pub struct Replica {
     checkpoint_phase: Period,
     clock: Clock,
     period: Period,
+    /// See [`Self::set_saved_period`].
+    saved_period: Period,
     /// For how long the process has been stopped, which says nothing about its loops.
     stopped_duration: Time,
     /// See [`Self::set_sending_time`].
@@ -159,6 +161,7 @@ impl Replica {
             checkpoint_phase,
             clock,
             period,
+            saved_period: 0,
             stopped_duration: 0,
             sending_at: clock.monotonic,
             wake_at: clock.now,

@@ -209,10 +209,17 @@ impl Replica {
         (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, self.period + Period::from(i32::MAX)));
     }
 
+    /// Call at the start with a period that an earlier process had certified, if the stored checkpoints may be older.
+    pub fn set_saved_period(&mut self, period: Period) {
+        self.saved_period = period;
+    }
+
     /// The highest period that this replica knows to be used.
     pub fn get_log_period(&self) -> Period {
         let loops = self.log.heads.iter().zip(&self.recoveries);
-        loops.map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period)).max().unwrap_or(0)
+        loops
+            .map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period))
+            .fold(self.saved_period, Period::max)
     }
 
     /// Sets the fences of `guarded_loops` as a start in the current period would. The caller repeats this in every period while the

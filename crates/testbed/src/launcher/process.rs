@@ -3,9 +3,10 @@
 use super::child::{CHILD_COMMAND, LAUNCH_VARIABLE, Launch};
 use super::resources::ProcessUsage;
 use crate::orchestration::{ProcessAction, select_disk_contents};
+use crate::scenario::Disk;
 use anyhow::{Context, Result, bail};
 use quorumloop_files::entry::ProcessChange;
-use quorumloop_node::CheckpointFile;
+use quorumloop_node::{CheckpointFile, SavedPeriods};
 use quorumloop_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
@@ -80,6 +81,10 @@ impl NodeProcess {
                     contents if contents == current => {}
                     Some(bytes) => std::fs::write(&path, bytes)?,
                     None => std::fs::remove_file(&path)?,
+                }
+                let periods_path = SavedPeriods::get_path(&self.launch.data_directory);
+                if disk != Disk::Intact && periods_path.exists() {
+                    std::fs::remove_file(periods_path)?;
                 }
                 report(ProcessChange::Created);
                 self.spawn_process()?;
