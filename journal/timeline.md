@@ -73,7 +73,7 @@ wall clocks, so it starts them from checkpoints that are an hour ahead.
 | Reserve periods ahead on the disk | The same fence after every crash |
 | Checkpoints every 500 ms | 56 GB a day for 200 inverters |
 | Save the clock's period | One replica whose clock was ahead would not vote after its restart. A certified period has a correct signer |
-| A file with only the certified periods, overwritten in place (chosen) | 4 KiB every 500 ms, a computed 0.7 GB a day. A rename would cost about 32 KiB per write |
+| A file with only the certified periods, overwritten in place (chosen) | 4.1 KiB per write in `/proc/PID/task/TID/io` on ext4, so 0.7 GB a day. It was 8.1 KiB until the writer dropped the cached file first, which was presumably one folio. A rename would cost about 32 KiB |
 
 Both files share one write request and its timeout of 1 s, and the next request follows a slow one at once. So the saved period
 is at most 2 s old without an alarm. An entry is keyed by a loop's binding, because a period number of another period length
