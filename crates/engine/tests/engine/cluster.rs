@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// The replicas are the nodes 0 to 3.
 pub const SENSORS: NodeId = 4;
 pub const ACTUATOR: NodeId = 5;
-const LOOP_COUNT: usize = 128;
+const LOOP_COUNT: usize = 512;
 pub const TIMING: Timing = Timing::new(2_000_000, 200_000);
 const POLL_INTERVAL: Time = 50_000;
 const HOUR: Time = 3_600_000_000_000;
@@ -163,14 +163,14 @@ fn create_secret_key(node_id: NodeId) -> SecretKey {
 }
 
 impl TestCluster {
-    /// One shard that fills a signed batch.
+    /// One shard of the largest size, so that every buffer is as full as it gets.
     pub fn new(sensor_delay_ns: Time) -> Self {
         let mut registry = Registry::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let registration = registry.get("inverter").unwrap().clone();
         let sources = vec![SENSORS; registration.program.get_description().sources.len()];
         let shards = place_loops(LOOP_COUNT, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
-        assert_eq!((shards.len(), LOOP_COUNT), (1, quorumloop_wire::BATCH_SIZE_MAX));
+        assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
         let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
         let timing = Timing { sensor_delay_ns, ..TIMING };
         let cluster = Cluster::new(
