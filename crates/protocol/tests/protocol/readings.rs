@@ -1,8 +1,10 @@
 //! Who gets the readings that votes name by digest, and for how long a replica holds them.
 
 use crate::fixture::{
-    EPOCH, Node, create_checkpoint, create_input, create_value, decode_message, encode_status, get_slot_id,
+    EPOCH, Node, create_checkpoint, create_input, create_settings, create_value, decode_message, encode_status,
+    get_slot_id,
 };
+use quorumloop_protocol::StepJob;
 use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
@@ -220,6 +222,25 @@ fn each_slot_keeps_the_readings_of_its_own_observation() {
     node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"true")));
     node.apply_rules();
     assert!(node.has_sent(1, |body| body == Body::Readings(input)));
+}
+
+/// Otherwise a peer that replaces its readings could make one value run any number of times.
+#[test]
+fn a_repeated_step_without_readings_keeps_the_result_of_its_first_worker() {
+    let (mut node, input) = (Node::start_voting(0), create_input(EPOCH + 1, b"else"));
+    let [mut first_job, mut second_job] = [(); 2].map(|()| StepJob::new(&create_settings()));
+    node.observe_slot(1);
+    node.receive_message(&[1, 2, 3], 1, Body::Prepare(0, input.compute_value()));
+    node.receive_message(&[3], 1, Body::Readings(input));
+    node.replica.apply_rules(&mut node.recorder);
+    assert!(node.replica.claim_step(0, &mut first_job) && first_job.get_arguments().0 == input);
+    node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"fake")));
+    node.replica.repeat_steps();
+    assert!(!node.replica.claim_step(0, &mut second_job));
+    node.replica.complete_step(&mut first_job);
+    node.receive_message(&[1, 2], 1, Body::Logged(input));
+    node.replica.apply_rules(&mut node.recorder);
+    assert_eq!(node.recorder.values, [(0, input.compute_value())]);
 }
 
 /// The readings are equal, but a peer that gets them computes another value than the digests name.

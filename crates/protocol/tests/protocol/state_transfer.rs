@@ -3,8 +3,8 @@
 use crate::fixture::{
     EPOCH, Node, PROOF, create_certificate, create_checkpoint, create_fetch, create_input, encode_certificate,
 };
-use quorumloop_protocol::{OpenedCertificate, Rejection};
-use quorumloop_wire::{Body, Checkpoint, CheckpointId, CheckpointPart, History, Status};
+use quorumloop_protocol::{OpenedCertificate, Rejection, TRANSFER_COUNT_MAX};
+use quorumloop_wire::{Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, History, Status};
 
 #[test]
 fn only_signed_fields_of_a_transfer_are_adopted() {
@@ -19,6 +19,27 @@ fn only_signed_fields_of_a_transfer_are_adopted() {
     node.receive_certificate(&[1, 2], &received);
     node.apply_rules();
     assert_eq!(node.replica.get_head(0), (create_checkpoint(16).id, EPOCH + 16));
+}
+
+/// The first parts of all loops arrive before the second ones. A transfer that is never completed frees its buffer.
+#[test]
+fn a_transfer_keeps_its_buffer_for_one_period() {
+    let loop_count = TRANSFER_COUNT_MAX as u32 + 8;
+    let mut node = Node::start_voting_shard(0..loop_count, 0);
+    node.replica.accept_stored_state_size(2 * CHECKPOINT_PART_SIZE);
+    let mut receive_parts = |period, loop_ids, indexes: &[u8]| {
+        let (id, total_size) = (create_checkpoint(16).id, 2 * CHECKPOINT_PART_SIZE as u16);
+        node.set_time(period, 0);
+        node.loop_ids = loop_ids;
+        for &index in indexes {
+            let part = CheckpointPart { id, index, total_size, bytes: &[0; CHECKPOINT_PART_SIZE] };
+            node.receive_message(&[3], 1, Body::Checkpoint(part));
+        }
+        std::iter::from_fn(|| node.replica.take_unverified_certificate(3).map(drop)).count()
+    };
+    assert_eq!(receive_parts(EPOCH + 1, 0..loop_count, &[0, 1]), TRANSFER_COUNT_MAX);
+    assert_eq!(receive_parts(EPOCH + 1, 0..loop_count, &[0]), 0);
+    assert_eq!(receive_parts(EPOCH + 2, loop_count - 8..loop_count, &[0, 1]), 8);
 }
 
 #[test]
