@@ -6,7 +6,7 @@
 |---|---|
 | The network carries whole groups | Not built. A loop could then have no faults of its own, and every checker and attack would handle rows |
 | The network carries single messages, and the recipient joins them | Chosen. Each delay is a hash of the time, the link and the group header, so loops with one network seed arrive together |
-| Every loop of a large shard is simulated | Only in `wide-*`, with a fortieth of the schedules. One takes about 0.6 s, against 0.04 s for a single loop |
+| Every loop of a large shard is simulated | Only in `wide-*`, with a fortieth of the schedules. One takes about 0.5 s, against 0.04 s for a single loop |
 | Loops without input fill the shard | Chosen. They stall, cost little, and move the others across the words of a mask |
 
 Noise for every loop after every poll did not terminate: each forgery causes a poll, so 2 loops multiply it. One random loop gets it.
