@@ -21,3 +21,7 @@ Noise for every loop after every poll did not terminate: each forgery causes a p
 
 **Cost.** 16 schedules of each scenario take 65 s of CPU time in the dev profile, against 31 s for the old replica, which ran each
 twice. Both were measured on an overloaded host. About half is spent in the replica, whose masks have 1,024 bits however few loops it has.
+
+**Catching up in a large shard.** With 512 simulated loops, `wide-partition` exceeded the 50 periods for a rejoin: each `FETCH` brought 32
+certificates, one per buffer, and its backoff was 4 periods. `simulate` with one such shard and a partition of 150 ms took 52 periods. A loop whose
+certificate finds no buffer now asks again after one period, and the same run takes 29. More buffers would cost 1.2 kB per loop for a factor of 4.

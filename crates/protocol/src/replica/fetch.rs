@@ -56,6 +56,14 @@ impl Replica {
         loops.into_iter().for_each(|index| self.progress[index].fetch_at = fetch_at.max(self.progress[index].fetch_at));
     }
 
+    /// Call when a reply has found no room. With the backoff, a large shard would get one set of buffers' worth of
+    /// certificates per [`FETCH_INTERVAL_PERIODS_MAX`].
+    pub(super) fn advance_fetch(&mut self, index: usize) {
+        let fetch_at = &mut self.progress[index].fetch_at;
+        *fetch_at = (*fetch_at).min(self.clock.monotonic + self.settings.timing.period_ns);
+        self.fetch_check_at = Time::MIN;
+    }
+
     /// Call when a slot opens. Only a timely decision shows that the network has recovered, and ends the backoff. After a
     /// late one, more messages are probably on their way.
     #[inline]

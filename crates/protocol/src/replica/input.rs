@@ -86,7 +86,10 @@ impl Replica {
                 self.store_request(sender, index, slot, request);
             }
             Body::Checkpoint(part) if part.id > checkpoints.certified.id => {
-                self.transfers[sender].store_part(index, part, self.period)?
+                let has_room = self.transfers[sender].store_part(index, part, self.period)?;
+                if !has_room {
+                    self.advance_fetch(index);
+                }
             }
             Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}
