@@ -34,13 +34,6 @@ impl StepEstimate {
         now >= self.restricted_until || self.duration > SLOW_STEP_DURATION
     }
 
-    /// Alternatives of a quick step gain little, so they run only if one for each of the shard's `loop_count` loops
-    /// takes no longer than a slow step. In a larger shard they would delay the rounds of the recovery ballot.
-    pub fn allows_wide_speculation(&self, loop_count: usize) -> bool {
-        let shard_duration = self.duration * loop_count as Time;
-        self.is_slow() || (self.duration > SHORT_STEP_DURATION && shard_duration <= SLOW_STEP_DURATION)
-    }
-
     /// Reading the clock would add a tenth to such a step.
     fn was_short(&self) -> bool {
         self.last_duration.is_some_and(|duration| duration <= SHORT_STEP_DURATION)

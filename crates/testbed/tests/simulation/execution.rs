@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 
 const DIVERGENT_SOURCES: &str = "kind = 'divergent_sensor', loops = [0]";
 const EQUIVOCATION: &str = "kind = 'equivocate', node = 'replica3', variant_count = 64";
+/// A step of this duration runs alternatives.
+const SLOW_STEP_US: u32 = 40;
 
 /// The most steps of one slot that ran on `replica` at one time. Each must be on a worker of its own.
 fn count_overlapping_steps(run: &Run, replica: usize) -> usize {
@@ -74,14 +76,17 @@ fn eager_execution_hides_agreement_behind_a_slow_step() {
 
 #[test]
 fn sixty_four_variants_add_no_candidate_while_the_sources_are_consistent() {
-    let run = Run::simulate_with_probe("duration_ms = 100; loop_count = 4", &[EQUIVOCATION]).expect_no_miss();
-    let variants = run.get_observed_inputs(3).into_iter().filter_map(|(loop_id, input)| {
-        ((loop_id, input.period) == (0, run.first_period)).then(|| input.frames[0].to_vec())
-    });
-    assert_eq!(BTreeSet::from_iter(variants).len(), 64);
-    assert_eq!((run.report.candidate_count_max, run.report.eager_hit_ratio), (1, 1.0));
-    let steps = run.probe.steps.iter().filter(|step| step.node == get_replica_node(0));
-    assert_eq!(steps.filter(|step| step.context.period < run.first_period + 50).count(), 4 * 50);
+    for extra_step_us in [0, SLOW_STEP_US] {
+        let keys = format!("duration_ms = 100; loop_count = 4; load = [{{ extra_step_us = {extra_step_us} }}]");
+        let run = Run::simulate_with_probe(&keys, &[EQUIVOCATION]).expect_no_miss();
+        let variants = run.get_observed_inputs(3).into_iter().filter_map(|(loop_id, input)| {
+            ((loop_id, input.period) == (0, run.first_period)).then(|| input.frames[0].to_vec())
+        });
+        assert_eq!(BTreeSet::from_iter(variants).len(), 64);
+        assert_eq!((run.report.candidate_count_max, run.report.eager_hit_ratio), (1, 1.0));
+        let steps = run.probe.steps.iter().filter(|step| step.node == get_replica_node(0));
+        assert_eq!(steps.filter(|step| step.context.period < run.first_period + 50).count(), 4 * 50);
+    }
 }
 
 #[test]
@@ -98,16 +103,19 @@ fn contested_sources_run_candidates_in_parallel_and_the_decided_one_is_kept() {
 #[test]
 fn the_candidate_limit_bounds_the_executions_of_a_slot() {
     for (candidate_limit, expected) in [(1, 2..=2), (3, 2..=4), (8, 5..=9)] {
-        let keys = format!("duration_ms = 60; candidate_limit = {candidate_limit}");
+        let keys = format!(
+            "duration_ms = 60; candidate_limit = {candidate_limit}; load = [{{ extra_step_us = {SLOW_STEP_US} }}]"
+        );
         let run = Run::simulate(&keys, &[DIVERGENT_SOURCES, EQUIVOCATION]).expect_no_miss();
         assert!(expected.contains(&run.report.candidate_count_max), "{run}");
     }
 }
 
 #[test]
-fn quick_steps_of_a_large_shard_run_no_alternatives() {
-    for (loop_count, expected) in [(4, 3..=9), (32, 1..=2)] {
-        let keys = format!("duration_ms = 60; loop_count = {loop_count}; shard_count = 1");
+fn only_slow_steps_run_alternatives() {
+    for (loop_count, extra_step_us, expected) in [(4, SLOW_STEP_US, 3..=9), (4, 0, 1..=2), (32, 0, 1..=2)] {
+        let load = format!("load = [{{ loops = [0], extra_step_us = {extra_step_us} }}]");
+        let keys = format!("duration_ms = 60; loop_count = {loop_count}; shard_count = 1; {load}");
         let run = Run::simulate(&keys, &[DIVERGENT_SOURCES, EQUIVOCATION]).expect_no_miss();
         assert!(expected.contains(&run.report.candidate_count_max), "{run}");
     }

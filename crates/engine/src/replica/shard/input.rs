@@ -21,12 +21,13 @@ impl ReplicaShard {
         effects: &mut VisitEffects,
     ) {
         for step in steps.get_steps() {
-            let (index, loop_count) = (step.loop_index, self.estimates.len());
+            let index = step.loop_index;
             let estimate = &mut self.estimates[index];
             estimate.add_result(step);
             self.quick_step_loops.set_member(index, !estimate.is_slow());
             self.unspeculated_loops.set_member(index, !estimate.allows_speculation(clock.monotonic));
-            self.replica.set_speculation(index, estimate.allows_wide_speculation(loop_count));
+            // Alternatives of a quick step save no deadline, and delay the rounds of a recovery ballot.
+            self.replica.set_speculation(index, estimate.is_slow());
             if step.job.failure.is_some() {
                 self.note_failed_step(step, effects);
             }
