@@ -79,9 +79,9 @@ fn sixty_four_variants_add_no_candidate_while_the_sources_are_consistent() {
     for extra_step_us in [0, SLOW_STEP_US] {
         let keys = format!("duration_ms = 100; loop_count = 4; load = [{{ extra_step_us = {extra_step_us} }}]");
         let run = Run::simulate_with_probe(&keys, &[EQUIVOCATION]).expect_no_miss();
-        let variants = run.get_observed_inputs(3).into_iter().filter_map(|(loop_id, input)| {
-            ((loop_id, input.period) == (0, run.first_period)).then(|| input.frames[0].to_vec())
-        });
+        let inputs = run.get_observed_inputs(3).into_iter();
+        let first_inputs = inputs.filter(|(loop_id, input)| (*loop_id, input.period) == (0, run.first_period));
+        let variants = first_inputs.map(|(_, input)| input.frames[0].to_vec());
         assert_eq!(BTreeSet::from_iter(variants).len(), 64);
         assert_eq!((run.report.candidate_count_max, run.report.eager_hit_ratio), (1, 1.0));
         let steps = run.probe.steps.iter().filter(|step| step.node == get_replica_node(0));
