@@ -55,11 +55,17 @@ fn no_input_within_the_budget_delays_a_setpoint_by_more_than_a_delay_bound() {
 }
 
 #[test]
-fn a_round_that_waits_for_a_silent_replica_asks_no_other_to_repeat_its_votes() {
+fn a_round_that_waits_for_a_silent_replica_makes_no_other_repeat_its_status_or_relay() {
     let faults = ["kind = 'divergent_sensor'", "kind = 'crash', node = 'replica3', at_ms = 10"];
     let run = Run::simulate_with_probe("duration_ms = 40; loop_count = 8; shard_count = 1", &faults).expect_no_miss();
     // The ballots wait for the timeouts of both rounds, by which a `FETCH` is due.
     assert!(run.report.latency_us.p50 > 5 * 200, "{run}");
-    let mut messages = run.get_messages(0).filter(|(delivery, _)| delivery.recipient != get_replica_node(3));
-    assert!(!messages.any(|(_, message)| matches!(message.body, Body::Fetch(_))), "{run}");
+    let mut sent = BTreeSet::new();
+    for (delivery, message) in run.get_messages(0) {
+        if let Body::Status(ballot, _) | Body::Relay(ballot, _) = message.body {
+            let key = (delivery.recipient, message.loop_id, ballot, message.body.get_type() as u8);
+            assert!(sent.insert(key), "repeated: {message:?}\n{run}");
+        }
+    }
+    assert!(sent.len() >= 20 * 8 * 2 * 2, "{run}");
 }
