@@ -80,7 +80,7 @@ impl Agreement {
             self.count_votes();
         }
         let voted = observed | self.send_commits(context.now, send);
-        if self.masks.contested.is_empty() {
+        if self.masks.contested.is_empty() && self.select_outdated_slots().is_empty() {
             return voted;
         }
         self.announce_contests(send);
@@ -122,15 +122,24 @@ impl Agreement {
         self.masks.sent_decided |= decided;
     }
 
+    /// The open slots whose observation is so old that a peer which resumes now refuses its frames.
+    #[inline]
+    fn select_outdated_slots(&self) -> SlotSet {
+        let earlier = (self.masks.open & self.get_observed_slots()) - self.masks.observed_now;
+        earlier.select_members(|slot| self.period - self.get_observation(slot).period >= FRAME_PERIODS)
+    }
+
     /// Sends the readings of the observation to each peer that has observed something else.
     ///
     /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
-    /// readings of each slot, it would always decide too late to observe in the next.
+    /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
+    /// them even without a contest, which such a peer would otherwise start.
     fn send_readings(&mut self, send: &mut impl MessageSink) {
-        let contested = self.masks.contested & self.get_observed_slots();
+        let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
         for peer in self.get_peers().iter() {
             let lagging = (self.masks.decided | self.masks.recovering) - self.observations.present[peer];
             let lacking = contested & (self.observations.get_differing(self.replica_index, peer) | lagging);
+            let lacking = lacking | (outdated - self.observations.present[peer]);
             let (recipient, unsent) = (ReplicaSet::from_replica(peer), lacking - self.masks.sent_readings[peer]);
             self.send_messages(recipient, unsent, send, |slot| self.create_readings(slot, self.get_observation(slot)));
             self.masks.sent_readings[peer] |= lacking;
