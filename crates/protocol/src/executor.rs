@@ -197,8 +197,8 @@ impl Executor {
     /// Makes `value`, the decision of the slot after the last executed one, the only candidate.
     #[inline]
     pub fn store_decision(&mut self, index: usize, value: &Value) {
-        let is_other_execution = |candidate: &&Box<Candidate>| candidate.progress != Progress::Queued;
-        let started_count = self.loops[index].candidates.iter().filter(is_other_execution).count();
+        let candidates = self.loops[index].candidates.iter();
+        let started_count = candidates.filter(|candidate| candidate.progress != Progress::Queued).count();
         let was_candidate = self.promote_value(index, value, Priority::Decided, false);
         let execution = &mut self.loops[index];
         let execution_count = started_count + usize::from(execution.candidates[0].progress == Progress::Queued);

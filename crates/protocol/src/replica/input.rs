@@ -15,7 +15,7 @@ impl Replica {
     pub fn store_messages(&mut self, sender: usize, group: &MessageGroup) -> Result<(), Rejection> {
         let GroupHeader { message_type, slot, ballot } = group.header;
         let first_index = self.find_index(group.first_loop_id)?;
-        let is_in_shard = first_index + group.mask.checked_ilog2().unwrap_or(0) as usize <= self.progress.len() - 1;
+        let is_in_shard = (first_index + group.mask.checked_ilog2().unwrap_or(0) as usize) < self.progress.len();
         // No correct replica is in a later slot or ballot, even if its clock is ahead. A vote for one would still be stored
         // when its sender is long repaired.
         let is_vote = !matches!(message_type, MessageType::Fetch | MessageType::Checkpoint | MessageType::Report);

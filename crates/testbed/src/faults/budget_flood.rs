@@ -162,11 +162,11 @@ impl BudgetFlooder {
         };
         let ballot = period + (round / 2 % 2) as Period;
         let body = match input {
-            FloodInput::Masks | FloodInput::DeferredMasks if round % 2 == 0 => Body::DecidedObserved,
+            FloodInput::Masks | FloodInput::DeferredMasks if round.is_multiple_of(2) => Body::DecidedObserved,
             FloodInput::Masks | FloodInput::DeferredMasks => Body::Contested,
             FloodInput::Readings => Body::Readings(create_input()),
             FloodInput::Logged | FloodInput::DeferredLogged => Body::Logged(create_input()),
-            FloodInput::Statuses if round % 2 == 0 => Body::Status(ballot, status),
+            FloodInput::Statuses if round.is_multiple_of(2) => Body::Status(ballot, status),
             FloodInput::Statuses => Body::Relay(ballot, [Some(status); 2]),
             FloodInput::Requests => Body::Fetch(Request::default()),
             FloodInput::Reports => {
