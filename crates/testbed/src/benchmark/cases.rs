@@ -38,10 +38,10 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-/// The most expensive input within the budget of a link; see `journal/link-budget.md`.
+/// The most expensive input within the budget of a large shard's link; see `journal/link-budget.md`.
 const BUDGET_FLOOD: &str = "[[fault]]\nkind = 'budget_flood'\nnode = 'replica3'\ninput = 'deferred_masks'\n";
 
-const FAULTS: [(&str, &str); 11] = [
+const FAULTS: [(&str, &str); 12] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
     ("liar", LIAR),
@@ -49,6 +49,7 @@ const FAULTS: [(&str, &str); 11] = [
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
     ("budget-flood", BUDGET_FLOOD),
+    ("signature-flood", "[[fault]]\nkind = 'budget_flood'\nnode = 'replica3'\ninput = 'signatures'\n"),
     ("vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\n"),
     ("signed-vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\nis_signed = true\n"),
     ("pause", "[[fault]]\nkind = 'pause'\nnode = 'replica3'\nat_ms = 0.7\nduration_ms = 300\nrepeat_ms = 1000.3\n"),
