@@ -22,10 +22,16 @@ pub const VERIFICATION_COST: usize = 3000;
 /// What a read holds is not known before it is made. With this overdraft, a correct peer's reply to `FETCH` fits.
 pub const OVERDRAFT_MAX: usize = 8000;
 
-/// Returns the tokens per period, and at once, by which a replica's input may exceed that of the second busiest peer:
+/// Returns the tokens per period by which a replica's input may exceed that of the second busiest peer:
 /// a batch of checkpoint signatures, and the first rounds of a contested period.
 pub fn get_input_rate(loop_count: usize) -> usize {
     6000 + 48 * loop_count
+}
+
+/// Returns the tokens that a replica may use at once. With the overdraft they must take well under Δ, because no vote
+/// leaves while a read is stored.
+pub fn get_input_burst(loop_count: usize) -> usize {
+    get_input_rate(loop_count) / 4
 }
 
 /// Returns the tokens for storing a replica's payload, without a verification.

@@ -1,6 +1,6 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
-use crate::budget::{Budget, DATAGRAM_COST, REPLY_COST, VERIFICATION_COST, get_input_rate};
+use crate::budget::{Budget, DATAGRAM_COST, REPLY_COST, VERIFICATION_COST, get_input_burst, get_input_rate};
 use crate::constants::{DISCARD_BURST, DISCARD_INTERVAL, LOCK_TIMEOUT};
 use crate::link::select_links;
 use crate::timeline::PublishedTimeline;
@@ -68,7 +68,7 @@ fn create_link_budget(node: &Node, shard: &Shard, role: Role) -> Budget {
     let rate = match (shard.find_role(node.get_id()), role) {
         (Some(Role::Actuator), _) => DATAGRAM_COST * get_vote_datagram_rate(settings, shard),
         (Some(Role::Replica(_)), Role::Replica(_)) => {
-            return Budget::new(get_input_rate(loop_count), period_ns, get_input_rate(loop_count));
+            return Budget::new(get_input_rate(loop_count), period_ns, get_input_burst(loop_count));
         }
         // A worker may repeat the frames.
         _ => get_datagram_cost(4 * (row_size + 64)),
