@@ -26,7 +26,7 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-/// Casts no vote that proves it faulty, so it is never a suspect and every slot stays contested.
+/// Casts no vote that proves it faulty, and keeps every slot contested.
 const QUIET_LIAR: &str = r#"
 [[fault]]
 kind = "equivocate"
