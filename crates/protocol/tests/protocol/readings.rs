@@ -4,7 +4,7 @@ use crate::fixture::{
     EPOCH, Node, create_checkpoint, create_input, create_settings, create_value, decode_message, encode_status,
     get_slot_id,
 };
-use quorumloop_protocol::StepJob;
+use quorumloop_protocol::{FRAME_PERIODS, StepJob};
 use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
@@ -106,6 +106,18 @@ fn a_peer_without_an_observation_gets_the_readings_of_a_contested_slot() {
     assert_eq!(get_readings_recipients(&node, 1), []);
     decide_slot(&mut node, 1);
     assert_eq!(get_readings_recipients(&node, 1), [3]);
+}
+
+/// A peer that resumes now refuses the frames, and could not adopt the observation.
+#[test]
+fn a_peer_without_an_observation_gets_outdated_readings() {
+    let mut node = Node::start_voting(0);
+    node.observe_slot(1);
+    node.receive_message(&[1], 1, Body::Prepare(0, get_value(1, b"true")));
+    for (age, expected) in [(FRAME_PERIODS - 1, &[][..]), (FRAME_PERIODS, &[2, 3])] {
+        node.advance_time(EPOCH + 1 + age, 0);
+        assert_eq!(get_readings_recipients(&node, 1), expected, "age={age}");
+    }
 }
 
 #[test]
