@@ -112,7 +112,8 @@ impl Agreement {
     fn announce_contests(&mut self, send: &mut impl MessageSink) {
         let (peers, masks) = (self.get_peers(), &self.masks);
         self.send_messages(peers, masks.contested - masks.sent_contested, send, |_| Body::Contested);
-        let decided = (masks.contested & masks.decided) - masks.sent_decided;
+        // If a decided step crashes, replicas that have restarted would pass the decision on for ever, and never stall.
+        let decided = (masks.contested & masks.decided) - masks.sent_decided - masks.fenced;
         let observed =
             decided.select_members(|slot| self.find_observation_id(slot) == Some(self.slots[slot].decided_id));
         self.send_messages(peers, observed, send, |_| Body::DecidedObserved);

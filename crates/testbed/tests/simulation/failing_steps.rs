@@ -179,3 +179,20 @@ fn a_crash_or_a_hang_on_a_value_that_is_never_decided_costs_no_deadline_and_no_s
         assert_eq!((run.report.self_repair_count, run.report.epoch_change_count), (0, 0), "{run}");
     }
 }
+
+/// The slot has no frame, so replicas that have restarted can decide it again from each other's `DECIDED` alone.
+#[test]
+fn a_contested_decision_whose_step_crashes_everywhere_is_not_passed_on_for_ever() {
+    let keys = "seed = 1070; duration_ms = 1426; worker_count = 1; sensor_delay_us = 0; controller = 'inverter'; \
+                replica_node_count = 5; command = [{ at_ms = 38, values = [-492, 0, 1], to = ['replica2', 'replica3'] }, \
+                { at_ms = 145, values = [346, 0, 1], to = ['replica1'] }]";
+    let faults = [
+        "kind = 'fail_step', failure = 'crash', at_ms = 596.467, duration_ms = 288.715",
+        "kind = 'link', loss = 0.02, from = ['sensors'], to = ['replica2'], at_ms = 565.722, duration_ms = 1.31",
+        "kind = 'link', loss = 1, from = ['sensors'], to = ['replica1', 'replica2', 'replica3'], at_ms = 733.603, \
+         duration_ms = 3.738",
+        "kind = 'divergent_sensor', at_ms = 552.466, duration_ms = 74.136",
+        "kind = 'link', jitter_us = 78",
+    ];
+    Run::simulate(keys, &faults).expect_misses(MissCause::StepFailed, 298..443 + RECOVERY_PERIODS_MAX);
+}

@@ -482,7 +482,6 @@ impl Generator {
             ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).min(self.replica_node_count_max).to_string()),
             ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
             ("shard_size", SHARD_SIZE_MAX.to_string()),
-            ("short_votes", (seed % 5 != 4).to_string()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
             ("fault", format_tables(&self.faults)),
