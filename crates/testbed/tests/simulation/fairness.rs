@@ -1,4 +1,4 @@
-//! A peer that sends far more messages than the others cannot delay them.
+//! Link budgets: a peer that sends far more messages than the others cannot delay them.
 
 use crate::fixture::*;
 use quorumloop_engine::budget::compute_payload_cost;
@@ -8,7 +8,7 @@ use quorumloop_wire::{Body, NodeId};
 use std::collections::BTreeSet;
 
 /// Runs a ballot in every period on a full shard. Returns the peers whose excess a correct replica discarded.
-fn find_excessive_peers(fault: &str) -> Vec<NodeId> {
+fn find_peers_over_budget(fault: &str) -> Vec<NodeId> {
     let keys = "duration_ms = 120; loop_count = 128; shard_size = 128; shard_count = 1; sensor_delay_us = 0";
     let run =
         Run::simulate(keys, &["kind = 'divergent_sensor'", &format!("node = 'replica3', {fault}")]).expect_no_miss();
@@ -23,13 +23,13 @@ fn find_excessive_peers(fault: &str) -> Vec<NodeId> {
 #[test]
 fn only_the_excess_of_a_liar_is_discarded() {
     let liar = "kind = 'equivocate', variant_count = 64, withholds_commits = true";
-    assert_eq!(find_excessive_peers(liar), [get_replica_node(3)]);
+    assert_eq!(find_peers_over_budget(liar), [get_replica_node(3)]);
 }
 
 #[test]
-fn no_peer_is_excessive_while_one_is_down_or_rejoins() {
+fn no_peer_exceeds_its_budget_while_one_is_down_or_rejoins() {
     for fault in ["kind = 'crash'", "kind = 'restart', at_ms = 5", "kind = 'pause', duration_ms = 20"] {
-        assert_eq!(find_excessive_peers(fault).first(), None, "{fault}");
+        assert_eq!(find_peers_over_budget(fault).first(), None, "{fault}");
     }
 }
 
@@ -55,17 +55,25 @@ fn no_input_within_the_budget_delays_a_setpoint_by_more_than_a_delay_bound() {
 }
 
 #[test]
-fn a_round_that_waits_for_a_silent_replica_makes_no_other_repeat_its_status_or_relay() {
+fn a_round_that_waits_for_a_silent_replica_makes_no_other_repeat_a_vote_or_readings() {
     let faults = ["kind = 'divergent_sensor'", "kind = 'crash', node = 'replica3', at_ms = 10"];
     let run = Run::simulate_with_probe("duration_ms = 40; loop_count = 8; shard_count = 1", &faults).expect_no_miss();
     // The ballots wait for the timeouts of both rounds, by which a `FETCH` is due.
     assert!(run.report.latency_us.p50 > 5 * 200, "{run}");
-    let mut sent = BTreeSet::new();
+    let (mut sent, mut status_count, mut fetch_count) = (BTreeSet::new(), 0, 0);
     for (delivery, message) in run.get_messages(0) {
-        if let Body::Status(ballot, _) | Body::Relay(ballot, _) = message.body {
-            let key = (delivery.recipient, message.loop_id, ballot, message.body.get_type() as u8);
-            assert!(sent.insert(key), "repeated: {message:?}\n{run}");
+        let (message_type, ballot) = (message.body.get_type(), message.body.get_ballot());
+        status_count += usize::from(matches!(message.body, Body::Status(..) | Body::Relay(..)));
+        match message.body {
+            Body::Fetch(_) => fetch_count += 1,
+            // A `FETCH` does not list it as stored, and it has no row.
+            Body::Contested => {}
+            _ => {
+                let key = (delivery.recipient, message.loop_id, message.slot, ballot, message_type as u8);
+                assert!(sent.insert(key), "repeated: {message:?}\n{run}");
+            }
         }
     }
-    assert!(sent.len() >= 20 * 8 * 2 * 2, "{run}");
+    assert!(status_count >= 20 * 8 * 2 * 2, "status_count={status_count}\n{run}");
+    assert!(fetch_count >= 15 * 8 * 2, "fetch_count={fetch_count}\n{run}");
 }
