@@ -16,6 +16,16 @@ fn a_replica_votes_once_neither_running_slot_is_fenced() {
     assert_eq!(node.recorder.output_periods, [EPOCH + 4]);
 }
 
+/// If its step crashes everywhere, restarted replicas would pass the decision on for ever.
+#[test]
+fn a_fenced_replica_announces_no_decision() {
+    for (mut node, is_announced) in [(Node::start_voting(0), true), (Node::start_at(0, EPOCH + 1, 0), false)] {
+        node.receive_message(&[1], 1, Body::Contested);
+        node.run_slots(1..=1);
+        assert_eq!(node.has_sent(1, |body| matches!(body, Body::Decided(_) | Body::DecidedObserved)), is_announced);
+    }
+}
+
 #[test]
 fn an_epoch_needs_three_distinct_signers() {
     let (mut node, period) = (Node::start_at(0, EPOCH + 8, 0), EPOCH + 8);
