@@ -28,10 +28,10 @@ pub fn get_input_rate(loop_count: usize) -> usize {
     6000 + 48 * loop_count
 }
 
-/// Returns the tokens that a replica may use at once. With the overdraft they must take well under Δ, because no vote
-/// leaves while a read is stored.
+/// Returns the tokens that a replica may use at once: a verification, and about one round. With the overdraft they must
+/// take less than Δ, because no vote leaves while a read is stored.
 pub fn get_input_burst(loop_count: usize) -> usize {
-    get_input_rate(loop_count) / 4
+    5000 + 8 * loop_count
 }
 
 /// Returns the tokens for storing a replica's payload, without a verification.

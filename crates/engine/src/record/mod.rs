@@ -153,7 +153,7 @@ pub enum DropReason {
     ControllerDiffers,
     TimingDiffers,
     PlacementDiffers,
-    /// The peer has sent far more messages in this period than any other.
+    /// Occurs only in recordings of version 0.2.0 and earlier: the peer sent far more messages than any other.
     Excessive,
     /// One of a sensor node and an actuator node is simulated, and the other is real.
     DevicesDiffer,
