@@ -14,6 +14,8 @@ use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
+/// Larger shards take less CPU time, but their stages overlap less; see `journal/shard-core.md`.
+const LARGE_SHARD_SIZE: usize = 100;
 /// Each takes about 5 MiB and 30 file descriptors.
 const DEVICE_COUNT_MAX: usize = 500;
 /// For the default sensor delay, a further device counts as this many loops, because of its system calls.
@@ -288,10 +290,10 @@ impl Scenario {
 }
 
 impl ScenarioTable {
-    /// Once 4 workers would each have several shards, each gets as few as possible, which saves system calls.
+    /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
     fn get_shard_size(&self) -> usize {
         let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
-        self.shard_size.unwrap_or(if is_large { SHARD_SIZE_MAX } else { DEFAULT_SHARD_SIZE })
+        self.shard_size.unwrap_or(if is_large { LARGE_SHARD_SIZE } else { DEFAULT_SHARD_SIZE })
     }
 
     fn convert_timing(&self) -> Checked<Timing> {

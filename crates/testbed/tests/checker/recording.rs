@@ -83,7 +83,7 @@ fn stored_recordings_of_versions_2_and_3_have_the_same_entries() {
 #[test]
 fn a_manifest_without_shard_size_has_shards_of_up_to_64_loops() {
     let trace = Trace::simulate_text(&(format_scenario(2, 512, &[]) + "shard_count = 1"));
-    assert_eq!(trace.setup.cluster.shards.len(), 1);
+    assert_eq!(trace.setup.cluster.shards.len(), 6);
     let released = trace.edit_manifest(|manifest| {
         let mut json = serde_json::to_value(&*manifest).unwrap();
         json.as_object_mut().unwrap().remove("shard_size").unwrap();
