@@ -1,4 +1,6 @@
-# One state machine per shard: the prototype
+# One state machine per shard
+
+The sections up to the conversion plan were written for the prototype. [The converted core](#the-converted-core) has the result.
 
 ## Problem
 
@@ -205,3 +207,54 @@ A replica that merely lies in some loops stays within the budget.
    filter, excessive peers and prefetching. Measure on real processes.
 6. Measure late joins, suspicion, the readings policy and early votes one at a time, and keep only what saves deadlines.
 7. Let a shard span device shards. It comes last because it alone changes the placement and the timeline.
+
+## The converted core
+
+**Most targets are missed.** The core is much more robust beside a liar, but it is neither a quarter of the work nor smaller.
+[docs/performance.md](../docs/performance.md#this-version-against-010) has each run.
+
+| | Target | Result |
+|---|---|---|
+| Work with a quiet liar, against `8c329d3` | 0.25 | 0.61 to 0.70 |
+| Work with every loop contested | 0.20 | 0.58 to 0.59 |
+| 3,000 loops; 1,000 contested loops | 1,000 ppm missed | 61 to 67%; 45 to 80% |
+| `contested-200-loops`, simulated | 0 misses | 0 |
+| Memory per loop | 32 kB | 41 kB in a shard of 512, from 265 |
+| Rejoin at 200 loops | 15 periods in 99 of 100 | At most 14 in 300 restarts. An earlier run, with 0.2% stolen, reached 18 |
+| p50 with a liar | No worse | 7 to 10% lower for 200 loops, and 5 to 30 us higher for one |
+| Lines of `protocol` and `engine` | Under 9,100 | 11,800, from 12,200 before the conversion |
+
+I did not follow the plan. The old core was replaced in one step, so it was the oracle only for the prototype. The exhaustive search
+reaches the same 76,235 states on both, which is the only direct comparison. Several things in the plan changed: the fence and the epoch change
+stay per loop, statuses have a buffer per peer, and the log has 24 slots. `swarm-shards.md`, `link-budget.md` and `mechanisms.md` have the bugs that
+the ported tests found, and the figure for each remaining mechanism.
+
+**Where the time goes.** The prototype's 1.3 us left out system calls and cold caches, and I underestimated both. In a profile of 280 loops with a
+quiet liar, on a loaded machine, no symbol has more than 11%: copies 11 (4 of them the state for a step), SHA-256 10, storing votes 4, the rules 4, the MAC 5,
+and switching tasks 9. The step is 4%. Removing all of agreement would not give a quarter. Not built: sending readings only when a ballot needs them,
+not copying an observation's frames while the ring holds them, and statuses that refer to the observation.
+
+**Large shards were a mistake as a default.** From the cost of system calls I expected one shard per worker to be best. It takes less
+CPU time, but sensors, replicas and actuators then work one after another. Three runs of 3 s each, at `94ad43b`, with at most 0.7% stolen:
+
+| `shard_size` | 2,000 loops, no fault: missed | p50 | us per loop | 1,400 loops, liar: missed | p50 | us per loop |
+|---|---|---|---|---|---|---|
+| **100** | 3 to 6% | 1,205 to 1,273 | 4.2 to 4.3 | 2 to 8% | 995 to 1,047 | 5.6 to 5.7 |
+| 140 | 7 to 22% | 1,318 to 1,380 | 4.0 to 4.5 | 7 to 9% | 1,155 to 1,279 | 5.7 to 5.9 |
+| 200 | 4 to 29% | 1,386 to 1,448 | 4.0 to 4.4 | 2 to 3% | 1,107 to 1,205 | 5.1 to 5.4 |
+| 512 | 39 to 56% | 1,625 to 1,714 | 3.8 to 3.9 | 2 to 9% | 1,332 to 1,455 | 5.2 to 5.4 |
+
+With 512 the ratios of work were 0.48 to 0.53 with the liar and 0.39 to 0.47 when contested.
+
+**What got worse.** Without a fault, p50 at 200 loops is 16 to 28 us higher, probably because there is no fast path and each mask has 1,024 bits
+whatever the shard's size. A frame that reaches only 2 replicas now costs a recovery ballot, because readings no longer travel with an
+observation. It costs no deadline in `a_frame_that_reaches_two_replicas_is_still_used`, which no longer asserts that there is no ballot.
+
+**Memory.** The largest parts per loop are the state for checkpoints and new epochs (11 kB), the log (6.7), statuses (5.7) and frames (5.4).
+Reaching 32 kB would shrink four or five buffers whose size is a worst case, so I left them.
+
+**On a busy host.** One comparison at `330b086`, with shards of 512, ran while the host took up to 41% of the CPU time, unevenly. At 200 loops with a liar, the old core
+missed 326,702, 29,305 and 2,962 ppm with 16.5, 4.8 and 1.0% stolen, and the new one 150,163, 2,333 and 0 with 13.0, 1.8 and 0%. That shows no difference.
+
+**Small machines** remain out of reach. In single runs of 4 s, 200 loops with a liar missed 87 to 90% on 4 cores with any of three layouts, 52 to 69% with the checker at
+`SCHED_IDLE`, and 11 to 55% with real-time workers too. One shard with one worker per node missed 1.5 to 2.3% on 6 or 8 cores, and nothing on 32.
