@@ -329,3 +329,11 @@ of 204,800 with shards of 128:
 Not covered: 2 ms or a liar on separate machines, a liar beside a restart with real processes, ride-through, disk alarms,
 more than 4 replica nodes, upgrades, old recordings, fuzzing and coverage. The independent checker does not re-execute the
 step, and does not check that a replaced key is revoked.
+
+## On the shard core
+
+The harness was ported to the new messages, and got jobs for the age of checkpoints, saved periods, consecutive liars and several devices. Four runs
+at `330b086` and one at `ab63361` (298 faults, 927,726 applications) found no violation. A run at `da7f50c`, beside the swarm and other tests, failed its check
+for a device call in every period: in 4 of its deployments, within 1.4 s, one call covered two periods. Each actuator's own record has that signal 68 to 75 ms after
+the tick of a 32 ms period, and one proxy measured a delay of 57 ms. So the processes were not running, and `docs/devices.md` specifies one call after a stall. The
+harness does not excuse that, and was not changed.

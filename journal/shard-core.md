@@ -244,7 +244,7 @@ CPU time, but sensors, replicas and actuators then work one after another. Three
 | 200 | 4 to 29% | 1,386 to 1,448 | 4.0 to 4.4 | 2 to 3% | 1,107 to 1,205 | 5.1 to 5.4 |
 | 512 | 39 to 56% | 1,625 to 1,714 | 3.8 to 3.9 | 2 to 9% | 1,332 to 1,455 | 5.2 to 5.4 |
 
-With 512 the ratios of work were 0.48 to 0.53 with the liar and 0.39 to 0.47 when contested.
+With 512 the ratios of work were 0.48 to 0.54 with the liar and 0.39 to 0.47 when contested.
 
 **What got worse.** Without a fault, p50 at 200 loops is 16 to 28 us higher, probably because there is no fast path and each mask has 1,024 bits
 whatever the shard's size. A frame that reaches only 2 replicas now costs a recovery ballot, because readings no longer travel with an
