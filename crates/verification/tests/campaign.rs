@@ -9,9 +9,10 @@ const LARGE_SHARD_SEED_COUNT: u64 = 3;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
+    let thread_count = std::thread::available_parallelism().map_or(2, usize::from);
     for &family in Family::value_variants() {
         let seed_count = if family == Family::LargeShard { LARGE_SHARD_SEED_COUNT } else { SEED_COUNT };
-        let summary = run_cases(family, 0..seed_count, 2);
+        let summary = run_cases(family, 0..seed_count, thread_count);
         assert!(
             summary.failures.is_empty(),
             "{family:?}:\n{}",
