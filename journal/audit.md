@@ -337,3 +337,7 @@ at `330b086` and one at `ab63361` (298 faults, 927,726 applications) found no vi
 for a device call in every period: in 4 of its deployments, within 1.4 s, one call covered two periods. Each actuator's own record has that signal 68 to 75 ms after
 the tick of a 32 ms period, and one proxy measured a delay of 57 ms. So the processes were not running, and `docs/devices.md` specifies one call after a stall. The
 harness does not excuse that, and was not changed.
+
+Power loss on separate machines, at `b787378` with a period of 64 ms: commands were dispatched back to back while all four replicas lost power, 20 times, with one
+disk wiped in every second round. Each time, `status` then showed the last confirmed command, or twice the unconfirmed one after it. An earlier attempt with 21 losses
+also showed no lost command, but checked only 8 rounds one by one. Its script waited for a healthy status, which the drifting clocks prevented.
