@@ -23,7 +23,6 @@ mod plant;
 mod program;
 mod registry;
 mod ride_through;
-mod trace;
 mod trial;
 
 pub use c_library::LibraryError;
@@ -39,11 +38,7 @@ pub use description::{
 };
 pub use guard::with_step_timeout;
 pub use input::{AGE_UNKNOWN, Input};
-pub use plant::{NoisePlant, Plant, PlantSettings};
+pub use plant::{GridTrace, NoisePlant, Plant, PlantSettings, TRACE_EVENT_KIND, Trace};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
-pub use trace::{
-    FeedOptions, GapPolicy, MissingValue, Sampling, TRACE_EVENT_KIND, TimeUnit, Trace, TraceError, TraceOptions,
-    TransformerSide,
-};

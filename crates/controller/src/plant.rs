@@ -1,8 +1,29 @@
 //! The simulated physical system that closes a loop in the testbed.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 
-use crate::Trace;
+/// The event kind of a trace. A plant registers it if it can follow a grid's frequency and voltage.
+pub const TRACE_EVENT_KIND: &str = "trace";
+
+/// A recorded grid frequency and voltage against time. A value is NaN where samples are missing, like the reading of a
+/// failed sensor. After the end, the last values remain.
+pub trait GridTrace: Debug + Send + Sync {
+    /// Returns 50 or 60, or `None` if the trace does not show the nominal frequency of its grid.
+    fn get_nominal_frequency_hz(&self) -> Option<f64>;
+
+    /// Returns the time from the start of the replay to the last row.
+    fn get_duration_s(&self) -> f64;
+
+    /// Returns the frequency `time_s` after the start of the replay, if the trace has one.
+    fn interpolate_frequency_hz(&self, time_s: f64) -> Option<f64>;
+
+    /// Returns the three phase voltages `time_s` after the start of the replay, if the trace has any.
+    fn interpolate_voltages_pu(&self, time_s: f64) -> Option<[f64; 3]>;
+}
+
+/// What [`Plant::follow_trace`] receives.
+pub type Trace = dyn GridTrace;
 
 /// A model of what one loop controls. It is not replicated, so it only needs to be repeatable for a seed.
 pub trait Plant: Send {
@@ -18,7 +39,7 @@ pub trait Plant: Send {
     fn start_event(&mut self, _kind: &str) {}
 
     /// Replaces the model's frequency, voltage or both with `trace`, starting now. A plant that implements this
-    /// registers [`TRACE_EVENT_KIND`](crate::TRACE_EVENT_KIND).
+    /// registers [`TRACE_EVENT_KIND`].
     fn follow_trace(&mut self, _trace: Arc<Trace>) {}
 }
 

@@ -6,12 +6,13 @@ use crate::operator::{FirstPeriod, OperatorWorker};
 use crate::orchestration::Origin;
 use crate::scenario::Scenario;
 use crate::unreplicated::create_unreplicated_workers;
-use quorumloop_controller::{PlantSettings, Trace};
+use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, PublishedTimeline, Role, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
 use quorumloop_node::{CheckpointFile, SimulatedSensors};
+use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;
 
@@ -23,7 +24,7 @@ struct ScenarioSensors {
     first_period: FirstPeriod,
     next_event_index: usize,
     /// The traces that feed this loop's channels, in the order of their start times.
-    channel_traces: Vec<(Time, Arc<Trace>)>,
+    channel_traces: Vec<(Time, Arc<TraceFile>)>,
 }
 
 impl ScenarioSensors {

@@ -2,10 +2,8 @@
 
 use super::file::Checked;
 use super::{Event, Scenario};
-use quorumloop_controller::{
-    Description, FeedOptions, GapPolicy, MissingValue, Registry, TRACE_EVENT_KIND, TimeUnit, Trace, TraceOptions,
-    TransformerSide,
-};
+use quorumloop_controller::{Description, GridTrace, Registry, TRACE_EVENT_KIND};
+use quorumloop_trace::{FeedOptions, GapPolicy, MissingValue, TimeUnit, TraceFile, TraceOptions, TransformerSide};
 use quorumloop_wire::LoopId;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -62,7 +60,7 @@ impl Scenario {
         let trace = if kind == TRACE_EVENT_KIND {
             let path = self.directory.join(table.file.ok_or("the key file is missing")?);
             let trace =
-                reads_trace.then(|| Trace::read_for_controller(&path, &options, &self.registration).map(Arc::new));
+                reads_trace.then(|| TraceFile::read_for_controller(&path, &options, &self.registration).map(Arc::new));
             trace.transpose().map_err(|error| error.to_string())?
         } else if table.file.is_some() || options != TraceOptions::default() {
             return Err(format!("the key file and its options apply to kind = {TRACE_EVENT_KIND:?}, not to {kind:?}"));
@@ -97,7 +95,7 @@ impl Scenario {
         }
         if let Some(variant) = registry.find_frequency_variant(&self.controller, frequency_hz) {
             let Description { name, channels, .. } = variant.program.get_description();
-            let has_feeds = self.events.iter().any(|event| event.trace.as_deref().is_some_and(Trace::has_channels));
+            let has_feeds = self.events.iter().any(|event| event.trace.as_deref().is_some_and(TraceFile::has_channels));
             if has_feeds && *channels != self.registration.program.get_description().channels {
                 return Err(format!("the trace is from a {frequency_hz} Hz grid; set controller = {name:?}"));
             }

@@ -11,10 +11,11 @@ pub use commands::ScheduledCommand;
 pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
-use quorumloop_controller::{Registration, RideThrough, Trace};
+use quorumloop_controller::{Registration, RideThrough};
 use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_protocol::LoopSet;
+use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
 use std::ops::Range;
@@ -98,7 +99,7 @@ pub struct Event {
     pub kind: String,
     pub loops: Loops,
     /// Set for the kind `trace`, except in a scenario that was read from a recording.
-    pub trace: Option<Arc<Trace>>,
+    pub trace: Option<Arc<TraceFile>>,
 }
 
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::source::Source;
-use crate::math;
+use quorumloop_controller::math;
 
 /// A longer distance between the samples of a CSV column, in median sample intervals, is a gap.
 pub const GAP_INTERVAL_COUNT_MAX: f64 = 10.0;

@@ -3,11 +3,10 @@
 use std::f64::consts::{SQRT_2, TAU};
 use std::path::{Path, PathBuf};
 
-use quorumloop_controller::{
-    Channel, FeedOptions, GapPolicy, MissingValue, Sampling, Trace, TraceOptions, TransformerSide, math,
-};
+use quorumloop_controller::{Channel, GridTrace, math};
+use quorumloop_trace::{FeedOptions, GapPolicy, MissingValue, Sampling, TraceFile, TraceOptions, TransformerSide};
 
-use crate::trace_channels::{map_channels, read_for_channels};
+use crate::channels::{map_channels, read_for_channels};
 
 /// Two sample rates, of which the second is 100 times lower.
 const CONFIGURATION: &str = "Station,Relay,2013\n3,2A,1D\n1,Напряжение фазы,A,,V,0.5,1,0,-99,99,400,100,S\n\
@@ -42,14 +41,14 @@ fn encode_data(format: &str, is_1991: bool) -> Vec<u8> {
 }
 
 /// Writes `files` into a new directory, and reads the first for three channels.
-fn read_files(files: &[(&str, &[u8])], options: &TraceOptions) -> Result<Trace, String> {
+fn read_files(files: &[(&str, &[u8])], options: &TraceOptions) -> Result<TraceFile, String> {
     let directory = tempfile::tempdir().unwrap();
     files.iter().for_each(|(name, bytes)| std::fs::write(directory.path().join(name), bytes).unwrap());
     let channels = ["voltage", "current", "trip"].map(|name| Channel::new(name, ""));
     read_for_channels(&directory.path().join(files[0].0), options, channels.to_vec())
 }
 
-fn read_ascii(configuration: &str, data: &[u8], options: &TraceOptions) -> Result<Trace, String> {
+fn read_ascii(configuration: &str, data: &[u8], options: &TraceOptions) -> Result<TraceFile, String> {
     read_files(&[("a.cfg", configuration.replace("FORMAT", "ASCII").as_bytes()), ("a.dat", data)], options)
 }
 
@@ -59,7 +58,7 @@ fn map_all_channels() -> TraceOptions {
 }
 
 /// An invalid reading is `None`.
-fn sample_channels(trace: &Trace, time_s: f64) -> [Option<f32>; 3] {
+fn sample_channels(trace: &TraceFile, time_s: f64) -> [Option<f32>; 3] {
     let mut channels = [f32::NAN; 3];
     trace.write_channels(time_s, &mut channels);
     channels.map(|value| value.is_finite().then_some(value))
@@ -165,18 +164,19 @@ fn rms_values_follow_a_sag_and_are_invalid_where_the_sample_rate_is_too_low() {
 #[test]
 fn a_plant_follows_the_rms_phase_voltages_of_a_relay_record() {
     let path = get_published_path("line-fault-1999-binary.cfg");
-    let trace = Trace::read_file(&path, &TraceOptions::default()).unwrap();
+    let trace = TraceFile::read_file(&path, &TraceOptions::default()).unwrap();
     assert_eq!((trace.get_nominal_frequency_hz(), trace.interpolate_frequency_hz(0.0)), (Some(50.0), None));
     // The relay's own magnitudes are the reference. They lag the waveforms, so only steady parts are compared.
     let magnitudes = ["Vag", "Vbg", "Vcg"].map(|phase| format!("SRC 1 {phase} Mag"));
     let options = TraceOptions { voltage_columns: Some(magnitudes.to_vec()), ..TraceOptions::default() };
-    let reference = Trace::read_file(&path, &options).unwrap();
+    let reference = TraceFile::read_file(&path, &options).unwrap();
     for time_s in [0.0, 0.3, 0.55, 0.8, 1.6] {
         let [voltages, expected] = [&trace, &reference].map(|trace| trace.interpolate_voltages_pu(time_s).unwrap());
         let is_near = |phase: usize| (voltages[phase] - expected[phase]).abs() < 0.05;
         assert!((0..3).all(is_near), "{voltages:?} at {time_s} s, expected {expected:?}");
     }
-    let error = Trace::read_file(&get_published_path("sample-2013-ascii.cfg"), &TraceOptions::default()).unwrap_err();
+    let error =
+        TraceFile::read_file(&get_published_path("sample-2013-ascii.cfg"), &TraceOptions::default()).unwrap_err();
     assert!(error.reason.contains("with the key channels. The record's channels are [\"IA\", \"IB\""), "{error}");
 }
 
@@ -187,7 +187,7 @@ fn phase_voltages_without_a_phase_field_are_found_by_name() {
                          60\n1\n1,3\n,\n,\nASCII\n";
     std::fs::write(directory.path().join("a.cfg"), configuration).unwrap();
     std::fs::write(directory.path().join("a.dat"), "1,,10,10,10,17,600\n2,,10,10,10,17,600\n3,,3,1,2,3,590\n").unwrap();
-    let trace = Trace::read_file(&directory.path().join("a.cfg"), &TraceOptions::default()).unwrap();
+    let trace = TraceFile::read_file(&directory.path().join("a.cfg"), &TraceOptions::default()).unwrap();
     assert_eq!(trace.interpolate_voltages_pu(2.0), Some([0.1, 0.2, 0.3]));
     assert_eq!(trace.interpolate_frequency_hz(2.0), Some(59.0));
 }

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use quorumloop_controller::{
-    Channel, Controller, Description, FeedOptions, Input, NoisePlant, Registry, Sampling, Setpoint, Source, Trace,
-    TraceOptions,
+    Channel, Controller, Description, GridTrace, Input, NoisePlant, Registry, Setpoint, Source,
 };
+use quorumloop_trace::{FeedOptions, Sampling, TraceFile, TraceOptions};
 
 struct IdleController(Vec<Channel>);
 
@@ -30,10 +30,10 @@ impl Controller for IdleController {
 }
 
 /// Reads a trace for a controller with `channels`, whose plant cannot follow a grid.
-pub fn read_for_channels(path: &Path, options: &TraceOptions, channels: Vec<Channel>) -> Result<Trace, String> {
+pub fn read_for_channels(path: &Path, options: &TraceOptions, channels: Vec<Channel>) -> Result<TraceFile, String> {
     let mut registry = Registry::default();
     registry.register(IdleController(channels), NoisePlant::new, &[]).unwrap();
-    Trace::read_for_controller(path, options, registry.get("idle").unwrap()).map_err(|error| error.reason)
+    TraceFile::read_for_controller(path, options, registry.get("idle").unwrap()).map_err(|error| error.reason)
 }
 
 pub fn map_channels<Name: ToString>(feeds: impl IntoIterator<Item = (Name, FeedOptions)>) -> TraceOptions {
@@ -41,7 +41,7 @@ pub fn map_channels<Name: ToString>(feeds: impl IntoIterator<Item = (Name, FeedO
     TraceOptions { channels: Some(channels.collect()), ..TraceOptions::default() }
 }
 
-fn read_csv(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<Trace, String> {
+fn read_csv(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<TraceFile, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, contents).unwrap();
     let measured = [("level", "m"), ("power", "MW"), ("frequency", "Hz")].map(|(name, unit)| Channel::new(name, unit));
@@ -49,7 +49,7 @@ fn read_csv(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<Trace,
 }
 
 /// A channel that the trace does not feed stays -1.
-fn sample_channels(trace: &Trace, time_s: f64) -> [f32; 4] {
+fn sample_channels(trace: &TraceFile, time_s: f64) -> [f32; 4] {
     let mut channels = [-1.0; 4];
     trace.write_channels(time_s, &mut channels);
     channels

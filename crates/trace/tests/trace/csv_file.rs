@@ -1,15 +1,16 @@
 //! Reading trace files.
 
-use quorumloop_controller::{GapPolicy, MissingValue, TimeUnit, Trace, TraceOptions};
+use quorumloop_controller::GridTrace;
+use quorumloop_trace::{GapPolicy, MissingValue, TimeUnit, TraceFile, TraceOptions};
 
-fn read_trace(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<Trace, String> {
+fn read_trace(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<TraceFile, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, contents).unwrap();
-    Trace::read_file(file.path(), options).map_err(|error| error.reason)
+    TraceFile::read_file(file.path(), options).map_err(|error| error.reason)
 }
 
 /// The duration, and the frequency at every half second around it.
-fn sample_trace(trace: &Trace) -> (f64, [Option<f64>; 7]) {
+fn sample_trace(trace: &TraceFile) -> (f64, [Option<f64>; 7]) {
     (trace.get_duration_s(), std::array::from_fn(|index| trace.interpolate_frequency_hz(index as f64 / 2.0 - 0.5)))
 }
 

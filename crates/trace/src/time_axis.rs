@@ -71,7 +71,7 @@ impl TimeAxis {
 fn find_gap(times_s: &[f64], is_local: bool) -> Option<(usize, String)> {
     let mut intervals_s = (1..).zip(times_s.array_windows().map(|[earlier, later]| later - earlier));
     let median_s = compute_median_interval(times_s);
-    let tolerance_s = crate::math::min(median_s, DAYLIGHT_SAVING_S) / 2.0;
+    let tolerance_s = quorumloop_controller::math::min(median_s, DAYLIGHT_SAVING_S) / 2.0;
     intervals_s.find_map(|(index, interval_s)| {
         let is_clock_change = is_local && (interval_s - median_s - DAYLIGHT_SAVING_S).abs() < tolerance_s;
         let is_gap = is_clock_change || interval_s > GAP_INTERVAL_COUNT_MAX * median_s;

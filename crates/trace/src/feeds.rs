@@ -7,7 +7,7 @@ use super::nominal_values::find_initial_frequency;
 use super::series::Series;
 use super::source::Source;
 use super::{FeedOptions, Sampling, TraceOptions};
-use crate::{Channel, Program};
+use quorumloop_controller::{Channel, Program};
 
 const UNIT_PREFIXES: [(&str, f64); 5] = [("", 1.0), ("m", 1e-3), ("k", 1e3), ("K", 1e3), ("M", 1e6)];
 

@@ -1,5 +1,7 @@
 //! Recorded signals from a CSV file or a COMTRADE record, for a plant to follow or as a controller's readings.
 
+#![warn(missing_docs)]
+
 mod columns;
 mod comtrade;
 mod csv_file;
@@ -24,14 +26,12 @@ pub use options::{FeedOptions, GapPolicy, MissingValue, Sampling, TimeUnit, Trac
 use series::{Series, compute_median_interval};
 use source::Source;
 
-use crate::{Program, Registration};
+use quorumloop_controller::{GridTrace, Program, Registration, TRACE_EVENT_KIND};
 
-/// The event kind of a trace. A plant registers it if it can follow a grid's frequency and voltage.
-pub const TRACE_EVENT_KIND: &str = "trace";
 /// The description lists at most this many unused columns.
 const IGNORED_NAME_COUNT_MAX: usize = 12;
 
-/// A file that cannot be read as a [`Trace`].
+/// A file that cannot be read as a [`TraceFile`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("trace {}: {reason}", path.display())]
 pub struct TraceError {
@@ -47,7 +47,7 @@ pub struct TraceError {
 /// failed sensor, unless the [`GapPolicy`] is to interpolate, or the gap is in a CSV column and lasts at most 10 median
 /// sample intervals. After the end they keep the last value.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Trace {
+pub struct TraceFile {
     grid: Grid,
     feeds: Vec<Feed>,
     start_s: f64,
@@ -62,7 +62,7 @@ struct Usage<'a> {
     fed_program: Option<&'a Program>,
 }
 
-impl Trace {
+impl TraceFile {
     /// Reads a grid's frequency and voltage.
     pub fn read_file(path: &Path, options: &TraceOptions) -> Result<Self, TraceError> {
         Self::read_for_usage(path, options, Usage { has_grid: true, fed_program: None })
@@ -139,31 +139,6 @@ impl Trace {
         &self.description
     }
 
-    /// Returns 50 or 60, or `None` if the trace does not show the nominal frequency of its grid.
-    pub fn get_nominal_frequency_hz(&self) -> Option<f64> {
-        self.grid.nominal_frequency_hz.or_else(|| self.feeds.iter().find_map(|feed| feed.nominal_frequency_hz))
-    }
-
-    /// Returns the time from the start of the replay to the last row.
-    pub fn get_duration_s(&self) -> f64 {
-        self.duration_s - self.start_s
-    }
-
-    /// Returns the frequency `time_s` after the start of the replay, if the trace has one.
-    pub fn interpolate_frequency_hz(&self, time_s: f64) -> Option<f64> {
-        Some(self.grid.frequency.as_ref()?.interpolate(self.start_s + time_s))
-    }
-
-    /// Returns the three phase voltages `time_s` after the start of the replay, if the trace has any.
-    pub fn interpolate_voltages_pu(&self, time_s: f64) -> Option<[f64; 3]> {
-        let interpolate = |series: &Series| series.interpolate(self.start_s + time_s) / self.grid.nominal_voltage;
-        match &self.grid.voltages[..] {
-            [voltage] => Some([interpolate(voltage); 3]),
-            [first, second, third] => Some([first, second, third].map(interpolate)),
-            _ => None,
-        }
-    }
-
     /// Returns whether the trace has a frequency or a voltage for a plant to follow.
     pub fn has_grid(&self) -> bool {
         self.grid.get_columns().next().is_some()
@@ -179,6 +154,29 @@ impl Trace {
     pub fn write_channels(&self, time_s: f64, channels: &mut [f32]) {
         for feed in &self.feeds {
             channels[feed.channel_index] = feed.series.compute_value(self.start_s + time_s, feed.is_held) as f32;
+        }
+    }
+}
+
+impl GridTrace for TraceFile {
+    fn get_nominal_frequency_hz(&self) -> Option<f64> {
+        self.grid.nominal_frequency_hz.or_else(|| self.feeds.iter().find_map(|feed| feed.nominal_frequency_hz))
+    }
+
+    fn get_duration_s(&self) -> f64 {
+        self.duration_s - self.start_s
+    }
+
+    fn interpolate_frequency_hz(&self, time_s: f64) -> Option<f64> {
+        Some(self.grid.frequency.as_ref()?.interpolate(self.start_s + time_s))
+    }
+
+    fn interpolate_voltages_pu(&self, time_s: f64) -> Option<[f64; 3]> {
+        let interpolate = |series: &Series| series.interpolate(self.start_s + time_s) / self.grid.nominal_voltage;
+        match &self.grid.voltages[..] {
+            [voltage] => Some([interpolate(voltage); 3]),
+            [first, second, third] => Some([first, second, third].map(interpolate)),
+            _ => None,
         }
     }
 }
