@@ -1,5 +1,8 @@
 //! Real processes on the files that version 0.1.0 wrote, and after changes of the configuration.
 
+#[path = "release_0_2_0.rs"]
+mod release_0_2_0;
+
 use super::{Site, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -39,7 +42,7 @@ impl Site {
         let [high, low] = quorumloop_node::draw_random_bytes().unwrap();
         let subnet = format!("127.{}.{low}", high | 1);
         let site = Self { directory: tempfile::tempdir().unwrap(), subnet, processes: BTreeMap::new() };
-        let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/version-1");
+        let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data");
         copy_directory(&fixtures.join(name), site.directory.path());
         if site.get_path("quorumloop.toml").exists() {
             site.edit_configuration(FIXTURE_HOST, &format!("{}.1", site.subnet));
@@ -100,7 +103,7 @@ fn list_commands(status: &Value) -> Vec<(String, f64)> {
 #[test]
 fn the_recordings_of_version_0_1_0_open() {
     for (name, directory, loop_id, period_count) in [("inverter", "data", 1, 48), ("simulation", ".", 0, 50)] {
-        let site = Site::copy_fixture(name);
+        let site = Site::copy_fixture(&format!("version-1/{name}"));
         let report = site.run_command(&format!("check {directory}"), 0);
         assert!(report.contains("quorumloop 0.1.0 made this") && report.contains("violations 0"), "{report}");
         let replay = site.run_command(&format!("replay {directory} --loop {loop_id} --period 30"), 0);
@@ -108,7 +111,7 @@ fn the_recordings_of_version_0_1_0_open() {
         assert!(site.run_command(&format!("export {directory}"), 0).contains(r#""type":"applied""#));
     }
     // Version 0.1.0 exports the same setpoints.
-    let site = Site::copy_fixture("inverter");
+    let site = Site::copy_fixture("version-1/inverter");
     assert_eq!(site.read_last_setpoints("")[&1], [-1477.2329, -0.15759614, 1.0, 40.06581]);
 
     site.run_command("merge data --output-directory merged", 0);
@@ -122,7 +125,7 @@ fn the_recordings_of_version_0_1_0_open() {
 
 #[test]
 fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed_settings() {
-    let mut site = Site::copy_fixture("inverter");
+    let mut site = Site::copy_fixture("version-1/inverter");
     let status = site.start_sites(2);
     assert_eq!(
         (list_commands(&status), status["initial_state_loops"].to_string()),
@@ -159,7 +162,7 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
 
 #[test]
 fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() {
-    let mut site = Site::copy_fixture("pressure");
+    let mut site = Site::copy_fixture("version-1/pressure");
     site.compile_pressure_library(PRESSURE_SOURCE);
     // These files have no recording beside them that could name their settings.
     for (old, new, expected) in [
