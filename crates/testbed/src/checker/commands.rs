@@ -1,6 +1,5 @@
 //! Checks one loop's operator commands: that a confirmed one is never lost, and that a scenario lists each one.
 
-use super::faults::is_lie;
 use super::findings::Context;
 use crate::report::Check;
 use crate::scenario::{Disk, Fault, FaultKind, Scenario};
@@ -53,7 +52,7 @@ impl CommandDurability {
 fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, replicas: &[NodeId]) -> usize {
     let is_unreliable = |fault: &&Fault| match fault.kind {
         FaultKind::Restart(disk) => disk != Disk::Intact,
-        _ => is_lie(&fault.kind) && fault.loops.contains(loop_id),
+        _ => fault.kind.is_lie() && fault.loops.contains(loop_id),
     };
     let nodes = scenario.faults.iter().filter(is_unreliable).filter_map(|fault| fault.node);
     nodes.filter(|node_id| replicas.contains(node_id)).collect::<BTreeSet<_>>().len()

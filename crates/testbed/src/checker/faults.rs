@@ -29,24 +29,6 @@ pub fn get_faulty_loops(shard: &Shard, fault: &Fault) -> LoopSet {
     loops
 }
 
-pub fn is_lie(kind: &FaultKind) -> bool {
-    use FaultKind::*;
-    matches!(
-        kind,
-        Equivocate { .. }
-            | Withhold
-            | DelayVotes
-            | FalseOutput
-            | FalseCheckpoint
-            | FutureCheckpoint { .. }
-            | Accomplice
-            | Replay
-            | Flood { .. }
-            | VoteFlood { .. }
-            | BudgetFlood { .. }
-    )
-}
-
 /// True if the fault gives one replica another state than its peers.
 pub fn is_corruption(kind: &FaultKind) -> bool {
     matches!(kind, FaultKind::CorruptState { .. })
@@ -149,7 +131,7 @@ impl Condition {
             let own_faults =
                 faults.get_faults(scenario).filter(|fault| fault.node == Some(node) && fault.loops.contains(loop_id));
             let has_clock_offset = clocks.is_deviating(replica);
-            if has_clock_offset || own_faults.clone().any(|fault| is_lie(&fault.kind)) {
+            if has_clock_offset || own_faults.clone().any(|fault| fault.kind.is_lie()) {
                 condition.liars = condition.liars.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }

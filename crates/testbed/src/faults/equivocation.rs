@@ -4,7 +4,7 @@
 
 use super::claims::ClaimStore;
 use super::transport::{Outgoing, decode_messages};
-use crate::scenario::{Fault, FaultKind};
+use crate::scenario::{Fault, FaultKind, MessageClass};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{
     Ballot, Body, History, Input, LoopId, Message, Period, PreparedTable, REPLICA_COUNT, SlotId, Status, Value,
@@ -36,6 +36,21 @@ pub fn alter_input<'a>(input: Input, mask: u16, storage: &'a mut Vec<u8>) -> Inp
     altered
 }
 
+#[inline]
+fn classify_message(body: &Body) -> MessageClass {
+    match body {
+        Body::Prepare(0, _) => MessageClass::Observation,
+        Body::Prepare(..) => MessageClass::Prepare,
+        Body::Commit(..) | Body::CommitObserved => MessageClass::Commit,
+        Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => MessageClass::Decision,
+        Body::Status(..) => MessageClass::Status,
+        Body::Relay(..) => MessageClass::Relay,
+        Body::Readings(_) => MessageClass::Readings,
+        Body::Checkpoint(_) => MessageClass::Checkpoint,
+        _ => MessageClass::Other,
+    }
+}
+
 /// One `equivocate` fault, as it applies to one shard and peer.
 struct Lie {
     loops: LoopSet,
@@ -49,7 +64,8 @@ struct RewritePlan {
     /// The recipient's replica index.
     peer: usize,
     lies: Vec<Lie>,
-    withheld_loops: LoopSet,
+    /// By [`MessageClass`].
+    withheld_loops: [LoopSet; MessageClass::ALL.len()],
     false_checkpoint_loops: LoopSet,
     divergent_loops: LoopSet,
     /// Turns the readings that divergent sources gave this replica into those that they gave the peer.
@@ -68,7 +84,7 @@ impl RewritePlan {
         Self {
             peer,
             lies: outgoing.active.0.iter().filter_map(find_lie).collect(),
-            withheld_loops: outgoing.select_withheld_loops(),
+            withheld_loops: MessageClass::ALL.map(|class| outgoing.select_withheld_loops(class)),
             false_checkpoint_loops: outgoing.select_loops(&FaultKind::FalseCheckpoint),
             divergent_loops: outgoing.select_loops(&FaultKind::DivergentSensor),
             echo_mask: get_divergence(own) ^ get_divergence(peer),
@@ -78,7 +94,7 @@ impl RewritePlan {
     #[inline]
     fn is_dropped(&self, loop_index: usize, body: &Body) -> bool {
         let is_state_transfer = matches!(body, Body::Checkpoint(_) | Body::Logged(_));
-        self.withheld_loops.contains(loop_index)
+        self.withheld_loops[classify_message(body) as usize].contains(loop_index)
             || is_state_transfer && self.false_checkpoint_loops.contains(loop_index)
     }
 
@@ -183,7 +199,9 @@ impl Equivocator {
                 let loop_index = outgoing.get_loop_index(loop_id);
                 let lie = plan.find_lie(loop_index).expect("the observation was falsified");
                 let get_variant = |rank: u16| lie.first_variant + rank * (REPLICA_COUNT as u16 - 1);
-                if get_variant(rank.max(rank_min)) < lie.variant_count {
+                let class = if has_readings { MessageClass::Readings } else { MessageClass::Observation };
+                let is_withheld = plan.withheld_loops[class as usize].contains(loop_index);
+                if get_variant(rank.max(rank_min)) < lie.variant_count && !is_withheld {
                     let input = store.get_observed_input(loop_index, slot);
                     let mask = plan.get_mask(loop_index, input.period, get_variant(rank));
                     let altered = alter_input(input, mask, &mut self.readings);

@@ -2,7 +2,7 @@
 
 use super::equivocation::alter_input;
 use super::transport::Outgoing;
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, MessageClass};
 use quorumloop_wire::{
     BatchBuilder, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointPart, Digest, Input, Kind, LoopId,
     Message, OutputStatement, REPLICA_COUNT, SignedBatch,
@@ -30,8 +30,11 @@ impl Forger {
 
     /// Signs the statements of one batch anew, except withheld ones, and falsifies those of the faulty loops.
     pub fn rewrite_batch<'a>(&mut self, kind: Kind, payloads: impl Iterator<Item = &'a [u8]>, outgoing: &mut Outgoing) {
-        let lie = if kind.has_votes() { FaultKind::FalseOutput } else { FaultKind::FalseCheckpoint };
-        let (false_loops, withheld_loops) = (outgoing.select_loops(&lie), outgoing.select_withheld_loops());
+        let (lie, class) = match kind.has_votes() {
+            true => (FaultKind::FalseOutput, MessageClass::Output),
+            false => (FaultKind::FalseCheckpoint, MessageClass::Checkpoint),
+        };
+        let (false_loops, withheld_loops) = (outgoing.select_loops(&lie), outgoing.select_withheld_loops(class));
         let batches = payloads.map(|payload| SignedBatch::parse(payload).expect("the engine sends valid batches"));
         for statement in batches.flat_map(|batch| batch.get_statements()) {
             let loop_index = outgoing.get_loop_index(get_statement_loop(statement));

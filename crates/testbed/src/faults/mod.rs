@@ -10,6 +10,7 @@ mod extra_traffic;
 mod flood;
 mod forgery;
 mod links;
+mod random_lies;
 mod replay;
 pub(crate) mod step_failure;
 mod timing;
@@ -30,6 +31,7 @@ use quorumloop_controller::StepError;
 use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Step, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use replay::Replayer;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use transport::Transport;
 use vote_flood::VoteFlooder;
@@ -74,7 +76,9 @@ impl Injector {
         let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
         let signs_future_checkpoints =
             faults.iter().any(|fault| matches!(fault.kind, FaultKind::FutureCheckpoint { .. }));
-        let equivocates = faults.iter().any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. }));
+        let equivocates = faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. } | FaultKind::RandomLies { .. }));
         let create_claims = |shard: &Shard| {
             (equivocates && shard.replicas.contains(&node.get_id())).then(|| ClaimStore::new(node, shard).into())
         };
@@ -151,6 +155,7 @@ impl Injector {
         WorkerState {
             injector: self.clone(),
             active: ActiveFaults::default(),
+            active_by_peer: HashMap::new(),
             changes_at: Time::MIN,
             origin: 0,
             transport,
@@ -182,7 +187,10 @@ impl ActiveFaults {
 
 struct WorkerState {
     injector: Arc<Injector>,
+    /// Without the lies that name their peers.
     active: ActiveFaults,
+    /// For the peers that such a lie names.
+    active_by_peer: HashMap<NodeId, ActiveFaults>,
     /// The monotonic time at which the next fault starts or ends.
     changes_at: Time,
     /// The monotonic time of time 0.
@@ -197,10 +205,25 @@ impl WorkerState {
     fn update_active_faults(&mut self, now: Time) {
         let Some(origin) = (now >= self.changes_at).then(|| (self.injector.origin)()).flatten() else { return };
         let (faults, time) = (&self.injector.faults, now - origin);
-        self.active = ActiveFaults(faults.iter().filter(|fault| fault.interval.contains(&time)).cloned().collect());
         let edges = faults.iter().flat_map(|fault| [fault.interval.start, fault.interval.end]);
-        self.changes_at = edges.filter(|&edge| edge > time).min().map_or(Time::MAX, |edge| edge.saturating_add(origin));
-        self.origin = origin;
+        let mut next_edge = edges.filter(|&edge| edge > time).min().unwrap_or(Time::MAX);
+        let (scenario, mut active) = (&self.injector.scenario, Vec::new());
+        for fault in faults.iter().filter(|fault| fault.interval.contains(&time)) {
+            if let FaultKind::RandomLies { interval_periods } = fault.kind {
+                let interval = interval_periods.saturating_mul(scenario.timing.period_ns);
+                active.extend(random_lies::draw_lies(scenario, fault, time / interval));
+                next_edge = next_edge.min(interval.saturating_mul(time / interval + 1));
+            } else {
+                active.push(fault.clone());
+            }
+        }
+        self.active_by_peer.clear();
+        for &peer in active.iter().flat_map(|fault| fault.peers.iter().flatten()) {
+            let faults = active.iter().filter(|fault| fault.is_directed_at(peer));
+            self.active_by_peer.entry(peer).or_insert_with(|| ActiveFaults(faults.cloned().collect()));
+        }
+        active.retain(|fault| fault.peers.is_none());
+        (self.active, self.changes_at, self.origin) = (ActiveFaults(active), next_edge.saturating_add(origin), origin);
     }
 }
 
@@ -256,7 +279,8 @@ impl Host for FaultyHost<'_> {
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
         let reception = self.host.receive_datagrams(shard, peer, buffer)?;
-        let WorkerState { injector, active, transport, .. } = self.state;
+        let WorkerState { injector, active, active_by_peer, transport, .. } = self.state;
+        let active = active_by_peer.get(&peer).unwrap_or(active);
         let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
         if injector.scenario.find_device(peer).is_some()
             && let Some(mut store) = injector.lock_claims(shard)
@@ -274,7 +298,8 @@ impl Host for FaultyHost<'_> {
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
-        let WorkerState { injector, active, transport, extra_traffic, budget_flooder, .. } = self.state;
+        let WorkerState { injector, active, active_by_peer, transport, extra_traffic, budget_flooder, .. } = self.state;
+        let active = active_by_peer.get(&peer).unwrap_or(active);
         transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
         if let Some(flooder) = budget_flooder {
             flooder.send_flood(

@@ -5,7 +5,7 @@ use super::flood::Flooder;
 use super::forgery::Forger;
 use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
 use super::{ActiveFaults, Injector};
-use crate::scenario::{Fault, FaultKind};
+use crate::scenario::{Fault, FaultKind, MessageClass};
 use fastrand::Rng;
 use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
 use quorumloop_protocol::LoopSet;
@@ -56,11 +56,17 @@ impl Outgoing<'_> {
         loops
     }
 
-    /// A withholding replica serves one peer, a different one in each period, and never the actuator.
-    pub fn select_withheld_loops(&self) -> LoopSet {
+    /// Returns the loops whose messages of `class` the peer does not get. A withholding replica serves one peer, a
+    /// different one in each period, and never the actuator.
+    pub fn select_withheld_loops(&self, class: MessageClass) -> LoopSet {
         let mut peers = self.shard.replicas.iter().filter(|&&id| id != self.node.get_id());
         let is_served = peers.nth(self.period as usize % 3) == Some(&self.peer);
-        if is_served { LoopSet::EMPTY } else { self.select_loops(&FaultKind::Withhold) }
+        let is_withheld = |fault: &&Fault| match &fault.kind {
+            FaultKind::Omit(classes) => classes.contains(&class),
+            kind => *kind == FaultKind::Withhold && !is_served,
+        };
+        let faults = self.active.0.iter().filter(is_withheld);
+        faults.fold(LoopSet::EMPTY, |loops, fault| loops | fault.loops.select_in_shard(self.shard))
     }
 }
 
@@ -122,7 +128,9 @@ impl Transport {
             FaultKind::DivergentSensor => kind == Kind::Frames,
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
             FaultKind::FalseOutput => kind.has_votes(),
-            FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Replay => kind != Kind::Clock,
+            FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Omit(_) | FaultKind::Replay => {
+                kind != Kind::Clock
+            }
             _ => false,
         });
         if !is_rewritten {

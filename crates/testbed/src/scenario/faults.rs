@@ -24,6 +24,8 @@ enum KindName {
     SlowDisk,
     Equivocate,
     Withhold,
+    Omit,
+    RandomLies,
     DelayVotes,
     FalseOutput,
     FalseCheckpoint,
@@ -74,6 +76,7 @@ pub struct FaultTable {
     rate_per_s: Option<f64>,
     is_signed: Option<bool>,
     input: Option<FloodInput>,
+    messages: Option<Vec<MessageClass>>,
 }
 
 impl Scenario {
@@ -116,6 +119,8 @@ impl Scenario {
                 | FailStep
                 | Equivocate
                 | Withhold
+                | Omit
+                | RandomLies
                 | DelayVotes
                 | FalseOutput
                 | FalseCheckpoint
@@ -124,6 +129,8 @@ impl Scenario {
                 | DivergentSensor
         );
         let loops = self.convert_loops(table.loops.take_if(|_| has_loops))?;
+        let has_peers = kinds[0].is_lie() && !matches!(table.kind, Flood | VoteFlood);
+        let peers = table.to.take_if(|_| has_peers).map(|names| self.convert_nodes("to", Some(names))).transpose()?;
         let duration = if matches!(table.kind, Restart) { 0 } else { convert_duration(table.duration_ms.take())? };
         table.check_keys_taken()?;
 
@@ -136,7 +143,8 @@ impl Scenario {
             (first_start..self.duration.max(first_start + 1)).step_by(repeat.unwrap_or(Ok(Time::MAX))? as usize);
         for (start, &node) in starts.flat_map(|start| nodes.iter().map(move |node| (start, node))) {
             let end = start.saturating_add(duration);
-            let create_fault = |interval, kind| Fault { interval, node, loops: loops.clone(), kind };
+            let create_fault =
+                |interval, kind| Fault { interval, node, peers: peers.clone(), loops: loops.clone(), kind };
             faults.extend(kinds.iter().map(|kind| create_fault(start..end, kind.clone())));
             if matches!(table.kind, Crash) && end < self.duration {
                 faults.push(create_fault(end..end, FaultKind::Restart(Disk::Intact)));
@@ -157,6 +165,8 @@ impl Scenario {
     fn take_kinds(&self, table: &mut FaultTable) -> Checked<Vec<FaultKind>> {
         let take_delay = |key, value: &mut Option<f64>| convert_time(key, value.take().unwrap_or(0.0), 0.0..=60e6);
         let take_share = |key, value: &mut Option<f64>| check_range(key, value.take().unwrap_or(0.0), 0.0..=1.0);
+        let take_interval =
+            |value: &mut Option<i64>| check_range("interval_periods", value.take().unwrap_or(1), 1..=1 << 40);
         Ok(vec![match table.kind {
             KindName::Partition => return self.convert_sides(table.sides.take().ok_or("the key sides is missing")?),
             KindName::Link => FaultKind::Link(Link {
@@ -191,11 +201,7 @@ impl Scenario {
             },
             KindName::BudgetFlood => FaultKind::BudgetFlood {
                 input: table.input.take().ok_or("the key input is missing")?,
-                interval_periods: check_range(
-                    "interval_periods",
-                    table.interval_periods.take().unwrap_or(1),
-                    1..=1 << 40,
-                )?,
+                interval_periods: take_interval(&mut table.interval_periods)?,
             },
             KindName::FutureCheckpoint => FaultKind::FutureCheckpoint {
                 lead_periods: check_range("lead_periods", table.lead_periods.take().unwrap_or(30), 1..=1 << 40)?,
@@ -213,6 +219,10 @@ impl Scenario {
             }
             KindName::FullDisk => FaultKind::FullDisk,
             KindName::Withhold => FaultKind::Withhold,
+            KindName::Omit => FaultKind::Omit(table.messages.take().unwrap_or(MessageClass::ALL.into())),
+            KindName::RandomLies => {
+                FaultKind::RandomLies { interval_periods: take_interval(&mut table.interval_periods)? }
+            }
             KindName::DelayVotes => FaultKind::DelayVotes,
             KindName::FalseOutput => FaultKind::FalseOutput,
             KindName::FalseCheckpoint => FaultKind::FalseCheckpoint,

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub candidate_limit: usize,
     pub early_votes: bool,
     pub step_timeout: Option<Time>,
+    /// In the simulator, the datagrams of one send arrive together and take one read.
+    pub receive_offload: bool,
     pub replica_node_count: usize,
     /// Pairs of a sensor node and an actuator node, among which the loops are divided evenly.
     pub device_count: usize,
@@ -108,8 +110,16 @@ pub struct Fault {
     pub interval: Range<Time>,
     /// The faulty node; `None` for a fault of the network.
     pub node: Option<NodeId>,
+    /// The nodes that a lie is told to; `None` for all.
+    pub peers: Option<Vec<NodeId>>,
     pub loops: Loops,
     pub kind: FaultKind,
+}
+
+impl Fault {
+    pub fn is_directed_at(&self, peer: NodeId) -> bool {
+        self.peers.as_ref().is_none_or(|peers| peers.contains(&peer))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -138,6 +148,12 @@ pub enum FaultKind {
         withholds_commits: bool,
     },
     Withhold,
+    /// Sends no messages of these classes.
+    Omit(Vec<MessageClass>),
+    /// Draws another lie for each peer and each loop, again and again.
+    RandomLies {
+        interval_periods: i64,
+    },
     /// Each message reaches each peer at once, just before one of its timeouts, or just after.
     DelayVotes,
     FalseOutput,
@@ -165,6 +181,40 @@ pub enum FaultKind {
         interval_periods: i64,
     },
     DivergentSensor,
+}
+
+/// What a [`FaultKind::Omit`] can leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageClass {
+    Observation,
+    /// Of a recovery ballot.
+    Prepare,
+    Commit,
+    Decision,
+    Status,
+    Relay,
+    Readings,
+    /// Signatures and certificates.
+    Checkpoint,
+    /// Early and final votes to an actuator node.
+    Output,
+    Other,
+}
+
+impl MessageClass {
+    pub const ALL: [Self; 10] = [
+        Self::Observation,
+        Self::Prepare,
+        Self::Commit,
+        Self::Decision,
+        Self::Status,
+        Self::Relay,
+        Self::Readings,
+        Self::Checkpoint,
+        Self::Output,
+        Self::Other,
+    ];
 }
 
 /// What a [`FaultKind::BudgetFlood`] consists of. `docs/scenarios.md` describes each.
@@ -240,6 +290,18 @@ impl FaultKind {
         }
     }
 
+    /// True if a replica with this fault sends other messages than a correct one.
+    pub fn is_lie(&self) -> bool {
+        use FaultKind::*;
+        match self {
+            Equivocate { .. } | Withhold | Omit(_) | RandomLies { .. } | DelayVotes | FalseOutput | Replay => true,
+            FalseCheckpoint | FutureCheckpoint { .. } | Accomplice => true,
+            Flood { .. } | VoteFlood { .. } | BudgetFlood { .. } => true,
+            Crash | Restart(_) | Pause | Link(_) | ClockOffset(_) | FullDisk | SlowDisk(_) | DivergentSensor => false,
+            CorruptState { .. } | PanicStep | FailStep(_) => false,
+        }
+    }
+
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Crash => "crash",
@@ -254,6 +316,8 @@ impl FaultKind {
             Self::SlowDisk(_) => "slow_disk",
             Self::Equivocate { .. } => "equivocate",
             Self::Withhold => "withhold",
+            Self::Omit(_) => "omit",
+            Self::RandomLies { .. } => "random_lies",
             Self::DelayVotes => "delay_votes",
             Self::FalseOutput => "false_output",
             Self::FalseCheckpoint => "false_checkpoint",

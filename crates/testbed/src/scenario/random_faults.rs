@@ -103,7 +103,8 @@ impl Scenario {
             Choice::Plain(FaultKind::Equivocate { .. }) => replica_count - 1..replica_count,
             _ => 0..replica_count,
         }));
-        let fault = |kind| Fault { interval: interval.clone(), node: Some(node), loops: Loops::default(), kind };
+        let fault =
+            |kind| Fault { interval: interval.clone(), node: Some(node), peers: None, loops: Loops::default(), kind };
         match choice {
             Choice::Crash(disk) => vec![
                 fault(FaultKind::Crash),

@@ -39,6 +39,8 @@ use threads::MachineThreads;
 const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
 const FIRST_TIME: Time = 100_000_000_000_000;
 const HOP_TIME: RangeInclusive<Time> = 20_000..=60_000;
+/// Between the datagrams of one send that arrive one by one, as at 10 Gbit/s.
+const DATAGRAM_INTERVAL: Time = 1_100;
 /// From the creation of a process until its workers run.
 const STARTUP_TIME: RangeInclusive<Time> = 5_000_000..=15_000_000;
 /// From a worker's request for a save until the file is on a healthy disk.

@@ -4,10 +4,10 @@
 
 use super::host::Effects;
 use super::machine::Window;
-use super::{EventKey, ExecutedStep, HOP_TIME, SAVE_TIME, Simulator, Sink, Transmission};
+use super::{DATAGRAM_INTERVAL, EventKey, ExecutedStep, HOP_TIME, SAVE_TIME, Simulator, Sink, Transmission};
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
-use quorumloop_wire::{NodeId, Period, Time};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Period, Time};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Instant;
@@ -66,14 +66,13 @@ impl Simulator {
         self.busy_time += effects.busy_time;
         self.requested_saves.extend(effects.save_requested_at.map(|requested_at| (requested_at + SAVE_TIME, node)));
         for transmission in effects.transmissions {
-            let last_arrival = self.last_arrivals.entry((node, transmission.peer, transmission.shard)).or_default();
-            *last_arrival = (transmission.sent_at + self.random.i64(HOP_TIME)).max(*last_arrival);
-            let arrival = *last_arrival;
-            self.schedule_arrival(arrival, node, transmission);
+            let link = (node, transmission.peer, transmission.shard);
+            let earliest_arrival = self.last_arrivals.get(&link).copied().unwrap_or(0);
+            let last_arrival = self.schedule_arrivals(node, transmission, earliest_arrival);
+            self.last_arrivals.insert(link, last_arrival);
         }
         for transmission in effects.delayed_transmissions {
-            let arrival = transmission.sent_at + self.random.i64(HOP_TIME);
-            self.schedule_arrival(arrival, node, transmission);
+            self.schedule_arrivals(node, transmission, 0);
         }
         if let Some(probe) = &mut self.probe {
             let (steps, worker_index) = (effects.steps.into_iter(), effects.worker_index);
@@ -88,8 +87,21 @@ impl Simulator {
         })
     }
 
-    fn schedule_arrival(&mut self, at: Time, sender: NodeId, transmission: Transmission) {
-        self.event_count += 1;
-        self.machines[usize::from(transmission.peer)].arrivals.insert((at, self.event_count), (sender, transmission));
+    /// Returns the time at which the last datagram arrives.
+    fn schedule_arrivals(&mut self, sender: NodeId, transmission: Transmission, earliest_arrival: Time) -> Time {
+        let first_arrival = transmission.sent_at + self.random.i64(HOP_TIME);
+        let arrivals = &mut self.machines[usize::from(transmission.peer)].arrivals;
+        let mut insert_arrival = |at: Time, part| {
+            self.event_count += 1;
+            arrivals.insert((at.max(earliest_arrival), self.event_count), (sender, part));
+            at.max(earliest_arrival)
+        };
+        if self.setup.scenario.receive_offload {
+            return insert_arrival(first_arrival, transmission);
+        }
+        (0..).zip(transmission.datagrams.chunks(DATAGRAM_SIZE_MAX)).fold(earliest_arrival, |_, (index, datagram)| {
+            let part = Transmission { datagrams: datagram.into(), ..transmission };
+            insert_arrival(first_arrival + index * DATAGRAM_INTERVAL, part)
+        })
     }
 }

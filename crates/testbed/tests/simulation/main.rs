@@ -1,6 +1,7 @@
 //! The promises under each fault, on the full stack in virtual time. Each test also shows that its fault took effect.
 
 mod clocks;
+mod delivery;
 mod devices;
 mod excess_input;
 mod execution;
@@ -19,6 +20,7 @@ mod random_faults;
 mod rejoin;
 mod retransmission;
 mod scenario_file;
+mod selective_lies;
 mod several_devices;
 mod storage;
 mod threads;

@@ -1,7 +1,7 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, is_lie, select_replicas};
+use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, select_replicas};
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_device_role, split_role};
@@ -47,7 +47,7 @@ impl NodeState {
         let faults =
             scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
         let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-        let is_wrong = |fault: &Fault| is_lie(&fault.kind) || is_corruption(&fault.kind);
+        let is_wrong = |fault: &Fault| fault.kind.is_lie() || is_corruption(&fault.kind);
         let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
         Self {
             has_true_clock: !has_clock_fault,
@@ -275,7 +275,7 @@ impl ShardChecker {
                 }
                 _ => {}
             }
-            state.lying_loops |= if is_lie(&fault.kind) { own_loops } else { LoopSet::EMPTY };
+            state.lying_loops |= if fault.kind.is_lie() { own_loops } else { LoopSet::EMPTY };
         }
         if role < REPLICA_COUNT {
             self.note_corruption(role, new_flips, self.timing.get_period(self.nodes[role].last_block_at));
