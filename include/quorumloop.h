@@ -130,6 +130,19 @@ __attribute__((visibility("default"))) uint32_t quorumloop_get_age_limit_ms(uint
 /* Returns true for command values, such as a trip, that never expire: only a later command ends them. */
 __attribute__((visibility("default"))) bool quorumloop_is_latching_command(const float *values);
 
+/* Something that an operator must know about a loop. It holds while the byte at `state_offset` in the state has `value`. */
+typedef struct {
+    const char *name;  /* such as "tripped" */
+    const char *cause; /* such as "battery alarm" */
+    /* The severity of the alert is critical if this is set, and otherwise warning. */
+    bool is_critical;
+    size_t state_offset;
+    uint8_t value;
+} quorumloop_condition;
+
+/* Returns the conditions that `status`, the metrics and the alerts show, and writes their number, at most 64. */
+__attribute__((visibility("default"))) const quorumloop_condition *quorumloop_get_conditions(size_t *count);
+
 #define QUORUMLOOP_VERSION_UNKNOWN UINT32_MAX
 
 /* A loop's state as another build or version of the controller stored it, or as it was stored under another period. */

@@ -121,3 +121,15 @@ tests:
         exp_alerts:
           - exp_labels: { node: actuator0, site: east, severity: warning }
             exp_annotations: { summary: Reads or writes of actuator0 have failed in the last 5 minutes. Its log gives the cause. }
+  - name: a condition of the controller is named with its cause once 2 replicas report it
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_condition_loops{node="replica0",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: 1 1 }
+      - { series: 'quorumloop_condition_loops{node="replica1",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: _ 1 }
+    alert_rule_test:
+      - { eval_time: 0s, alertname: QuorumloopControllerCondition }
+      - eval_time: 15s
+        alertname: QuorumloopControllerCondition
+        exp_alerts:
+          - exp_labels: { site: east, condition: tripped, cause: battery alarm, severity: critical }
+            exp_annotations: { summary: "Loops of east report tripped: battery alarm. `quorumloop status` lists them." }

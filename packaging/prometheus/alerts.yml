@@ -72,10 +72,15 @@ groups:
           severity: warning
         annotations:
           summary: "Reads or writes of {{ $labels.node }} have failed in the last 5 minutes. Its log gives the cause."
+      - alert: QuorumloopControllerCondition
+        expr: >
+          count by (job, deployment, site, exported_site, condition, cause, severity) (quorumloop_condition_loops > 0) >= 2
+        annotations:
+          summary: "Loops of {{ $labels.site }} report {{ $labels.condition }}: {{ $labels.cause }}. `quorumloop status` lists them."
       - alert: QuorumloopLoopAlarm
         expr: >
           count by (job, deployment, site, exported_site, alarm, severity)
-          (quorumloop_alarmed_loops{alarm!~"device_failed|latched|stale_input"} > 0) >= 2
+          (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|stale_input"} > 0) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
       - alert: QuorumloopClockUnsynchronized

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::trial::DEFAULT_TRIAL_STEP_COUNT;
-use crate::{Description, Input, StoredState, UNLIMITED_RANGE};
+use crate::{Condition, Description, Input, StoredState, UNLIMITED_RANGE};
 
 pub(crate) const DEFAULT_AGE_LIMIT_MS: u32 = 1000;
 
@@ -55,6 +55,11 @@ pub trait Controller: Send + Sync + 'static {
     /// Returns true for command values, such as a trip, that never expire: only a later command ends them.
     fn is_latching_command(&self, _values: &[f32]) -> bool {
         false
+    }
+
+    /// Declares the conditions that `status`, the metrics and the alerts show while they hold in a loop's state.
+    fn get_conditions(&self) -> Vec<Condition> {
+        Vec::new()
     }
 
     /// Advances `state` to the period of `input` and writes `setpoints`, which start at their safe values.

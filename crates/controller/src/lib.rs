@@ -12,6 +12,7 @@ mod check;
 mod closed_loop;
 mod command;
 mod command_history;
+mod condition;
 mod controller;
 mod conversion;
 mod description;
@@ -30,6 +31,7 @@ pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
 pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandOrder, CommandValues};
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory};
+pub use condition::{CONDITION_COUNT_MAX, Condition, Conditions};
 pub use controller::Controller;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention, StoredState};
 pub use description::{

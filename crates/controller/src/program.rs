@@ -15,8 +15,8 @@ use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::guard::{call_guarded, install_handlers};
 use crate::trial::{TrialSettings, compute_trial_digest};
 use crate::{
-    AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Controller, ControllerRevision, Description,
-    DescriptionError, Input, StoredState, math,
+    AGE_UNKNOWN, AcceptedCommand, COMMAND_SOURCE, CommandHistory, Condition, Conditions, Controller,
+    ControllerRevision, Description, DescriptionError, Input, StoredState, math,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
@@ -82,6 +82,7 @@ pub(crate) trait ErasedController: Send + Sync {
     fn is_channel_used(&self, channel_index: usize) -> bool;
     fn get_age_limit_ms(&self, channel_index: usize) -> u32;
     fn is_latching_command(&self, values: &[f32]) -> bool;
+    fn get_conditions(&self) -> Vec<Condition>;
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
     /// Leaves `state` unchanged unless it returns with finite `setpoints`.
@@ -121,6 +122,10 @@ impl<C: Controller> ErasedController for NativeController<C> {
 
     fn is_latching_command(&self, values: &[f32]) -> bool {
         self.0.is_latching_command(values)
+    }
+
+    fn get_conditions(&self) -> Vec<Condition> {
+        self.0.get_conditions()
     }
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
@@ -174,6 +179,7 @@ struct Parts {
     controller: Box<dyn ErasedController>,
     description: Description,
     plausible_ranges: Vec<RangeInclusive<f32>>,
+    conditions: Conditions,
     merge_plan: MergePlan,
     safe_values: Vec<f32>,
     /// Where the command's part of the state starts.
@@ -220,6 +226,7 @@ impl Program {
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.validate(state_size, &plausible_ranges)?;
         let parts = Parts {
+            conditions: Conditions::new(controller.get_conditions(), &description, controller.get_state_size())?,
             merge_plan: MergePlan::new(&description, &plausible_ranges),
             safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
             revision: OnceLock::new(),
@@ -250,6 +257,11 @@ impl Program {
     /// Returns [`Controller::get_plausible_range`] of each channel.
     pub fn get_plausible_ranges(&self) -> &[RangeInclusive<f32>] {
         &self.0.plausible_ranges
+    }
+
+    /// See [`Controller::get_conditions`].
+    pub fn get_conditions(&self) -> &Conditions {
+        &self.0.conditions
     }
 
     /// See [`Controller::is_channel_used`].

@@ -51,6 +51,8 @@ define_alarm_kinds! {
     StateLost = "state_lost", Loops, "critical", "state lost";
     Latched = "latched", Loops, "critical", "latched";
     StepFailed = "step_failed", Loops, "critical", "step failed";
+    ControllerFault = "controller_fault", Loops, "critical", "controller fault";
+    ControllerWarning = "controller_warning", Loops, "warning", "controller warning";
     DeviceFailed = "device_failed", Loops, "critical", "device failed";
 }
 

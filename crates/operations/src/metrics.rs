@@ -8,9 +8,10 @@ use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use families::{Families, Labels};
 use prometheus::TEXT_FORMAT;
+use quorumloop_controller::Condition;
 use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
@@ -95,6 +96,24 @@ impl Exposition<'_> {
         }
         self.families.add_family("node_alarm", "1 while the node has the alarm.", node_samples);
         self.families.add_family("alarmed_loops", "Loops of the site that have the alarm.", loop_samples);
+    }
+
+    /// A condition has a series only while it holds, because a replica node can have hundreds of sites.
+    fn add_condition_metrics(&mut self, report: &NodeReport) {
+        let (conditions, mut samples) = (self.configuration.cluster.program.get_conditions(), Vec::new());
+        for site in list_sites(self.configuration, self.node) {
+            let mut loops = BTreeMap::<_, BTreeSet<_>>::new();
+            for (loop_id, &mask) in report.condition_masks.range(site.loops.clone()) {
+                for Condition { name, cause, is_critical, .. } in conditions.list_conditions(mask) {
+                    let severity = if *is_critical { "critical" } else { "warning" };
+                    let labels = [("condition", &**name), ("cause", cause), ("severity", severity)];
+                    loops.entry(labels).or_default().insert(loop_id);
+                }
+            }
+            samples
+                .extend(loops.iter().map(|(&labels, loops)| (self.add_site_label(site, labels), loops.len() as f64)));
+        }
+        self.families.add_family("condition_loops", "Loops on which the controller reports the condition.", samples);
     }
 
     fn add_replica_metrics(&mut self, report: &NodeReport) {
@@ -247,6 +266,7 @@ pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, r
     let mut exposition = Exposition { configuration, node, families: Families::new(node_labels) };
     exposition.add_node_metrics(report);
     exposition.add_alarm_metrics(report);
+    exposition.add_condition_metrics(report);
     exposition.add_peer_metrics(report);
     match &report.deadlines {
         Some(deadlines) => exposition.add_actuator_metrics(report, deadlines),

@@ -48,6 +48,9 @@ pub struct NodeReport {
     /// By loop: the setpoints that an actuator node last applied or held. Only for the metrics.
     #[serde(skip)]
     pub setpoints: BTreeMap<LoopId, Vec<f32>>,
+    /// By loop: the controller's conditions that hold on a replica. Only for the metrics.
+    #[serde(skip)]
+    pub condition_masks: BTreeMap<LoopId, u64>,
     /// By loop and source: a replica's age of the oldest reading that the controller uses. Only for the metrics.
     #[serde(skip)]
     pub reading_ages_s: BTreeMap<(LoopId, usize), f64>,

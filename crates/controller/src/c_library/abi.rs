@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_char, c_void};
 
 use libloading::os::unix::Library;
 
-use crate::{Channel, CommandField, Description, Setpoint, Source};
+use crate::{Channel, CommandField, Condition, Description, Setpoint, Source};
 
 pub const ABI_VERSION: u32 = 1;
 /// Above every limit of a description. It stops a garbage count from being used as an array length.
@@ -37,6 +37,15 @@ pub struct RawCommandField {
     name: *const c_char,
     minimum: f32,
     maximum: f32,
+}
+
+#[repr(C)]
+pub struct RawCondition {
+    name: *const c_char,
+    cause: *const c_char,
+    is_critical: bool,
+    state_offset: usize,
+    value: u8,
 }
 
 #[repr(C)]
@@ -77,6 +86,7 @@ pub struct OptionalFunctions {
     pub is_channel_used: Option<unsafe extern "C" fn(u32) -> bool>,
     pub get_age_limit_ms: Option<unsafe extern "C" fn(u32) -> u32>,
     pub is_latching_command: Option<unsafe extern "C" fn(*const f32) -> bool>,
+    get_conditions: Option<unsafe extern "C" fn(*mut usize) -> *const RawCondition>,
     pub convert_state: Option<unsafe extern "C" fn(*mut c_void, *const RawStoredState) -> bool>,
 }
 
@@ -99,8 +109,22 @@ impl OptionalFunctions {
                 is_channel_used: library.get(b"quorumloop_is_channel_used").ok().map(|symbol| *symbol),
                 get_age_limit_ms: library.get(b"quorumloop_get_age_limit_ms").ok().map(|symbol| *symbol),
                 is_latching_command: library.get(b"quorumloop_is_latching_command").ok().map(|symbol| *symbol),
+                get_conditions: library.get(b"quorumloop_get_conditions").ok().map(|symbol| *symbol),
                 convert_state: library.get(b"quorumloop_convert_state").ok().map(|symbol| *symbol),
             }
+        }
+    }
+
+    pub fn read_conditions(&self) -> Result<Vec<Condition>, String> {
+        let (Some(get_conditions), mut count) = (self.get_conditions, 0) else { return Ok(Vec::new()) };
+        // SAFETY: the header requires the result to be null or an array of `count` elements, whose strings are C strings.
+        unsafe {
+            let pointer = get_conditions(&mut count);
+            let conditions = read_array("conditions", pointer, count)?.iter().map(|condition| {
+                let RawCondition { name, cause, is_critical, state_offset, value } = *condition;
+                Condition { name: read_string(name), cause: read_string(cause), is_critical, state_offset, value }
+            });
+            Ok(conditions.collect())
         }
     }
 }

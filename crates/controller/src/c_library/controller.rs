@@ -13,7 +13,7 @@ use crate::controller::DEFAULT_AGE_LIMIT_MS;
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
 use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
-use crate::{Input, SETPOINT_COUNT_MAX, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE, math};
+use crate::{Condition, Input, SETPOINT_COUNT_MAX, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -24,6 +24,7 @@ pub struct LibraryController {
     initialize_state: Option<InitializeState>,
     step: Step,
     write_safe_setpoints: Option<WriteSafeSetpoints>,
+    conditions: Vec<Condition>,
     optional: OptionalFunctions,
     /// The addresses of the library's writable sections.
     pub global_variables: Vec<Range<usize>>,
@@ -38,6 +39,7 @@ impl LibraryController {
             initialize_state: raw.initialize_state,
             step: raw.step.ok_or("step is NULL")?,
             write_safe_setpoints: raw.write_safe_setpoints,
+            conditions: optional.read_conditions()?,
             optional,
             global_variables: Vec::new(),
         })
@@ -107,6 +109,10 @@ impl ErasedController for LibraryController {
     fn is_latching_command(&self, values: &[f32]) -> bool {
         // SAFETY: `values` has one value per declared field.
         self.optional.is_latching_command.is_some_and(|is_latching| unsafe { is_latching(values.as_ptr()) })
+    }
+
+    fn get_conditions(&self) -> Vec<Condition> {
+        self.conditions.clone()
     }
 
     fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {

@@ -4,6 +4,7 @@ mod c_library;
 mod c_linking;
 mod check;
 mod command;
+mod conditions;
 mod conversion;
 mod guard;
 mod optional_items;

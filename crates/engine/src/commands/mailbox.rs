@@ -5,7 +5,7 @@ use crate::{Cluster, Role, Shard};
 use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// One replica's view of a loop's commands.
@@ -57,6 +57,8 @@ pub(super) struct ShardMailbox {
     /// By loop: a command was submitted or saved since a worker last read the status.
     pub has_change: Box<[AtomicBool]>,
     pub has_any_change: AtomicBool,
+    /// By loop: the controller's conditions in the newest certified state.
+    pub condition_masks: Box<[AtomicU64]>,
 }
 
 impl ShardMailbox {
@@ -66,6 +68,7 @@ impl ShardMailbox {
             statuses: shard.loops.clone().map(|_| Mutex::default()).collect(),
             has_change: shard.loops.clone().map(|_| false.into()).collect(),
             has_any_change: false.into(),
+            condition_masks: shard.loops.clone().map(|_| 0.into()).collect(),
         }
     }
 
@@ -99,6 +102,12 @@ impl CommandMailbox {
     /// Returns `None` if the node has no replica of the loop.
     pub fn read_status(&self, loop_id: LoopId) -> Option<CommandStatus> {
         self.find_shard(loop_id).map(|(shard, index)| shard.lock_status(index).clone())
+    }
+
+    /// Returns each loop with the mask of the controller's conditions in its newest certified state.
+    pub fn read_condition_masks(&self) -> impl Iterator<Item = (LoopId, u64)> {
+        let masks = self.shards.iter().flat_map(|shard| shard.loops.clone().zip(&shard.condition_masks));
+        masks.map(|(loop_id, mask)| (loop_id, mask.load(SeqCst)))
     }
 
     /// Adds `command` to the pending ones, in the current `period`. No command displaces another. The caller must

@@ -101,8 +101,8 @@ impl CommandOffers {
         }
     }
 
-    /// Queues a loop's new `certificate` for the disk. If its commands have changed, publishes them and asks for an
-    /// immediate write. Returns false to be called again later.
+    /// Queues a loop's new `certificate` for the disk, and publishes its conditions. If its commands have changed,
+    /// publishes them and asks for an immediate write. Returns false to be called again later.
     #[inline]
     pub fn save_certificate(&mut self, index: usize, certificate: &[u8], host: &mut dyn Host) -> bool {
         if !host.save_certificate(self.get_loop_id(index), certificate) {
@@ -113,6 +113,7 @@ impl CommandOffers {
             return true;
         }
         let state = &certificate[certificate.len() - self.cluster.settings.state_size..];
+        self.mailbox.condition_masks[index].store(self.cluster.program.get_conditions().read_mask(state), Relaxed);
         let certified_period = self.cluster.program.find_accepted_command(state).map(|newest| newest.effect_period);
         if certified_period != self.loops[index].certified_period {
             let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return false };

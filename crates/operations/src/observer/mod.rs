@@ -1,5 +1,6 @@
 //! Reduces a node's records to its [`NodeReport`], from which status, metrics and alarms all derive.
 
+mod conditions;
 mod deadlines;
 mod failed_steps;
 mod inputs;
@@ -190,7 +191,8 @@ impl Observer {
             shards: self.shards.iter().map(|(&id, state)| (id, report_shard(state))).collect(),
             deadlines: is_actuator.then(|| self.deadlines.summarize_deadlines(timing.period_ns, clock.monotonic)),
             stalled_loops: self.stalled_loops.iter().copied().collect(),
-            alarms: self.alarms.list_alarms(),
+            alarms: conditions::add_condition_alarms(&self.node, self.alarms.clone()).list_alarms(),
+            condition_masks: self.node.command_mailbox.read_condition_masks().collect(),
             initial_state_loops: self.lost_state.list_loops(),
             setpoints: self.loop_values.list_setpoints(),
             reading_ages_s: self.loop_values.list_reading_ages_s(clock.monotonic),

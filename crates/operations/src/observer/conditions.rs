@@ -1,0 +1,17 @@
+//! Turns the conditions that a controller reports into alarms.
+
+use crate::alarm::{AlarmKind, Alarms};
+use quorumloop_engine::Node;
+
+/// Returns `alarms` with the conditions in the newest certified state of each loop of which `node` is a replica.
+pub fn add_condition_alarms(node: &Node, mut alarms: Alarms) -> Alarms {
+    for (loop_id, mask) in node.command_mailbox.read_condition_masks().filter(|&(_, mask)| mask != 0) {
+        for (kind, is_critical) in [(AlarmKind::ControllerFault, true), (AlarmKind::ControllerWarning, false)] {
+            let conditions = node.cluster.program.get_conditions().list_conditions(mask);
+            let texts: Vec<_> =
+                conditions.filter(|condition| condition.is_critical == is_critical).map(ToString::to_string).collect();
+            alarms.set_loop_alarm(kind, loop_id, (!texts.is_empty()).then(|| texts.join("; ")));
+        }
+    }
+    alarms
+}
