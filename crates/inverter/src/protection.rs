@@ -17,7 +17,7 @@ impl Phase {
     const SYNCHRONIZING: Self = Self(0);
     const IN_SERVICE: Self = Self(1);
     const TRIPPED: Self = Self(2);
-    /// The enter-service delay has passed, and the breaker has yet to close.
+    /// The enter-service delay has passed, and the breaker or the contactor has yet to close.
     const RECONNECTING: Self = Self(3);
 }
 
@@ -80,7 +80,7 @@ impl Protection {
             // Without a command the cause of a trip is unknown: it may be an operator's command that was lost.
             self.phase = if !has_delay_passed || requested_mode.is_none() {
                 Phase::TRIPPED
-            } else if readings.find_switch_bit(switch::BREAKER_CLOSED) == Some(true) {
+            } else if readings.is_connected() == Some(true) {
                 Phase::IN_SERVICE
             } else {
                 Phase::RECONNECTING
@@ -102,8 +102,7 @@ impl Protection {
         has_limit_expired
             || settings.battery.has_alarm(input)
             || readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true)
-            || readings.find_switch_bit(switch::CONTACTOR_CLOSED) == Some(false)
-            || (self.phase == Phase::IN_SERVICE && readings.find_switch_bit(switch::BREAKER_CLOSED) == Some(false))
+            || (self.phase == Phase::IN_SERVICE && readings.is_connected() == Some(false))
     }
 
     fn advance_enter_service_timer(
@@ -161,7 +160,7 @@ impl Readings {
     /// Finds the phase from the site itself. One sign of a trip is enough; running needs every used channel.
     fn infer_phase(&self, input: &Input) -> Phase {
         let applied_mode = find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value);
-        if self.find_switch_bit(switch::BREAKER_CLOSED) == Some(false) || applied_mode == Some(Mode::Trip) {
+        if self.is_connected() == Some(false) || applied_mode == Some(Mode::Trip) {
             Phase::TRIPPED
         } else if self.are_recent {
             Phase::IN_SERVICE
@@ -181,6 +180,11 @@ impl Readings {
 
     fn is_voltage_within(&self, limits: Limits) -> bool {
         self.voltage_pu.is_some_and(|voltage_pu| limits.contains(voltage_pu.lower) && limits.contains(voltage_pu.upper))
+    }
+
+    /// Whether the breaker and the contactor are both closed. A trip may open either, and only run mode closes them.
+    fn is_connected(&self) -> Option<bool> {
+        Some(self.find_switch_bit(switch::BREAKER_CLOSED)? && self.find_switch_bit(switch::CONTACTOR_CLOSED)?)
     }
 
     fn find_switch_bit(&self, bit: u32) -> Option<bool> {

@@ -86,6 +86,16 @@ fn a_tripped_site_returns_after_300_s_and_ramps_for_300_s() {
 }
 
 #[test]
+fn a_trip_that_opens_the_contactor_clears_and_the_power_waits_for_the_contactor() {
+    let mut site = create_tripped_loop();
+    let open_contactor = |readings: &mut [f32]| readings[channel::SWITCH_STATUS] = switch::BREAKER_CLOSED as f32;
+    run_periods(&mut site, 330 * PERIODS_PER_S, open_contactor);
+    assert_eq!((get_mode(&site), get_power_kw(&site)), (Mode::Run, 0.0));
+    run_periods(&mut site, 30 * PERIODS_PER_S, |_| {});
+    assert_near(get_power_kw(&site), 250.0, 1.0);
+}
+
+#[test]
 fn the_actuator_keeps_a_trip_latched_through_missed_periods() {
     let mut site = create_tripped_loop();
     site.skip_period();
