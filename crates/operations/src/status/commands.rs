@@ -2,11 +2,12 @@
 
 use crate::Configuration;
 use crate::dispatch::{CommandReport, describe_loops};
-use crate::report::NodeReport;
+use crate::management::send_requests;
+use crate::report::{NodeReport, ReportRequest};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Loops that have the same command in force.
 #[derive(Debug, Serialize)]
@@ -35,6 +36,19 @@ pub enum CommandState {
         /// At least 3 replicas report it on their disks.
         is_saved: bool,
     },
+}
+
+/// Asks only the replicas of `loops`. The state of another loop may be unknown.
+pub fn fetch_commands(configuration: &Configuration, loops: impl Iterator<Item = LoopId>) -> Vec<CommandGroup> {
+    let shards = loops.filter_map(|loop_id| configuration.cluster.find_shard(loop_id));
+    let node_ids: BTreeSet<_> = shards.flat_map(|shard| shard.replicas.iter().copied()).collect();
+    let nodes: Vec<_> = node_ids.into_iter().map(|node_id| configuration.get_node(node_id)).collect();
+    let responses = send_requests(configuration, &nodes, &ReportRequest, super::REQUEST_TIMEOUT);
+    let mut reports = vec![None; configuration.nodes.len()];
+    for (node, response) in nodes.iter().zip(&responses) {
+        reports[usize::from(node.id)] = response.as_ref().ok();
+    }
+    group_commands(configuration, &reports)
 }
 
 /// `reports` is indexed by node id. The result is empty if the controller takes no commands.
