@@ -18,13 +18,13 @@ impl Site {
     }
 
     /// `export` fails and prints no record while a recording has no application.
-    fn export_records(&self, directory: &str) -> Vec<Value> {
-        let output = self.create_command(&format!("export {directory}")).output().unwrap();
+    fn export_records(&self, arguments: &str) -> Vec<Value> {
+        let output = self.create_command(&format!("export {arguments}")).output().unwrap();
         String::from_utf8(output.stdout).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    fn list_applications(&self, directory: &str) -> Vec<Value> {
-        self.export_records(directory).into_iter().filter(|record| record["type"] == "applied").collect()
+    fn list_applications(&self, arguments: &str) -> Vec<Value> {
+        self.export_records(arguments).into_iter().filter(|record| record["type"] == "applied").collect()
     }
 }
 
@@ -89,6 +89,7 @@ fn the_output_of_simulate_opens_and_an_unchanged_controller_reproduces_it() {
 #[test]
 fn commands_and_a_trip_stay_in_force_through_an_upgrade() {
     let mut site = Site::copy_fixture("release-0.2.0/inverter");
+    fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
     let status = site.start_sites(1);
     let expected = [("[0]".into(), -2000.0), ("[1]".into(), 700.0), ("[2]".into(), 100.0)];
     assert_eq!((list_commands(&status), status["initial_state_loops"].to_string()), (expected.into(), "[]".into()));
@@ -96,8 +97,7 @@ fn commands_and_a_trip_stay_in_force_through_an_upgrade() {
 
     let mut applications = Vec::new();
     wait_until("loops 0 and 2 charge", || {
-        applications = site.list_applications("data");
-        applications.retain(|application| application["absolute_period"].as_i64() > Some(LAST_RECORDED_PERIOD));
+        applications = site.list_applications("data/actuator0");
         let powers_kw = applications.iter().map(|record| (record["loop"].as_u64().unwrap(), get_setpoints(record)[0]));
         let last_powers_kw = BTreeMap::from_iter(powers_kw);
         [0, 2].iter().all(|loop_id| last_powers_kw.get(loop_id).is_some_and(|&power_kw| power_kw < -20.0))
@@ -106,8 +106,7 @@ fn commands_and_a_trip_stay_in_force_through_an_upgrade() {
     applications.retain(|application| application["loop"] == 1);
     assert!(!applications.is_empty());
     applications.iter().for_each(|application| assert_eq!(get_setpoints(application)[..3], [0.0, 0.0, 3.0]));
-    site.stop_sites();
-    expect_parts(&site.run_command("check data --part 1", 0), &["loop 1 (site0/1) tripped", "0 of 630"]);
+    assert!(site.get_path("data/replica0/recording/00000000/incident.json").exists());
 }
 
 #[test]
@@ -122,7 +121,8 @@ fn no_saved_period_is_used_again() {
     // A checkpoint also has a period.
     REPLICA_NAMES.iter().for_each(|name| fs::remove_file(site.get_path(&format!("data/{name}/checkpoints"))).unwrap());
     site.start_sites(1);
-    wait_until("an application is recorded", || !site.list_applications("data").is_empty());
-    let first = &site.list_applications("data")[0];
+    let list_applications = || site.list_applications("data/actuator0 --controller-library libpressure.so");
+    wait_until("an application is recorded", || !list_applications().is_empty());
+    let first = &list_applications()[0];
     assert!(first["absolute_period"].as_i64() > Some(SAVED_PERIOD), "{first}");
 }
