@@ -24,6 +24,7 @@ pub use {anyhow, zerocopy};
 
 /// What a device node, or a program that dispatches commands, needs from a deployment.
 pub mod operations {
+    pub use quorumloop_operations::log::start_node_log;
     pub use quorumloop_operations::{
         Address, Configuration, Daemon, DeviceHealth, DeviceReporter, DeviceSettingsError, NodeConfiguration, NodeKind,
         Site, replace_node,

@@ -12,6 +12,8 @@ mod health;
 mod hosts;
 #[path = "deployment/incidents.rs"]
 mod incidents;
+#[path = "deployment/logs.rs"]
+mod logs;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
 #[path = "deployment/shared_shard.rs"]

@@ -6,14 +6,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::init::{self, DeploymentParameters};
+use quorumloop_operations::log::start_node_log;
 use quorumloop_operations::{
     Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled, TransientError,
 };
 use quorumloop_sunspec::Gateway;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 #[derive(Args)]
 pub struct ConfigurationArguments {
@@ -92,12 +91,6 @@ pub fn create_deployment(arguments: InitArguments, registry: &Registry) -> Resul
     Ok(ExitCode::SUCCESS)
 }
 
-/// Sends the log to standard error, unless the program has set its own subscriber. `RUST_LOG` selects the level.
-pub fn start_logging() {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    _ = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr).try_init();
-}
-
 impl NodeArguments {
     /// A failure of `run`, such as a device that does not answer, counts as transient.
     fn run_daemon(
@@ -106,7 +99,7 @@ impl NodeArguments {
         registry: &Registry,
         run: impl FnOnce(Daemon) -> Result<()>,
     ) -> Result<ExitCode> {
-        start_logging();
+        start_node_log().map_err(|error| TransientError(error.into()))?;
         let Self { name, configuration, key_file, data_directory } = self;
         let options =
             DaemonOptions { configuration_path: configuration.path, name, key_path: key_file, data_directory };

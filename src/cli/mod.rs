@@ -17,7 +17,7 @@ use crate::devices::{Devices, SimulatedDevices};
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
-use quorumloop_operations::TransientError;
+use quorumloop_operations::{TransientError, log};
 use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
 use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
 use std::process::ExitCode;
@@ -121,8 +121,10 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),
         Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let status = result.unwrap_or_else(|error| {
+        log::write_line(&format!("error: {error:#}"));
         ExitCode::from(if error.is::<TransientError>() { TRANSIENT_FAILURE_STATUS } else { 2 })
-    })
+    });
+    log::flush_log();
+    status
 }

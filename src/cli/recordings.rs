@@ -1,6 +1,5 @@
 //! Opens the recording that `check`, `export`, `replay` or `merge` is given, which for a deployment may have parts.
 
-use super::deployment::start_logging;
 use crate::merge::{NothingApplied, Part, merge_part, split_recordings};
 use crate::time_of_day::{TimeNotRecorded, TimeOfDay};
 use anyhow::{Context, Result, bail, ensure};
@@ -54,7 +53,7 @@ impl RecordingArguments {
         notes: &mut dyn Write,
         mut merge: impl FnMut(&Part, &mut dyn Write) -> Result<()>,
     ) -> Result<()> {
-        start_logging();
+        quorumloop_operations::log::start_log();
         let parts = split_recordings(recordings, registry)?;
         let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());
         if let Some(number) = self.part {

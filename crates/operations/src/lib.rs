@@ -17,6 +17,7 @@ pub mod dispatch;
 pub mod init;
 #[warn(missing_docs)]
 pub mod keys;
+pub mod log;
 mod lookup;
 pub mod management;
 pub mod metrics;

@@ -61,6 +61,8 @@ impl Exposition<'_> {
             "Blocks of records that were lost.",
             report.counters.lost_block_count as f64,
         );
+        let help = "Log lines that standard error did not take.";
+        self.families.add_value("dropped_log_lines_total", help, crate::log::count_dropped_lines() as f64);
     }
 
     /// Returns `labels` after the label `site`, which all samples of a sensor or an actuator node already have.
