@@ -22,7 +22,7 @@ fn select_segments(
     segments.iter().filter_map(select).collect()
 }
 
-/// Joins incidents that overlap or touch. The result has the first trigger and its cause.
+/// Joins incidents that overlap or touch.
 fn join_incidents<'a>(files: impl Iterator<Item = &'a IncidentFile>) -> Vec<IncidentFile> {
     let mut files: Vec<_> = files.cloned().collect();
     files.sort_by_key(|file| file.interval_s.start);
@@ -30,9 +30,7 @@ fn join_incidents<'a>(files: impl Iterator<Item = &'a IncidentFile>) -> Vec<Inci
         let is_joined = later.interval_s.start <= joined.interval_s.end;
         if is_joined {
             joined.interval_s.end = joined.interval_s.end.max(later.interval_s.end);
-            if later.trigger_s < joined.trigger_s {
-                (joined.trigger_s, joined.cause) = (later.trigger_s, later.cause.clone());
-            }
+            joined.join_cause(later);
         }
         is_joined
     });
@@ -50,9 +48,7 @@ pub fn split_incidents(
     let actuator_files = paths().filter(|path| actuator_segments.contains(path)).filter_map(|path| files.get(path));
     let create_part = |incident: Option<IncidentFile>| {
         let is_selected = |file: Option<&IncidentFile>| match (file, &incident) {
-            (Some(file), Some(IncidentFile { interval_s, .. })) => {
-                file.interval_s.start < interval_s.end && interval_s.start < file.interval_s.end
-            }
+            (Some(file), Some(incident)) => file.overlaps_incident(incident),
             (file, incident) => file.is_none() && incident.is_none(),
         };
         let [segments, device_segments] =

@@ -1,8 +1,11 @@
 //! The flight recorder of deployed nodes, with its default settings.
 
 use super::{NODE_NAMES, Site, wait_until};
+use quorumloop_operations::recording::{IncidentFile, Severity, Trigger, find_node_recordings};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 impl Site {
     fn with_flight_recorder(loop_count: usize) -> Self {
@@ -99,4 +102,86 @@ fn a_trip_and_a_request_of_the_operator_are_saved_and_the_metrics_show_each_loop
     // What was confirmed does not depend on the processes.
     NODE_NAMES.into_iter().filter(|&name| name != "sensor0").for_each(|name| site.stop_node(name, Signal::KILL));
     assert!(site.run_command(&format!("replay data --loop 1 --time {time}"), 0).contains("loop 1, period"));
+}
+
+impl Site {
+    /// Returns the incident file of each of a node's segments.
+    fn read_incidents(&self, name: &str) -> Vec<IncidentFile> {
+        let segments = find_node_recordings(&self.get_path(&format!("data/{name}"))).concat();
+        segments.iter().filter_map(|segment| IncidentFile::read_from(segment).ok().flatten()).collect()
+    }
+
+    /// Gives a node a stored incident of `size` bytes from a minute ago.
+    fn plant_incident(&self, name: &str, number: u64, severity: Severity, size: usize) -> PathBuf {
+        let (segment, time_s) =
+            (self.get_path(&format!("data/{name}/recording/{number:08}")), read_utc_time().as_second());
+        let trigger = Trigger { severity, cause: "planted".into(), time_s: time_s - 60 };
+        let file = IncidentFile::new(trigger, time_s - 65..time_s - 57);
+        fs::create_dir_all(&segment).unwrap();
+        fs::write(segment.join("incident.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+        fs::write(segment.join("recording.bin"), vec![0; size]).unwrap();
+        segment
+    }
+}
+
+#[test]
+fn a_trip_replaces_lesser_incidents_and_one_that_finds_no_room_keeps_an_alarm_raised() {
+    let mut site = Site::with_flight_recorder(1);
+    site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 1");
+    site.edit_configuration("flight_recorder = {  }", "flight_recorder = { incidents_per_day = 4 }");
+    let segments = NODE_NAMES.map(|name| {
+        site.plant_incident(name, 0, if name == "replica0" { Severity::Trip } else { Severity::Major }, 1 << 20)
+    });
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    wait_until("replica0 is voting", || site.fetch_node_status("replica0")["state"] == "voting");
+    site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=0 reactive_power_kvar=0 mode=3", 0);
+    let has_trip = |name| {
+        site.read_incidents(name).iter().any(|file| file.cause.ends_with("tripped") && file.severity == Severity::Trip)
+    };
+    wait_until("the trip is saved", || NODE_NAMES.into_iter().filter(|&name| name != "replica0").all(has_trip));
+
+    site.wait_for_alarm("replica0", "cannot save an incident", true);
+    assert!(site.run_command("status", 1).contains("waits in memory: recording_budget_mib is used up"));
+    assert!(site.scrape_metrics(1).contains("alarm=\"incident_unsaved\",severity=\"warning\"} 1\n"));
+    assert_eq!(
+        segments
+            .each_ref()
+            .map(|segment| segment.join("recording.bin").metadata().is_ok_and(|file| file.len() == 1 << 20)),
+        NODE_NAMES.map(|name| name == "replica0")
+    );
+    fs::remove_dir_all(&segments[2]).unwrap();
+    site.wait_for_alarm("replica0", "cannot save an incident", false);
+    assert!(has_trip("replica0"));
+}
+
+#[test]
+#[ignore = "needs root, to mount a small file system"]
+fn a_disk_that_another_file_fills_costs_no_incident() {
+    struct Mount(PathBuf);
+    impl Drop for Mount {
+        fn drop(&mut self) {
+            _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+        }
+    }
+    let mut site = Site::with_flight_recorder(1);
+    let mount = Mount(site.get_path("data"));
+    fs::create_dir(&mount.0).unwrap();
+    assert!(
+        Command::new("mount")
+            .args(["-t", "tmpfs", "-o", "size=32m", "tmpfs"])
+            .arg(&mount.0)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let segments = NODE_NAMES.map(|name| site.plant_incident(name, 0, Severity::Minor, 100_000));
+    site.start_nodes();
+    fs::write(site.get_path("data/other"), vec![0; 32 << 20]).unwrap_err();
+    assert!(site.run_command("save-recording", 1).contains("0 of 6 nodes"));
+    NODE_NAMES.into_iter().for_each(|name| site.wait_for_alarm(name, "cannot save an incident", true));
+    fs::remove_file(site.get_path("data/other")).unwrap();
+    site.run_command("status --wait-s 60", 0);
+    assert!(segments.iter().all(|segment| segment.exists()));
+    let has_request = |name| site.read_incidents(name).iter().any(|file| file.severity == Severity::Request);
+    assert!(NODE_NAMES.into_iter().all(has_request));
 }

@@ -45,6 +45,7 @@ macro_rules! define_alarm_kinds {
 define_alarm_kinds! {
     CheckpointsUnsaved = "checkpoints_unsaved", Node, "warning", "cannot save checkpoints";
     RecordingFailed = "recording_failed", Node, "warning", "cannot record";
+    IncidentUnsaved = "incident_unsaved", Configuration, "warning", "cannot save an incident";
     ClockUnsynchronized = "clock_unsynchronized", Node, "critical", "clock is not synchronized";
     ReloadIncomplete = "reload_incomplete", Configuration, "warning", "configuration not applied";
     StaleInput = "stale_input", Loops, "critical", "stale input";

@@ -50,6 +50,7 @@ struct Drain {
     /// By lane: blocks that are missing from the recording since its last entry.
     lost_counts: Vec<u64>,
     detector: TriggerDetector,
+    unsent_trigger: Option<Trigger>,
     /// The monotonic time at which the checkpoints hold a recent trip.
     trip_certified_at: Option<Time>,
 }
@@ -100,6 +101,11 @@ impl Drain {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
         }
         let Some(recorder) = &self.recorder else { return };
+        // A trigger goes first, and waits while the queue is full.
+        let triggers = self.detector.take_trigger(time_s).into_iter().chain(self.unsent_trigger.take());
+        self.unsent_trigger = triggers.max_by_key(|trigger| trigger.severity).filter(|trigger| {
+            recorder.try_send(RecorderInput::Trigger { trigger: trigger.clone(), is_from_peer: false }).is_err()
+        });
         let mut entries = Vec::with_capacity(blocks.iter().map(|(.., bytes)| bytes.len() + 16).sum());
         for (shard, &block_count) in node.get_shards().zip(&self.lost_counts).filter(|(_, count)| **count > 0) {
             encode_entry(&Entry::Lost { node: node.get_id(), shard: shard.id, block_count }, &mut entries);
@@ -108,10 +114,6 @@ impl Drain {
             encode_entry(&Entry::Block { node: node.get_id(), shard, bytes }, &mut entries);
         }
         if recorder.try_send(RecorderInput::Entries(entries, time_s)).is_ok() {
-            drop(observer);
-            if let Some(trigger) = self.detector.take_trigger(time_s) {
-                _ = recorder.try_send(RecorderInput::Trigger { trigger, is_from_peer: false });
-            }
             return self.lost_counts.fill(0);
         }
         blocks.iter().for_each(|&(lane_index, ..)| self.lost_counts[lane_index] += 1);
@@ -133,11 +135,9 @@ fn run_recorder(
         if let Some(trigger) = recorder.record_input(input).filter(|_| is_announced) {
             notices.announce_trigger(trigger);
         }
-        observer.set_alarm(AlarmKind::RecordingFailed, recorder.find_alarm().map(String::from));
+        recorder.list_alarms().into_iter().for_each(|(kind, cause)| observer.set_alarm(kind, cause));
     }
-    if let Some(cause) = recorder.finish() {
-        tracing::warn!("cannot record: {cause}");
-    }
+    recorder.finish();
 }
 
 /// Dropping it drains the rings once more and completes the recording.
@@ -167,6 +167,7 @@ impl Telemetry {
             recorder: recorder.clone(),
             lost_counts: vec![0; node.get_shards().count()],
             detector: TriggerDetector::new(configuration),
+            unsent_trigger: None,
             trip_certified_at: None,
         };
         let mut telemetry = Self { observer, notices, recorder, is_stopping: Arc::default(), threads: Vec::new() };

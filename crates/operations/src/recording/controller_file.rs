@@ -28,7 +28,7 @@ impl ControllerFile {
 
     /// Returns `None` for a segment of version 0.1.0.
     pub fn read_from(segment: &Path) -> Result<Option<Self>> {
-        read_json_file(&segment.join(FILE_NAME), VERSION, |file: &Self| file.version)
+        read_json_file(&segment.join(FILE_NAME), VERSION..=VERSION, |file: &Self| file.version)
     }
 
     pub(super) fn write_to(&self, segment: &Path) -> io::Result<()> {

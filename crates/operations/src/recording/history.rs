@@ -1,12 +1,13 @@
 //! The recent past of a node, compressed in memory, in blocks of one second that can each be read by themselves.
 
-use super::IncidentFile;
+use super::{IncidentFile, Severity};
 use crate::Configuration;
 use anyhow::Result;
 use quorumloop_files::compression::Compressor;
 use quorumloop_files::recording::{CHUNK_SIZE, MAIN_STREAM, decode_entries};
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The entries that were drained in one second of the wall clock, or in a part of it. So all nodes cut at the same times.
@@ -15,31 +16,61 @@ pub struct Second {
     pub number: u64,
     pub time_s: i64,
     pub configuration: Arc<Configuration>,
+    /// Empty once they are saved.
     pub chunks: Vec<Vec<u8>>,
-    /// Set if it must be saved.
+    /// The most severe incident that covers it.
     pub incident: Option<Arc<IncidentFile>>,
+    /// The segment that has it, and the severity with which it was last saved.
+    pub saved: Option<(PathBuf, Severity)>,
 }
 
 impl Second {
     pub fn get_size(&self) -> usize {
         self.chunks.iter().map(Vec::len).sum()
     }
+
+    pub fn get_severity(&self) -> Option<Severity> {
+        self.incident.as_ref().map(|incident| incident.severity)
+    }
+
+    /// Its records, or a higher severity, must still be written.
+    fn is_pending(&self) -> bool {
+        self.get_severity() > self.saved.as_ref().map(|&(_, severity)| severity)
+    }
+
+    /// Pending seconds are written in descending order of this, and dropped in ascending order.
+    fn get_priority(&self) -> impl Ord + use<> {
+        (self.get_severity(), self.saved.is_none(), Reverse(self.number))
+    }
 }
 
 pub struct History {
     compressor: Compressor,
-    /// Complete and not saved, oldest first.
-    pub seconds: VecDeque<Second>,
+    /// Complete, oldest first.
+    seconds: VecDeque<Second>,
     open_second: Option<Second>,
     next_number: u64,
-    /// The last incident, whose interval may include seconds to come.
-    incident: Option<Arc<IncidentFile>>,
+    /// The last incident of each severity, whose interval may include seconds to come.
+    incidents: BTreeMap<Severity, Arc<IncidentFile>>,
+    /// Seconds of incidents that were dropped before they could be saved.
+    pub lost_second_count: u64,
 }
 
 impl History {
     pub fn new() -> Self {
-        let compressor = Compressor::new(MAIN_STREAM);
-        Self { compressor, seconds: VecDeque::new(), open_second: None, next_number: 0, incident: None }
+        let (seconds, open_second, next_number, incidents, lost_second_count) = Default::default();
+        Self {
+            compressor: Compressor::new(MAIN_STREAM),
+            seconds,
+            open_second,
+            next_number,
+            incidents,
+            lost_second_count,
+        }
+    }
+
+    fn find_incident(&self, time_s: i64) -> Option<&Arc<IncidentFile>> {
+        self.incidents.values().rfind(|incident| incident.interval_s.contains(&time_s))
     }
 
     pub fn push_entries(&mut self, entries: &[u8], time_s: i64, configuration: &Arc<Configuration>) -> Result<()> {
@@ -49,16 +80,11 @@ impl History {
         if entries.is_empty() {
             return Ok(());
         }
+        let incident = self.find_incident(time_s).cloned();
         let second = self.open_second.get_or_insert_with(|| {
             self.next_number += 1;
-            let incident = self.incident.clone().filter(|incident| incident.interval_s.contains(&time_s));
-            Second {
-                number: self.next_number,
-                time_s,
-                configuration: configuration.clone(),
-                chunks: Vec::new(),
-                incident,
-            }
+            let (number, configuration) = (self.next_number, configuration.clone());
+            Second { number, time_s, configuration, chunks: Vec::new(), incident, saved: None }
         });
         decode_entries(entries, |entry| {
             self.compressor.push_entry(&entry);
@@ -70,45 +96,66 @@ impl History {
     }
 
     /// Completes the open second, and drops the oldest ones beyond the limits. They are counted, not aged, so a node that
-    /// was paused still has the time before the pause.
+    /// was paused still has the time before the pause. Pending seconds have `memory_mib` to themselves, and no age limit.
     pub fn close_second(&mut self) {
         let Some(mut second) = self.open_second.take() else { return };
         second.chunks.push(self.compressor.finish_chunk());
         self.compressor.restart_stream();
         let settings = &second.configuration.flight_recorder;
-        let mut size = self.seconds.iter().chain([&second]).map(Second::get_size).sum::<usize>();
-        while (size > settings.memory_mib << 20 || self.seconds.len() >= settings.history_s)
-            && let Some(oldest) = self.seconds.pop_front()
-        {
-            size -= oldest.get_size();
-        }
+        let (size_max, count_max) = (settings.memory_mib << 20, settings.history_s);
         self.seconds.push_back(second);
+
+        let (mut size, mut count) = (0, 0);
+        let first_kept = self.seconds.iter().rev().take_while(|second| {
+            (size, count) = (size + if second.is_pending() { 0 } else { second.get_size() }, count + 1);
+            count == 1 || size <= size_max && count <= count_max
+        });
+        let first_number = first_kept.last().map_or(0, |second| second.number);
+        self.seconds.retain(|second| second.number >= first_number || second.is_pending());
+
+        // The first one always stays, so the alarm lasts until the disk takes incidents again.
+        while self.list_pending_seconds().count() > 1
+            && self.list_pending_seconds().map(Second::get_size).sum::<usize>() > size_max
+        {
+            let unsaved = self.list_pending_seconds().filter(|second| second.saved.is_none());
+            let number = unsaved.min_by_key(|second| second.get_priority()).map(|second| second.number);
+            self.seconds.retain(|second| Some(second.number) != number);
+            self.lost_second_count += 1;
+        }
     }
 
-    /// Returns how many seconds of `interval_s` no incident covers yet, up to the last one that is to come.
-    pub fn count_new_seconds(&self, interval_s: &Range<i64>, now_s: i64) -> usize {
-        let seconds = self.seconds.iter().chain(&self.open_second);
-        let past_count =
-            seconds.filter(|second| second.incident.is_none() && interval_s.contains(&second.time_s)).count();
-        let is_covered =
-            |time_s: &i64| self.incident.as_ref().is_some_and(|incident| incident.interval_s.contains(time_s));
-        past_count + (interval_s.start.max(now_s + 1)..interval_s.end).filter(|time_s| !is_covered(time_s)).count()
+    fn list_pending_seconds(&self) -> impl Iterator<Item = &Second> {
+        self.seconds.iter().filter(|second| second.is_pending())
     }
 
-    /// Marks the seconds of `incident` to be saved, also those to come.
-    pub fn mark_incident(&mut self, incident: IncidentFile, now_s: i64) {
-        let incident = Arc::new(incident);
+    /// Returns the second to write next.
+    pub fn find_pending_second(&mut self) -> Option<&mut Second> {
+        self.seconds.iter_mut().filter(|second| second.is_pending()).max_by_key(|second| second.get_priority())
+    }
+
+    /// The earliest time in memory.
+    pub fn find_start_s(&self) -> Option<i64> {
+        self.seconds.iter().chain(&self.open_second).map(|second| second.time_s).min()
+    }
+
+    /// Marks the seconds of `incident` to be saved, also those to come. Returns how many had no equally severe incident.
+    pub fn mark_incident(&mut self, incident: IncidentFile, now_s: i64) -> usize {
+        let (severity, interval_s, incident) = (incident.severity, incident.interval_s.clone(), Arc::new(incident));
+        let is_new = |time_s: &i64| self.find_incident(*time_s).is_none_or(|other| other.severity < severity);
+        let mut count = (interval_s.start.max(now_s + 1)..interval_s.end).filter(is_new).count();
         for second in self.seconds.iter_mut().chain(&mut self.open_second) {
-            if incident.interval_s.contains(&second.time_s) {
-                second.incident.get_or_insert(incident.clone());
+            if interval_s.contains(&second.time_s) && second.get_severity() < Some(severity) {
+                second.incident = Some(incident.clone());
+                count += 1;
             }
         }
         // The previous incident is far ahead only if the clock has stepped back.
         let is_extended = |previous: &Arc<IncidentFile>| {
-            previous.interval_s.end < incident.interval_s.end || previous.interval_s.start > now_s
+            previous.interval_s.end < interval_s.end || previous.interval_s.start > now_s
         };
-        if self.incident.as_ref().is_none_or(is_extended) {
-            self.incident = Some(incident);
+        if self.incidents.get(&severity).is_none_or(is_extended) {
+            self.incidents.insert(severity, incident);
         }
+        count
     }
 }

@@ -3,12 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 /// Returns `None` if there is no file at `path`.
 pub fn read_json_file<File: DeserializeOwned>(
     path: &Path,
-    expected_version: u32,
+    versions: RangeInclusive<u32>,
     get_version: fn(&File) -> u32,
 ) -> Result<Option<File>> {
     let bytes = match std::fs::read(path) {
@@ -17,6 +18,6 @@ pub fn read_json_file<File: DeserializeOwned>(
     };
     let file = serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
     let version = get_version(&file);
-    ensure!(version == expected_version, "{}: version is {version}, expected {expected_version}", path.display());
+    ensure!(versions.contains(&version), "{}: version is {version}, expected {versions:?}", path.display());
     Ok(Some(file))
 }

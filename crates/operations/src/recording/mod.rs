@@ -4,13 +4,12 @@
 //! the controller's description and fingerprint. By default only the seconds around an incident are saved.
 
 mod controller_file;
-mod free_space;
 mod history;
 mod incident_file;
 mod json_file;
-mod limit;
 mod notices;
 mod recorder;
+mod retention;
 mod segments;
 mod settings;
 mod triggers;

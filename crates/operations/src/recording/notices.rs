@@ -1,11 +1,11 @@
 //! Makes all nodes save the same seconds. Only one node may see the cause, and an explanation needs the records of all.
 //!
 //! A node tells its peers, and a replica passes that on to its own. The operator tells every node. A repeated notice saves
-//! nothing more, and a faulty node's notices are subject to the daily limit.
+//! nothing more, and a faulty replica's notices cannot replace a trip or a request.
 
 use super::{RecorderInput, Severity, Trigger};
 use crate::management::{Request, send_requests};
-use crate::{Configuration, NodeConfiguration};
+use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, anyhow, ensure};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{ClusterId, Keyring, NodeId, SecretKey, VerifyingKey};
@@ -129,12 +129,15 @@ impl NoticeExchange {
         self.lock_state().new_triggers.push(trigger);
     }
 
-    pub fn receive_notice(&self, notice: Notice) -> Result<bool> {
+    pub fn receive_notice(&self, mut notice: Notice) -> Result<bool> {
         let (configuration, recorder) = {
             let state = self.lock_state();
             (state.configuration.clone(), state.recorder.clone())
         };
         notice.verify_notice(&configuration, read_unix_time_s())?;
+        if notice.signer.is_some_and(|signer| configuration.get_node(signer).kind == NodeKind::Replica) {
+            notice.trigger.severity = notice.trigger.severity.min(Severity::Major);
+        }
         let recorder = recorder.context("the node does not record: recording_budget_mib is 0, or it is stopping")?;
         let send_input = |input| recorder.try_send(input).map_err(|_| anyhow!("the disk is too slow"));
         send_input(RecorderInput::Trigger { trigger: notice.trigger, is_from_peer: true })?;

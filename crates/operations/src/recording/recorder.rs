@@ -1,11 +1,11 @@
 //! Passes a node's entries to the disk: all of them, or only the seconds around each incident.
 
 use super::history::History;
-use super::limit::IncidentLimit;
+use super::retention::DAY_S;
 use super::segments::SegmentWriter;
 use super::{IncidentFile, Severity, Trigger};
 use crate::Configuration;
-use anyhow::Result;
+use crate::alarm::AlarmKind;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +20,9 @@ const LEAD_PERIODS: i64 = 768;
 const LEAD_DURATIONS_S: Range<i64> = 5..30;
 /// An incident ends this many whole seconds after that of its trigger.
 const TRAIL_DURATION_S: i64 = 2;
+/// Single misses can be routine, so minor triggers count only while they have written less than this share of the budget
+/// in a day.
+const MINOR_BUDGET_SHARE: f64 = 0.25;
 
 pub enum RecorderInput {
     /// Encoded entries, possibly none, and the Unix time at which they were drained.
@@ -30,7 +33,7 @@ pub enum RecorderInput {
         trigger: Trigger,
         is_from_peer: bool,
     },
-    /// Gets the cause of the alarm, if there is one, once everything that was triggered before is on the disk.
+    /// Gets `None` once the operator's request is on the disk, and otherwise the cause.
     Confirmation(SyncSender<Option<String>>),
 }
 
@@ -38,12 +41,16 @@ pub struct Recorder {
     configuration: Arc<Configuration>,
     writer: SegmentWriter,
     history: History,
-    limit: IncidentLimit,
-    started_at: Instant,
     /// Of the last entries.
     now_s: i64,
-    failure: Option<(String, Instant)>,
-    is_over_limit: bool,
+    /// The bytes that minor incidents have written. It falls at the rate that [`MINOR_BUDGET_SHARE`] allows.
+    minor_size: f64,
+    is_ignoring_minor_triggers: bool,
+    /// Why the disk cannot be written, or a continuous recording has a gap.
+    disk_failure: Option<String>,
+    /// The most severe incident that waits in memory, and why it does.
+    unsaved_incident: Option<(Severity, String)>,
+    failed_at: Option<Instant>,
 }
 
 impl Recorder {
@@ -51,106 +58,130 @@ impl Recorder {
         Self {
             writer: SegmentWriter::new(data_directory),
             history: History::new(),
-            limit: IncidentLimit::new(configuration.flight_recorder.incidents_per_day),
             configuration,
-            started_at: Instant::now(),
             now_s: 0,
-            failure: None,
-            is_over_limit: false,
+            minor_size: 0.0,
+            is_ignoring_minor_triggers: false,
+            disk_failure: None,
+            unsaved_incident: None,
+            failed_at: None,
         }
     }
 
-    /// Why the recording currently has a gap, or an incident could not be saved.
-    pub fn find_alarm(&self) -> Option<&str> {
-        self.failure.as_ref().map(|(cause, _)| cause.as_str())
+    /// Returns the cause of each of the recorder's alarms, or `None` if it is not raised.
+    pub fn list_alarms(&self) -> [(AlarmKind, Option<String>); 2] {
+        let incident_cause = self.unsaved_incident.as_ref().map(|(_, cause)| cause.clone());
+        [(AlarmKind::RecordingFailed, self.disk_failure.clone()), (AlarmKind::IncidentUnsaved, incident_cause)]
     }
 
-    /// Returns a trigger that has extended the saved time, so that the peers must save it too.
+    /// Returns a trigger that has extended the saved time or raised its severity, so that the peers must do so too.
     pub fn record_input(&mut self, input: RecorderInput) -> Option<Trigger> {
+        let is_continuous = self.configuration.flight_recorder.continuous;
+        let may_write = self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL);
         match input {
-            RecorderInput::Entries(entries, _) if self.configuration.flight_recorder.continuous => {
-                if !entries.is_empty() {
-                    self.attempt_write(|recorder| recorder.writer.write_entries(&entries, &recorder.configuration))
+            RecorderInput::Entries(entries, _) if is_continuous => {
+                if !entries.is_empty() && may_write {
+                    let result = self.writer.write_entries(&entries, &self.configuration);
+                    self.disk_failure = result.err().map(|error| format!("{error:#}"));
+                    self.failed_at = self.disk_failure.is_some().then(Instant::now);
                 }
             }
             RecorderInput::Entries(entries, time_s) => {
                 self.history.push_entries(&entries, time_s, &self.configuration).expect("this process encoded them");
-                if std::mem::replace(&mut self.now_s, time_s) != time_s {
-                    self.attempt_write(Self::save_marked_seconds);
+                let elapsed_s = time_s - std::mem::replace(&mut self.now_s, time_s);
+                let recovered_size = self.get_minor_size_max() * elapsed_s.max(0) as f64 / DAY_S as f64;
+                self.minor_size = (self.minor_size - recovered_size).max(0.0);
+                if elapsed_s != 0 && may_write {
+                    self.save_pending_seconds();
                 }
             }
             RecorderInput::Configuration(configuration) => {
                 self.history.close_second();
                 self.configuration = configuration;
             }
-            RecorderInput::Trigger { trigger, is_from_peer } => return self.start_incident(trigger, is_from_peer),
+            RecorderInput::Trigger { trigger, .. } if !is_continuous => return self.start_incident(trigger),
+            RecorderInput::Trigger { .. } => {}
             RecorderInput::Confirmation(sender) => {
-                self.save_all_marked();
-                _ = sender.send(self.find_alarm().map(String::from));
+                self.history.close_second();
+                self.save_pending_seconds();
+                let unsaved_request =
+                    self.unsaved_incident.clone().filter(|(severity, _)| *severity >= Severity::Request);
+                let gap = self.disk_failure.clone().filter(|_| is_continuous);
+                _ = sender.send(unsaved_request.map(|(_, cause)| cause).or(gap));
             }
         }
         None
     }
 
     /// Saves the history, which would otherwise end with the process.
-    pub fn finish(mut self) -> Option<String> {
-        let trigger = Trigger { severity: Severity::Request, cause: "a node was stopped".into(), time_s: self.now_s };
-        self.start_incident(trigger, false);
-        self.save_all_marked();
-        self.failure.map(|(cause, _)| cause)
-    }
-
-    fn save_all_marked(&mut self) {
+    pub fn finish(mut self) {
         self.history.close_second();
-        self.failure = None;
-        self.attempt_write(Self::save_marked_seconds);
-    }
-
-    /// A failure raises the alarm. The next attempt starts a new segment.
-    fn attempt_write(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) {
-        if self.failure.as_ref().is_none_or(|(_, failed_at)| failed_at.elapsed() >= RETRY_INTERVAL) {
-            self.failure = write(self).err().map(|error| (format!("{error:#}"), Instant::now()));
+        let trigger = Trigger { severity: Severity::Minor, cause: "a node was stopped".into(), time_s: self.now_s };
+        let interval_s = self.get_history_interval(self.now_s);
+        self.history.mark_incident(IncidentFile::new(trigger, interval_s), self.now_s);
+        self.save_pending_seconds();
+        for (kind, cause) in self.list_alarms() {
+            cause.inspect(|cause| tracing::warn!("{}: {cause}", kind.get_definition().subject));
         }
     }
 
-    /// A second that cannot be written stays in the history.
-    fn save_marked_seconds(&mut self) -> Result<()> {
-        self.writer.check_directory(&self.configuration)?;
-        while let Some(index) = self.history.seconds.iter().position(|second| second.incident.is_some()) {
-            self.writer.write_second(&self.history.seconds[index])?;
-            self.history.seconds.remove(index);
-        }
-        self.writer.sync_segment()
+    fn get_history_interval(&self, time_s: i64) -> Range<i64> {
+        self.history.find_start_s().unwrap_or(time_s).min(time_s)..time_s + 1
     }
 
-    fn start_incident(&mut self, trigger: Trigger, is_from_peer: bool) -> Option<Trigger> {
-        if self.configuration.flight_recorder.continuous {
-            return None;
+    fn get_minor_size_max(&self) -> f64 {
+        MINOR_BUDGET_SHARE * (self.configuration.recording_budget_mib << 20) as f64
+    }
+
+    /// Sets the alarms. A second that cannot be written stays in the history.
+    fn save_pending_seconds(&mut self) {
+        (self.unsaved_incident, self.writer.now_s) = (None, self.now_s);
+        while let Some(second) = self.history.find_pending_second() {
+            let (incident, size) = (second.incident.clone().expect("it is pending"), second.get_size());
+            if let Err(error) = self.writer.save_second(second) {
+                self.unsaved_incident =
+                    Some((incident.severity, format!("{:?} waits in memory: {error:#}", incident.cause)));
+                break;
+            }
+            self.minor_size += if incident.severity == Severity::Minor { size as f64 } else { 0.0 };
         }
+        if let Err(error) = self.writer.sync_segment() {
+            self.unsaved_incident = Some((Severity::Trip, format!("{error:#}")));
+        }
+        self.disk_failure = self.writer.check_directory(&self.configuration).err().map(|error| format!("{error:#}"));
+        self.failed_at = self.unsaved_incident.is_some().then(Instant::now);
+        if self.unsaved_incident.is_none()
+            && let count @ 1.. = std::mem::take(&mut self.history.lost_second_count)
+        {
+            tracing::warn!("{count} seconds of incidents were lost, because they exceeded flight_recorder.memory_mib");
+        }
+    }
+
+    fn start_incident(&mut self, trigger: Trigger) -> Option<Trigger> {
         let Trigger { severity, ref cause, time_s } = trigger;
+        if severity == Severity::Minor {
+            let is_ignored = self.minor_size >= self.get_minor_size_max();
+            if !std::mem::replace(&mut self.is_ignoring_minor_triggers, is_ignored) && is_ignored {
+                tracing::warn!("ignoring minor triggers, which have used their share of recording_budget_mib: {cause}");
+            }
+            if is_ignored {
+                return None;
+            }
+        }
         let lead_s = (self.configuration.cluster.settings.timing.get_tick(LEAD_PERIODS) / 1_000_000_000 + 1)
             .clamp(LEAD_DURATIONS_S.start, LEAD_DURATIONS_S.end);
         let interval_s = match severity {
-            Severity::Request => 0..time_s + 1,
+            Severity::Request => self.get_history_interval(time_s),
             _ => time_s - lead_s..time_s + 1 + TRAIL_DURATION_S,
         };
-        let second_count = self.history.count_new_seconds(&interval_s, self.now_s);
+        let second_count = self.history.mark_incident(IncidentFile::new(trigger.clone(), interval_s), self.now_s);
         if second_count == 0 {
             return None;
         }
-        let count = second_count as f64 / (interval_s.end - interval_s.start) as f64;
-        let is_allowed = self.limit.take_incidents(count, severity, is_from_peer, self.started_at.elapsed());
-        if !std::mem::replace(&mut self.is_over_limit, !is_allowed) && !is_allowed {
-            tracing::warn!("not saving incidents because of flight_recorder.incidents_per_day, starting with: {cause}");
-        }
-        if !is_allowed {
-            return None;
-        }
-        if count > 0.5 || severity == Severity::Request {
+        if second_count as i64 > TRAIL_DURATION_S || severity >= Severity::Request {
             tracing::info!("saving the recording: {cause}");
         }
-        self.history.mark_incident(IncidentFile::new(cause.clone(), time_s, interval_s), self.now_s);
-        self.attempt_write(Self::save_marked_seconds);
+        self.save_pending_seconds();
         (severity != Severity::Request).then_some(trigger)
     }
 }

@@ -1,10 +1,10 @@
 //! Writes a node's entries to rotating segments.
 
-use super::free_space::make_room;
 use super::history::Second;
+use super::retention::{StoredSegment, select_replaced_segments};
 use super::{ControllerFile, DIRECTORY_NAME, IncidentFile, list_segments};
 use crate::{Configuration, init};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
 use quorumloop_node::{DiskSpace, write_atomically};
 use quorumloop_wire::Certificate;
@@ -17,6 +17,11 @@ use std::time::{Duration, Instant};
 const SEGMENT_COUNT: u64 = 16;
 /// Bounds what a power loss takes from the recording.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The most that is kept free beyond the checkpoints, for other writers and the file system itself.
+const SLACK_SIZE_MAX: u64 = 64 << 20;
+/// Covers the headers of the chunks of one write, and the incident file.
+const WRITE_OVERHEAD_SIZE: u64 = 2048;
+const DISK_FULL_MESSAGE: &str = "the disk is full, but for the space that is reserved for checkpoints";
 
 struct Segment {
     directory: PathBuf,
@@ -35,6 +40,10 @@ pub struct SegmentWriter {
     data_directory: PathBuf,
     segment: Option<Segment>,
     has_directory: bool,
+    /// Of all segments but the open one, when they were last listed.
+    closed_size: u64,
+    /// The Unix time from which the age of an incident is measured.
+    pub now_s: i64,
 }
 
 fn measure_directory(directory: &Path) -> u64 {
@@ -43,6 +52,10 @@ fn measure_directory(directory: &Path) -> u64 {
 }
 
 impl Segment {
+    fn get_size(&self) -> u64 {
+        self.metadata_size + self.writer.get_size()
+    }
+
     fn sync_file(&mut self) -> Result<()> {
         if self.synced_size != self.writer.get_size() {
             File::open(self.directory.join(FILE_NAME))?.sync_data()?;
@@ -54,18 +67,24 @@ impl Segment {
 
 impl SegmentWriter {
     pub fn new(data_directory: PathBuf) -> Self {
-        Self { data_directory, segment: None, has_directory: false }
+        Self { data_directory, segment: None, has_directory: false, closed_size: 0, now_s: 0 }
     }
 
-    /// Fails if an incident could not be saved, as far as that shows without writing.
+    /// Fails if the disk is full or cannot be written, as far as that shows without writing. It deletes nothing.
     pub fn check_directory(&mut self, configuration: &Configuration) -> Result<()> {
+        self.create_directory()?;
+        ensure!(self.measure_missing_space(0, configuration)? == 0, DISK_FULL_MESSAGE);
+        Ok(())
+    }
+
+    fn create_directory(&mut self) -> Result<PathBuf> {
         let path = self.data_directory.join(DIRECTORY_NAME);
         fs::create_dir_all(&path).with_context(|| format!("cannot write in {}", path.display()))?;
         if !std::mem::replace(&mut self.has_directory, true) {
             // The directory shows after a power loss that the node has run here.
             File::open(&self.data_directory)?.sync_all()?;
         }
-        self.make_room(0, configuration)
+        Ok(path)
     }
 
     pub fn sync_segment(&mut self) -> Result<()> {
@@ -85,19 +104,41 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Writes a second that has an incident. A segment holds only consecutive ones, and names the incident of its first.
-    pub fn write_second(&mut self, second: &Second) -> Result<()> {
-        let mut incident = (**second.incident.as_ref().context("the second has no incident")?).clone();
-        incident.interval_s.start = second.time_s;
+    /// Writes a second that has an incident, or raises the severity of the segment that has it already.
+    pub fn save_second(&mut self, second: &mut Second) -> Result<()> {
+        let incident = second.incident.clone().context("the second has no incident")?;
+        let directory = match &second.saved {
+            Some((directory, _)) => self.raise_severity(directory, &incident).map(|()| directory.clone())?,
+            None => self.write_second(second, &incident)?,
+        };
+        (second.saved, second.chunks) = (Some((directory, incident.severity)), Vec::new());
+        Ok(())
+    }
+
+    fn raise_severity(&mut self, directory: &Path, incident: &IncidentFile) -> Result<()> {
+        // Its file is replaced, so the next second must not continue it.
+        self.segment.take_if(|segment| segment.directory == directory).iter_mut().try_for_each(Segment::sync_file)?;
+        let Some(mut file) = IncidentFile::read_from(directory)?.filter(|file| file.severity < incident.severity)
+        else {
+            return Ok(());
+        };
+        file.join_cause(incident);
+        file.write_to(directory).with_context(|| format!("cannot write in {}", directory.display()))
+    }
+
+    /// A segment holds only consecutive seconds of one severity, and names the incident of its first.
+    fn write_second(&mut self, second: &Second, incident: &IncidentFile) -> Result<PathBuf> {
         let is_continued = |segment: &Segment| {
             segment.incident.as_ref().is_some_and(|(previous, number)| {
-                number + 1 == second.number
+                (number + 1, previous.severity) == (second.number, incident.severity)
                     && (previous.interval_s.start..=previous.interval_s.end).contains(&second.time_s)
             })
         };
-        let size = second.get_size() as u64;
-        let mut segment = self.take_segment(size, &second.configuration, Some(&incident), is_continued)?;
-        let (file, number) = segment.incident.get_or_insert((incident.clone(), 0));
+        let (size, mut first_file) = (second.get_size() as u64, incident.clone());
+        first_file.interval_s.start = second.time_s;
+        let mut segment =
+            self.take_segment(size, &second.configuration, Some((incident, &first_file)), is_continued)?;
+        let (file, number) = segment.incident.get_or_insert((first_file, 0));
         *number = second.number;
         if file.interval_s.end < incident.interval_s.end {
             file.interval_s.end = incident.interval_s.end;
@@ -105,65 +146,96 @@ impl SegmentWriter {
                 .with_context(|| format!("cannot write in {}", segment.directory.display()))?;
         }
         second.chunks.iter().try_for_each(|chunk| segment.writer.write_chunk(chunk))?;
-        self.segment = Some(segment);
-        Ok(())
+        Ok(self.segment.insert(segment).directory.clone())
     }
 
-    /// Frees the disk space for `size` bytes and the checkpoints, at the cost of the oldest segments.
-    fn make_room(&mut self, size: u64, configuration: &Configuration) -> Result<()> {
+    /// Returns how many bytes the disk lacks for `size` more. Checkpoints hold the operator's commands, so no recording
+    /// takes their space.
+    fn measure_missing_space(&self, size: u64, configuration: &Configuration) -> Result<u64> {
+        let space = DiskSpace::measure_at(&self.data_directory).context("cannot measure the free space")?;
         let cluster = &configuration.cluster;
         let certificate_size = Certificate::get_size_max(cluster.settings.state_size) as u64;
-        make_room(
-            &self.data_directory.join(DIRECTORY_NAME),
-            size + configuration.text.len() as u64,
-            u64::from(cluster.get_loop_count()) * certificate_size,
-            || DiskSpace::measure_at(&self.data_directory),
-            |path| _ = self.segment.take_if(|segment| segment.directory == path),
-        )
+        // A new checkpoint file is written beside the old one, and the first one may not exist yet.
+        let reserved_size =
+            2 * u64::from(cluster.get_loop_count()) * certificate_size + SLACK_SIZE_MAX.min(space.total / 8);
+        Ok((reserved_size + size).saturating_sub(space.available))
     }
 
-    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one.
+    /// Deletes what `incident` may replace, if `size` more bytes then fit in the budget and on the disk. Returns the highest
+    /// number that a segment had.
+    fn make_room(
+        &mut self,
+        size: u64,
+        configuration: &Configuration,
+        incident: Option<&IncidentFile>,
+    ) -> Result<Option<u64>> {
+        let parent = self.create_directory()?;
+        let mut paths = list_segments(&parent).with_context(|| format!("cannot read {}", parent.display()))?;
+        let last_number = paths.last().map(|&(number, _)| number);
+        paths.retain(|(_, path)| self.segment.as_ref().is_none_or(|segment| segment.directory != *path));
+        let read_segment = |(_, path): (u64, PathBuf)| StoredSegment {
+            size: measure_directory(&path),
+            incident: IncidentFile::read_from(&path).ok().flatten(),
+            path,
+        };
+        let segments: Vec<_> = paths.into_iter().map(read_segment).collect();
+        self.closed_size = segments.iter().map(|segment| segment.size).sum();
+        let (excess_size, missing_size) =
+            (self.get_excess_size(size, configuration), self.measure_missing_space(size, configuration)?);
+        let replaced = select_replaced_segments(&segments, incident, excess_size.max(missing_size), self.now_s);
+        let budget_message = "recording_budget_mib is used up, and no stored incident is less severe or old enough";
+        for segment in replaced.context(if missing_size > excess_size { DISK_FULL_MESSAGE } else { budget_message })? {
+            fs::remove_dir_all(&segment.path).with_context(|| format!("cannot delete {}", segment.path.display()))?;
+            self.closed_size -= segment.size;
+        }
+        Ok(last_number)
+    }
+
+    /// Returns by how much `size` more bytes would exceed the budget.
+    fn get_excess_size(&self, size: u64, configuration: &Configuration) -> u64 {
+        let open_size = self.segment.as_ref().map_or(0, Segment::get_size);
+        (self.closed_size + open_size + size).saturating_sub(configuration.recording_budget_mib << 20)
+    }
+
+    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one. `incident` comes with the file
+    /// for a new segment.
     fn take_segment(
         &mut self,
         size: u64,
         configuration: &Arc<Configuration>,
-        incident: Option<&IncidentFile>,
+        incident: Option<(&IncidentFile, &IncidentFile)>,
         is_continued: impl Fn(&Segment) -> bool,
     ) -> Result<Segment> {
-        self.make_room(size, configuration).inspect_err(|_| self.segment = None)?;
-        let budget = configuration.recording_budget_mib << 20;
-        let size_max = budget.min(DiskSpace::measure_at(&self.data_directory)?.total) / SEGMENT_COUNT;
-        if let Some(mut segment) = self.segment.take() {
-            let has_room = segment.metadata_size + segment.writer.get_size() + size <= size_max;
-            if has_room && Arc::ptr_eq(&segment.configuration, configuration) && is_continued(&segment) {
-                return Ok(segment);
-            }
-            segment.sync_file()?;
+        let ((incident, file), size) = (incident.unzip(), size + WRITE_OVERHEAD_SIZE);
+        let disk_size = DiskSpace::measure_at(&self.data_directory).map_or(0, |space| space.total);
+        let size_max = disk_size.min(configuration.recording_budget_mib << 20) / SEGMENT_COUNT;
+        let is_complete = |segment: &mut Segment| {
+            segment.get_size() + size > size_max
+                || !Arc::ptr_eq(&segment.configuration, configuration)
+                || !is_continued(segment)
+        };
+        self.segment.take_if(is_complete).iter_mut().try_for_each(Segment::sync_file)?;
+        if self.segment.is_none() {
+            let controller_size = serde_json::to_vec(&ControllerFile::new(&configuration.cluster.program))?.len();
+            let size = size + (configuration.text.len() + controller_size) as u64;
+            let number = self.make_room(size, configuration, incident)?.map_or(0, |number| number.saturating_add(1));
+            return self.create_segment(number, configuration, file);
         }
-        self.create_segment(size, configuration, incident)
+        if self.get_excess_size(size, configuration) > 0 || self.measure_missing_space(size, configuration)? > 0 {
+            self.make_room(size, configuration, incident).inspect_err(|_| self.segment = None)?;
+        }
+        Ok(self.segment.take().expect("it is open"))
     }
 
-    /// Deletes the oldest segments until the new one fits in the budget when it is full.
     fn create_segment(
         &self,
-        first_size: u64,
+        number: u64,
         configuration: &Arc<Configuration>,
         incident: Option<&IncidentFile>,
     ) -> Result<Segment> {
-        let budget = configuration.recording_budget_mib << 20;
         let parent = self.data_directory.join(DIRECTORY_NAME);
         let describe_failure = || format!("cannot write in {}", parent.display());
-        let segments =
-            fs::create_dir_all(&parent).and_then(|()| list_segments(&parent)).with_context(describe_failure)?;
-        // The second share covers the headers of chunks.
-        let mut total_size = configuration.text.len() as u64 + 2 * first_size.max(budget / SEGMENT_COUNT);
-        for (_, path) in segments.iter().rev() {
-            total_size += measure_directory(path);
-            if total_size > budget {
-                fs::remove_dir_all(path).with_context(describe_failure)?;
-            }
-        }
-        let directory = parent.join(format!("{:08}", segments.last().map_or(0, |(number, _)| number + 1)));
+        let directory = parent.join(format!("{number:08}"));
         // A segment with a configuration but no controller file would pass for one of version 0.1.0.
         let result = fs::create_dir(&directory)
             .and_then(|()| ControllerFile::new(&configuration.cluster.program).write_to(&directory))

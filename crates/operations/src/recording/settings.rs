@@ -4,6 +4,7 @@ use crate::check_range;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Description;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 /// The reference inverter trips with this value of this setpoint.
 const DEFAULT_TRIP: (&str, f32) = ("mode", 3.0);
@@ -12,11 +13,15 @@ const DEFAULT_TRIP: (&str, f32) = ("mode", 3.0);
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FlightRecorderSettings {
-    /// Writes everything to the disk at once, instead of only incidents.
+    /// Writes all records to the disk as they occur, so that they survive a crash of the node and need no trigger. It is
+    /// off because 200 loops then write over 300 GB a day per replica. Turn it on for commissioning, or to find a fault
+    /// that kills a node. See `journal/flight-recorder.md`.
     pub continuous: bool,
     pub history_s: usize,
     pub memory_mib: usize,
-    pub incidents_per_day: u32,
+    /// Has no effect. Configurations of version 0.2.0 may have it.
+    #[serde(rename = "incidents_per_day")]
+    _incidents_per_day: Option<IgnoredAny>,
     trip_setpoint: Option<String>,
     trip_values: Option<Vec<f32>>,
 }
@@ -34,7 +39,7 @@ impl Default for FlightRecorderSettings {
             continuous: false,
             history_s: 60,
             memory_mib: 64,
-            incidents_per_day: 32,
+            _incidents_per_day: None,
             trip_setpoint: None,
             trip_values: None,
         }
@@ -45,7 +50,6 @@ impl FlightRecorderSettings {
     pub(crate) fn validate(&self, description: &Description) -> Result<()> {
         check_range("flight_recorder.history_s", self.history_s, 10..=86_400)?;
         check_range("flight_recorder.memory_mib", self.memory_mib, 1..=1 << 20)?;
-        check_range("flight_recorder.incidents_per_day", self.incidents_per_day, 4..=100_000)?;
         ensure!(
             self.trip_setpoint.is_some() == self.trip_values.is_some(),
             "flight_recorder has only one of trip_setpoint and trip_values, expected both or neither"

@@ -10,14 +10,16 @@ use std::sync::Arc;
 /// One stalled core costs fewer periods in a row, and two faulty replicas cost more.
 const OUTAGE_MISS_COUNT: i64 = 8;
 
+/// A more severe incident replaces a less severe one. Notices sign the discriminant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Severity {
     /// A few misses, or an alarm that leaves the loops controlled.
     Minor,
     Major,
-    /// Saves the whole history, whatever the daily limit.
+    /// Saves the whole history.
     Request,
+    Trip,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ impl TriggerDetector {
         let is_tripped = values.contains(&value);
         if self.loops[loop_id as usize].is_tripped.replace(is_tripped) == Some(false) && is_tripped {
             self.has_new_trip = true;
-            self.note_event(Severity::Major, loop_id, "tripped");
+            self.note_event(Severity::Trip, loop_id, "tripped");
         }
     }
 

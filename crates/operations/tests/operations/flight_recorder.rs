@@ -5,6 +5,7 @@ use quorumloop_engine::{Block, BlockWriter, Clock, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, encode_entry};
 use quorumloop_operations::Configuration;
+use quorumloop_operations::alarm::AlarmKind;
 use quorumloop_operations::recording::{
     IncidentFile, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, find_node_recordings,
 };
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 
 /// Of a budget of 4 MiB, this is the share that the 4.5 MB of a second of 200 loops have of the default.
 const SECOND_SIZE: usize = 17_000;
+const DAY_S: i64 = 86_400;
 
 fn create_configuration(keys: &str) -> anyhow::Result<(TempDir, Configuration)> {
     let (directory, configuration) = initialize_directory(&create_blueprint(4, 1, 2));
@@ -55,6 +57,33 @@ impl Node {
         self.recorder.record_input(RecorderInput::Trigger { trigger, is_from_peer: false }).is_some()
     }
 
+    /// Records the 8 seconds of an incident and the second that completes them, and makes the recorder try to save them.
+    fn record_incident(&mut self, severity: Severity, time_s: i64) {
+        self.record_seconds(time_s - 5..time_s + 1);
+        self.trigger_incident(severity, time_s);
+        self.record_seconds(time_s + 1..time_s + 4);
+        self.retry_saving();
+    }
+
+    fn retry_saving(&mut self) {
+        self.recorder.record_input(RecorderInput::Confirmation(std::sync::mpsc::sync_channel(1).0));
+    }
+
+    fn has_incident(&self, time_s: i64) -> bool {
+        let seconds = self.list_saved_seconds();
+        (time_s - 5..time_s + 3).all(|second| seconds.contains(&second))
+    }
+
+    fn find_incident_alarm(&self) -> Option<String> {
+        self.recorder.list_alarms().into_iter().find(|(kind, _)| *kind == AlarmKind::IncidentUnsaved)?.1
+    }
+
+    fn measure_recording(&self) -> u64 {
+        let segments = find_node_recordings(self.directory.path()).concat();
+        let files = segments.iter().flat_map(|segment| segment.read_dir().unwrap());
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    }
+
     /// Returns the saved times in order, after checking that each segment's incident file covers them.
     fn list_saved_seconds(&self) -> Vec<i64> {
         let mut seconds = Vec::new();
@@ -79,18 +108,18 @@ fn only_the_seconds_around_an_incident_are_written_and_each_once() {
     let mut node = Node::new("");
     node.record_seconds(1000..1201);
     assert_eq!(node.list_saved_seconds(), [0; 0]);
-    assert!(node.trigger_incident(Severity::Minor, 1200) && !node.trigger_incident(Severity::Major, 1200));
+    assert!(node.trigger_incident(Severity::Major, 1200) && !node.trigger_incident(Severity::Minor, 1200));
     node.record_seconds(1201..1210);
     assert_eq!(node.list_saved_seconds(), Vec::from_iter(1195..1203));
 
-    // A peer's notice can come late. A request saves the 60 seconds that are left, and the open one.
+    // A peer's notice can come late. A request saves the last 60 seconds, and the open one.
     assert!(node.trigger_incident(Severity::Major, 1180));
     node.record_seconds(1210..1211);
     assert_eq!(node.list_saved_seconds(), Vec::from_iter((1175..1183).chain(1195..1203)));
     node.record_seconds(1211..1230);
     node.trigger_incident(Severity::Request, 1229);
     node.record_seconds(1230..1240);
-    assert_eq!(node.list_saved_seconds(), Vec::from_iter(1153..1230));
+    assert_eq!(node.list_saved_seconds(), Vec::from_iter(1169..1230));
 }
 
 #[test]
@@ -103,17 +132,73 @@ fn the_history_stays_within_its_memory() {
 }
 
 #[test]
-fn an_incident_is_still_saved_after_an_hour_of_further_ones() {
-    let mut node = Node::new("");
-    node.record_seconds(1000..1021);
-    node.trigger_incident(Severity::Major, 1020);
-    for time_s in (1040..1040 + 3600).step_by(20) {
-        node.record_seconds(time_s - 19..time_s + 1);
-        node.trigger_incident(if time_s < 2000 { Severity::Minor } else { Severity::Major }, time_s);
+fn only_bytes_limit_incidents_and_a_trip_replaces_the_least_severe() {
+    let mut node = Node::new("flight_recorder = { incidents_per_day = 4 }");
+    node.record_incident(Severity::Major, 1000);
+    node.record_incident(Severity::Minor, 1020);
+    let mut times_s = (1040..).step_by(20);
+    while node.has_incident(1020) {
+        assert_eq!(node.find_incident_alarm(), None);
+        node.record_incident(Severity::Major, times_s.next().unwrap());
     }
-    let seconds = node.list_saved_seconds();
-    assert_eq!(seconds[..8], Vec::from_iter(1015..1023));
-    assert!(seconds.contains(&2000) && seconds.len() == 16 * 8, "{seconds:?}");
+    assert!(node.has_incident(1000) && (15 << 18..=4 << 20).contains(&node.measure_recording()));
+
+    // Equally severe incidents find no room, delete nothing, and keep the alarm raised.
+    times_s.by_ref().take(2).for_each(|time_s| node.record_incident(Severity::Major, time_s));
+    let saved_seconds = node.list_saved_seconds();
+    node.record_incident(Severity::Major, 2000);
+    node.record_seconds(2010..2200);
+    assert!(node.find_incident_alarm().unwrap().contains("recording_budget_mib is used up"));
+    assert!(node.list_saved_seconds() == saved_seconds && node.has_incident(1000));
+
+    node.record_incident(Severity::Trip, 3000);
+    assert!(node.has_incident(3000) && !node.has_incident(1000) && node.has_incident(1060));
+    assert!(node.find_incident_alarm().is_some() && node.measure_recording() <= 4 << 20);
+
+    // After a day the waiting ones replace the oldest, but not the trip.
+    node.record_seconds(3000 + DAY_S..3001 + DAY_S);
+    node.retry_saving();
+    assert!(node.has_incident(2000) && node.has_incident(3000) && !node.has_incident(1060));
+    assert_eq!(node.find_incident_alarm(), None);
+}
+
+#[test]
+fn a_trip_protects_its_seconds_that_were_saved_for_a_minor_cause_for_30_days() {
+    let mut node = Node::new("");
+    node.record_seconds(990..1001);
+    node.trigger_incident(Severity::Minor, 1000);
+    node.record_seconds(1001..1010);
+    assert!(node.trigger_incident(Severity::Trip, 1001) && !node.trigger_incident(Severity::Trip, 1001));
+    let first_file = IncidentFile::read_from(&find_node_recordings(node.directory.path())[0][0]).unwrap().unwrap();
+    assert_eq!((first_file.severity, &*first_file.cause), (Severity::Trip, "cause 1001"));
+    for (day, is_kept) in [(1, true), (29, true), (31, false)] {
+        (0..32).for_each(|index| node.record_incident(Severity::Major, day * DAY_S + 20 * index));
+        assert_eq!(node.has_incident(1001), is_kept, "day {day}");
+    }
+}
+
+#[test]
+fn endless_minor_triggers_write_a_quarter_of_the_budget_in_a_day() {
+    let mut node = Node::new("");
+    (1..20).for_each(|index| node.record_incident(Severity::Minor, 20 * index));
+    assert_eq!((node.list_saved_seconds().len(), node.find_incident_alarm()), (8 * 8, None));
+    node.record_incident(Severity::Major, 1000);
+    node.record_incident(Severity::Minor, DAY_S / 4);
+    assert!(node.has_incident(1000) && node.has_incident(DAY_S / 4));
+}
+
+#[test]
+fn waiting_incidents_stay_within_the_memory_and_the_most_severe_is_kept() {
+    let mut node = Node::new("flight_recorder = { memory_mib = 1 }");
+    let obstacle = node.directory.path().join("node");
+    std::fs::write(&obstacle, "").unwrap();
+    (1..30)
+        .for_each(|index| node.record_incident(if index == 15 { Severity::Trip } else { Severity::Major }, 20 * index));
+    assert!(node.find_incident_alarm().unwrap().contains("cause 300"));
+    std::fs::remove_file(obstacle).unwrap();
+    node.retry_saving();
+    assert!(node.has_incident(300) && node.has_incident(20));
+    assert_eq!(node.list_saved_seconds().len(), (1 << 20) / (SECOND_SIZE + 100));
 }
 
 #[test]
@@ -124,11 +209,13 @@ fn an_incident_waits_in_memory_for_a_failing_disk() {
     node.record_seconds(1000..1011);
     node.trigger_incident(Severity::Major, 1010);
     node.record_seconds(1011..1020);
-    assert!(node.recorder.find_alarm().unwrap().contains("cannot write in"));
+    node.record_seconds(1020..1500);
+    assert!(node.recorder.list_alarms().iter().all(|(_, cause)| cause.as_ref().unwrap().contains("cannot write in")));
     std::fs::remove_file(obstacle).unwrap();
     let (sender, confirmation) = std::sync::mpsc::sync_channel(1);
     node.recorder.record_input(RecorderInput::Confirmation(sender));
     assert_eq!((confirmation.recv().unwrap(), node.list_saved_seconds()), (None, Vec::from_iter(1005..1013)));
+    assert_eq!(node.recorder.list_alarms().map(|(_, cause)| cause), [None, None]);
 }
 
 #[test]
@@ -146,8 +233,8 @@ fn only_changes_after_the_start_are_triggers() {
         detector.observe_block(Block::parse(writer.find_block().unwrap()).unwrap());
         detector.take_trigger(0).map(|trigger| trigger.severity)
     });
-    let (minor, major) = (Some(Severity::Minor), Some(Severity::Major));
-    assert_eq!(severities, [None, None, None, None, minor, None, None, minor, major, None, major, major, None]);
+    let [minor, major, trip] = [Severity::Minor, Severity::Major, Severity::Trip].map(Some);
+    assert_eq!(severities, [None, None, None, None, minor, None, None, minor, major, None, major, trip, None]);
 }
 
 #[test]
