@@ -4,6 +4,8 @@
 mod commands;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
+#[path = "deployment/failed_replicas.rs"]
+mod failed_replicas;
 #[path = "deployment/failing_steps.rs"]
 mod failing_steps;
 #[path = "deployment/health.rs"]

@@ -25,8 +25,8 @@ tests:
   - name: one replica cannot accuse a peer
     interval: 15s
     input_series:
-      - { series: 'quorumloop_peer_refused{node="replica0",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_refused{node="replica1",peer="replica3"}', values: 0 1 }
+      - { series: 'quorumloop_peer_refused{instance="replica0:7401",node="replica0",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="replica1:7401",node="replica1",peer="replica3"}', values: 0 1 }
     alert_rule_test:
       - { eval_time: 0s, alertname: QuorumloopPeerRefused }
       - eval_time: 15s
@@ -37,21 +37,21 @@ tests:
   - name: replicas are counted per site, and every such alert names its site
     interval: 15s
     input_series:
-      - { series: 'quorumloop_stalled_loops{node="replica0",site="east"}', values: 1 1 }
-      - { series: 'quorumloop_stalled_loops{node="replica1",site="east"}', values: 1 1 }
-      - { series: 'quorumloop_stalled_loops{node="replica2",site="west"}', values: 1 1 }
-      - { series: 'quorumloop_peer_refused{node="replica0",site="east",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_refused{node="replica1",site="east",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_refused{node="replica2",site="west",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_distrusted{node="replica0",site="east",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_distrusted{node="replica1",site="east",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_peer_distrusted{node="replica2",site="west",peer="replica3"}', values: 1 1 }
-      - { series: 'quorumloop_stale_loops{node="replica0",site="east",channel="level"}', values: 1 1 }
-      - { series: 'quorumloop_stale_loops{node="replica1",site="east",channel="level"}', values: 1 1 }
-      - { series: 'quorumloop_stale_loops{node="replica2",site="west",channel="level"}', values: 1 1 }
-      - { series: 'quorumloop_alarmed_loops{node="replica0",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
-      - { series: 'quorumloop_alarmed_loops{node="replica1",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
-      - { series: 'quorumloop_alarmed_loops{node="replica2",site="west",alarm="state_lost",severity="warning"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{instance="replica0:7401",node="replica0",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{instance="replica1:7401",node="replica1",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{instance="replica2:7401",node="replica2",site="west"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="replica0:7401",node="replica0",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="replica1:7401",node="replica1",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="replica2:7401",node="replica2",site="west",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{instance="replica0:7401",node="replica0",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{instance="replica1:7401",node="replica1",site="east",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{instance="replica2:7401",node="replica2",site="west",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="replica0:7401",node="replica0",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="replica1:7401",node="replica1",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="replica2:7401",node="replica2",site="west",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="replica0:7401",node="replica0",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="replica1:7401",node="replica1",site="east",alarm="state_lost",severity="warning"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="replica2:7401",node="replica2",site="west",alarm="state_lost",severity="warning"}', values: 1 1 }
     alert_rule_test:
       - eval_time: 15s
         alertname: QuorumloopLoopsStalled
@@ -67,12 +67,12 @@ tests:
         alertname: QuorumloopReplicaDistrusted
         exp_alerts:
           - exp_labels: { site: east, peer: replica3, severity: critical }
-            exp_annotations: { summary: 2 replicas get false or no votes from replica3. One more fault stops its loops. }
+            exp_annotations: { summary: 2 replicas get false or no votes from replica3. }
       - eval_time: 15s
         alertname: QuorumloopStaleInput
         exp_alerts:
-          - exp_labels: { site: east, channel: level, severity: critical }
-            exp_annotations: { summary: Loops of east have no valid reading of level. }
+          - exp_labels: { site: east, severity: critical }
+            exp_annotations: { summary: "Loops of east lack valid readings. `quorumloop status` names the source or the channels." }
       - eval_time: 15s
         alertname: QuorumloopLoopAlarm
         exp_alerts:
@@ -82,8 +82,8 @@ tests:
     interval: 15s
     input_series:
       - { series: 'quorumloop_alarmed_loops{deployment="north",node="actuator0",site="east",alarm="latched"}', values: 0 3 }
-      - { series: 'quorumloop_node_alarm{node="sensor0",site="east",alarm="clock_unsynchronized"}', values: 0 1 }
-      - { series: 'quorumloop_node_alarm{node="replica0",alarm="reload_incomplete",severity="warning"}', values: 0 1 }
+      - { series: 'quorumloop_node_alarm{instance="sensor0:7401",node="sensor0",site="east",alarm="clock_unsynchronized"}', values: 0 1 }
+      - { series: 'quorumloop_node_alarm{instance="replica0:7401",node="replica0",alarm="reload_incomplete",severity="warning"}', values: 0 1 }
       - { series: 'quorumloop_dropped_total{node="actuator0",site="east",peer="sensor0",reason="devices_differ"}', values: 1 7500 }
     alert_rule_test:
       - { eval_time: 0s, alertname: QuorumloopLatched }
@@ -96,13 +96,13 @@ tests:
       - eval_time: 15s
         alertname: QuorumloopClockUnsynchronized
         exp_alerts:
-          - exp_labels: { node: sensor0, site: east, alarm: clock_unsynchronized, severity: critical }
-            exp_annotations: { summary: "The clock of sensor0 differs from the replicas' by over half the delay bound." }
+          - exp_labels: { instance: "sensor0:7401", node: sensor0, site: east, alarm: clock_unsynchronized, severity: critical }
+            exp_annotations: { summary: "The clock of sensor0 at sensor0:7401 differs from the replicas' by over half the delay bound." }
       - eval_time: 15s
         alertname: QuorumloopNodeAlarm
         exp_alerts:
-          - exp_labels: { node: replica0, alarm: reload_incomplete, severity: warning }
-            exp_annotations: { summary: "replica0 has the alarm reload_incomplete. `quorumloop status` gives the cause." }
+          - exp_labels: { instance: "replica0:7401", node: replica0, alarm: reload_incomplete, severity: warning }
+            exp_annotations: { summary: "replica0 at replica0:7401 has the alarm reload_incomplete. `quorumloop status` gives the cause." }
       - eval_time: 15s
         alertname: QuorumloopDevicesDiffer
         exp_alerts:
@@ -112,7 +112,7 @@ tests:
     interval: 15s
     input_series:
       - { series: 'quorumloop_device_errors_total{node="actuator0",site="east"}', values: 0 0 1 }
-      - { series: 'quorumloop_alarmed_loops{node="actuator0",site="east",alarm="device_failed"}', values: 0 0 0 }
+      - { series: 'quorumloop_alarmed_loops{instance="actuator0:7401",node="actuator0",site="east",alarm="device_failed"}', values: 0 0 0 }
     alert_rule_test:
       - { eval_time: 15s, alertname: QuorumloopDeviceErrors }
       - { eval_time: 30s, alertname: QuorumloopDeviceFailed }
@@ -124,8 +124,8 @@ tests:
   - name: a condition of the controller is named with its cause once 2 replicas report it
     interval: 15s
     input_series:
-      - { series: 'quorumloop_condition_loops{node="replica0",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: 1 1 }
-      - { series: 'quorumloop_condition_loops{node="replica1",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: _ 1 }
+      - { series: 'quorumloop_condition_loops{instance="replica0:7401",node="replica0",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: 1 1 }
+      - { series: 'quorumloop_condition_loops{instance="replica1:7401",node="replica1",site="east",condition="tripped",cause="battery alarm",severity="critical"}', values: _ 1 }
     alert_rule_test:
       - { eval_time: 0s, alertname: QuorumloopControllerCondition }
       - eval_time: 15s
@@ -133,3 +133,39 @@ tests:
         exp_alerts:
           - exp_labels: { site: east, condition: tripped, cause: battery alarm, severity: critical }
             exp_annotations: { summary: "Loops of east report tripped: battery alarm. `quorumloop status` lists them." }
+  - name: the endpoint of one replica counts as one witness, and never as a device node
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_peer_distrusted{instance="a",role="replica",node="replica0",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_distrusted{instance="a",role="replica",node="replica1",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="a",role="replica",node="replica0",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_peer_refused{instance="a",role="replica",node="replica1",peer="replica3"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{instance="a",role="replica",node="replica0",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stalled_loops{instance="a",role="replica",node="replica1",site="east"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",node="replica0",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",node="replica1",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",node="replica0",alarm="state_lost"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",node="replica1",alarm="state_lost"}', values: 1 1 }
+      - { series: 'quorumloop_condition_loops{instance="a",role="replica",node="replica0",condition="tripped"}', values: 1 1 }
+      - { series: 'quorumloop_condition_loops{instance="a",role="replica",node="replica1",condition="tripped"}', values: 1 1 }
+      - { series: 'quorumloop_replica_absent_loops{instance="a",role="replica",node="actuator0",replica="replica3"}', values: 1 9 }
+      - { series: 'quorumloop_replica_disagreeing_loops{instance="a",role="replica",node="actuator0",replica="replica3"}', values: 1 9 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",node="actuator0",alarm="latched"}', values: 1 9 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",node="actuator0",alarm="device_failed"}', values: 1 9 }
+      - { series: 'quorumloop_missed_periods_total{instance="a",role="replica",node="actuator0",site="east"}', values: 1 9 }
+      - { series: 'quorumloop_applied_periods_total{instance="a",role="replica",node="actuator0",site="east"}', values: 1 9 }
+      - { series: 'quorumloop_device_errors_total{instance="a",role="replica",node="actuator0",site="east"}', values: 1 9 }
+      - { series: 'quorumloop_dropped_total{instance="a",role="replica",node="actuator0",reason="devices_differ"}', values: 1 9 }
+    promql_expr_test:
+      - { eval_time: 15s, expr: ALERTS, exp_samples: [] }
+  - name: a dead sensor node raises one alert about its readings
+    interval: 15s
+    input_series:
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",site="east",channel="flow"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",site="east",alarm="stale_input"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="b",role="replica",site="east",channel="level"}', values: 1 1 }
+      - { series: 'quorumloop_stale_loops{instance="b",role="replica",site="east",channel="flow"}', values: 1 1 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",role="replica",site="east",alarm="stale_input"}', values: 1 1 }
+    promql_expr_test:
+      - { eval_time: 15s, expr: count(ALERTS), exp_samples: [{ labels: "{}", value: 1 }] }

@@ -1,40 +1,47 @@
 # Alert rules for quorumloop. Scrape every node in a job named quorumloop, at an interval of 15 s or less.
 #
-# A rule either uses a device node's metrics or needs 2 replicas, so it holds whatever a faulty replica says about others.
+# A faulty replica can serve any samples, so the rules rely only on the labels that Prometheus sets. A rule about other
+# nodes either counts the `instance`s that agree, or uses a device node's metrics, which it takes only from targets without
+# the label role="replica". The other rules are a node's claims about itself, and name its `instance`.
+#
 # The rules that count replicas keep the labels deployment and site. If a target has a label site of its own, Prometheus
 # renames the node's to exported_site, and they keep that too. All other rules keep every label.
 groups:
   - name: quorumloop
     rules:
       - alert: QuorumloopRedundancyLost
-        expr: quorumloop_replica_absent_loops > 0
+        expr: quorumloop_replica_absent_loops{role!="replica"} > 0
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.replica }} is not voting on {{ $value }} loops of {{ $labels.site }}. One more fault stops them."
       - alert: QuorumloopReplicaDisagrees
-        expr: quorumloop_replica_disagreeing_loops > 0
+        expr: quorumloop_replica_disagreeing_loops{role!="replica"} > 0
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.replica }} has signed false setpoints on {{ $value }} loops of {{ $labels.site }}."
       - alert: QuorumloopReplicaDistrusted
-        expr: count by (job, deployment, site, peer) (quorumloop_peer_distrusted > 0) >= 2
+        expr: >
+          count by (job, deployment, site, peer) (
+            group by (job, deployment, site, peer, instance)
+            (quorumloop_peer_distrusted > 0)
+          ) >= 2
         labels:
           severity: critical
         annotations:
-          summary: "{{ $value }} replicas get false or no votes from {{ $labels.peer }}. One more fault stops its loops."
+          summary: "{{ $value }} replicas get false or no votes from {{ $labels.peer }}."
       - alert: QuorumloopDeadlinesMissed
         expr: >
-          rate(quorumloop_missed_periods_total[1m])
-          > 0.001 * (rate(quorumloop_applied_periods_total[1m]) + rate(quorumloop_missed_periods_total[1m]))
+          rate(quorumloop_missed_periods_total{role!="replica"}[1m])
+          > 0.001 * (rate(quorumloop_applied_periods_total{role!="replica"}[1m]) + rate(quorumloop_missed_periods_total{role!="replica"}[1m]))
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} misses more than 1,000 ppm of its deadlines."
       - alert: QuorumloopDeadlineMarginLow
         expr: >
-          histogram_quantile(0.999, rate(quorumloop_actuation_latency_seconds_bucket[5m]))
+          histogram_quantile(0.999, rate(quorumloop_actuation_latency_seconds_bucket{role!="replica"}[5m]))
           > 0.8 * quorumloop_period_seconds
         for: 5m
         labels:
@@ -42,45 +49,58 @@ groups:
         annotations:
           summary: "On {{ $labels.node }}, the 99.9th percentile of latency is above 80% of the period."
       - alert: QuorumloopLoopsStalled
-        expr: count by (job, deployment, site) (quorumloop_stalled_loops > 0) >= 2
+        expr: >
+          count by (job, deployment, site) (
+            group by (job, deployment, site, instance)
+            (quorumloop_stalled_loops > 0)
+          ) >= 2
         labels:
           severity: critical
         annotations:
           summary: "{{ $value }} replicas have loops that decide nothing. `quorumloop status` lists them."
       - alert: QuorumloopStaleInput
-        expr: count by (job, deployment, site, exported_site, channel) (quorumloop_stale_loops > 0) >= 2
+        expr: >
+          count by (job, deployment, site, exported_site) (
+            group by (job, deployment, site, exported_site, instance)
+            (quorumloop_stale_loops > 0)
+          ) >= 2
         labels:
           severity: critical
         annotations:
-          summary: "Loops of {{ $labels.site }} have no valid reading of {{ $labels.channel }}."
+          summary: "Loops of {{ $labels.site }} lack valid readings. `quorumloop status` names the source or the channels."
       - alert: QuorumloopLatched
-        expr: quorumloop_alarmed_loops{alarm="latched"} > 0
+        expr: quorumloop_alarmed_loops{alarm="latched", role!="replica"} > 0
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} holds the safe setpoints on {{ $value }} loops of {{ $labels.site }} until it is reset."
       - alert: QuorumloopDeviceFailed
-        expr: quorumloop_alarmed_loops{alarm="device_failed"} > 0
+        expr: quorumloop_alarmed_loops{alarm="device_failed", role!="replica"} > 0
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.node }} cannot read or write the equipment of {{ $value }} loops of {{ $labels.site }}. `quorumloop status` gives the cause."
       # A failure can start and end between two scrapes.
       - alert: QuorumloopDeviceErrors
-        expr: increase(quorumloop_device_errors_total[5m]) > 0
+        expr: increase(quorumloop_device_errors_total{role!="replica"}[5m]) > 0
         labels:
           severity: warning
         annotations:
           summary: "Reads or writes of {{ $labels.node }} have failed in the last 5 minutes. Its log gives the cause."
       - alert: QuorumloopControllerCondition
         expr: >
-          count by (job, deployment, site, exported_site, condition, cause, severity) (quorumloop_condition_loops > 0) >= 2
+          count by (job, deployment, site, exported_site, condition, cause, severity) (
+            group by (job, deployment, site, exported_site, condition, cause, severity, instance)
+            (quorumloop_condition_loops > 0)
+          ) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} report {{ $labels.condition }}: {{ $labels.cause }}. `quorumloop status` lists them."
       - alert: QuorumloopLoopAlarm
         expr: >
-          count by (job, deployment, site, exported_site, alarm, severity)
-          (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|stale_input"} > 0) >= 2
+          count by (job, deployment, site, exported_site, alarm, severity) (
+            group by (job, deployment, site, exported_site, alarm, severity, instance)
+            (quorumloop_alarmed_loops{alarm!~"controller_.*|device_failed|latched|stale_input"} > 0)
+          ) >= 2
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
       - alert: QuorumloopClockUnsynchronized
@@ -88,19 +108,23 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "The clock of {{ $labels.node }} differs from the replicas' by over half the delay bound."
+          summary: "The clock of {{ $labels.node }} at {{ $labels.instance }} differs from the replicas' by over half the delay bound."
       - alert: QuorumloopNodeAlarm
         expr: quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|recording_failed"} > 0
         annotations:
-          summary: "{{ $labels.node }} has the alarm {{ $labels.alarm }}. `quorumloop status` gives the cause."
+          summary: "{{ $labels.node }} at {{ $labels.instance }} has the alarm {{ $labels.alarm }}. `quorumloop status` gives the cause."
       - alert: QuorumloopPeerRefused
-        expr: count by (job, deployment, site, exported_site, peer) (quorumloop_peer_refused > 0) >= 2
+        expr: >
+          count by (job, deployment, site, exported_site, peer) (
+            group by (job, deployment, site, exported_site, peer, instance)
+            (quorumloop_peer_refused > 0)
+          ) >= 2
         labels:
           severity: warning
         annotations:
           summary: "The key or the settings of {{ $labels.peer }} differ from its peers'."
       - alert: QuorumloopDevicesDiffer
-        expr: increase(quorumloop_dropped_total{reason="devices_differ"}[1m]) > 0
+        expr: increase(quorumloop_dropped_total{reason="devices_differ", role!="replica"}[1m]) > 0
         labels:
           severity: critical
         annotations:
@@ -110,7 +134,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.node }} cannot write its {{ $labels.data }}."
+          summary: "{{ $labels.node }} at {{ $labels.instance }} cannot write its {{ $labels.data }}."
       - alert: QuorumloopNodeDown
         expr: up{job="quorumloop"} == 0
         for: 30s

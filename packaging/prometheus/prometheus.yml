@@ -7,6 +7,9 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: quorumloop
     static_configs:
-      # One entry per deployment. Its label tells the alerts of several deployments apart.
-      - targets: ["a:7401", "b:7401", "c:7401", "d:7401", "s:7401", "t:7401"]
+      # The label deployment tells the alerts of several deployments apart. The label role keeps a faulty replica from
+      # raising the alerts of a device node. List each node once.
+      - targets: ["a:7401", "b:7401", "c:7401", "d:7401"]
+        labels: { deployment: north, role: replica }
+      - targets: ["s:7401", "t:7401"]
         labels: { deployment: north }

@@ -174,8 +174,8 @@ fn a_disk_that_another_file_fills_costs_no_incident() {
             .unwrap()
             .success()
     );
-    let segments = NODE_NAMES.map(|name| site.plant_incident(name, 0, Severity::Minor, 100_000));
     site.start_nodes();
+    let segments = NODE_NAMES.map(|name| site.plant_incident(name, 1000, Severity::Minor, 100_000));
     fs::write(site.get_path("data/other"), vec![0; 32 << 20]).unwrap_err();
     assert!(site.run_command("save-recording", 1).contains("0 of 6 nodes"));
     NODE_NAMES.into_iter().for_each(|name| site.wait_for_alarm(name, "cannot save an incident", true));

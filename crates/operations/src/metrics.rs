@@ -164,24 +164,27 @@ impl Exposition<'_> {
     fn add_peer_metrics(&mut self, report: &NodeReport) {
         let configuration = self.configuration;
         let create_peer_label = |peer: NodeId| ("peer", configuration.get_node(peer).name.clone());
-        let list_flags = |is_set: fn(&LinkReport) -> bool| {
+        let list_flags = |is_set: &dyn Fn(NodeId, &LinkReport) -> bool| {
             let mut flags = BTreeMap::<NodeId, bool>::new();
             for (&peer, link) in report.shards.values().flat_map(|shard| &shard.links) {
-                *flags.entry(peer).or_default() |= is_set(link);
+                *flags.entry(peer).or_default() |= is_set(peer, link);
             }
             flags.into_iter().map(|(peer, flag)| (vec![create_peer_label(peer)], flag.into()))
         };
         self.families.add_family(
             "peer_refused",
             "1 while the peer's key or settings differ.",
-            list_flags(|link| link.refusal.is_some()),
+            list_flags(&|_, link| link.refusal.is_some()),
         );
         if self.node.kind == NodeKind::Replica {
-            let help = "1 while the peer has lied, or does not vote for the decided values.";
+            let help = "1 while the peer has lied, is not heard, or does not vote for the decided values.";
             self.families.add_family(
                 "peer_distrusted",
                 help,
-                list_flags(|link| link.complaint >= Some(Complaint::AbsentVotes)),
+                list_flags(&|peer, link| {
+                    let is_replica = configuration.get_node(peer).kind == NodeKind::Replica;
+                    link.complaint >= Some(Complaint::AbsentVotes) || is_replica && !link.is_heard
+                }),
             );
         }
         let offsets =
@@ -198,29 +201,23 @@ impl Exposition<'_> {
         self.families.add_family("dropped_total", "Datagrams and messages that were dropped.", drops);
     }
 
-    /// Sums `count_loops`, which gets the loop count of a shard and a replica's votes on it, by replica node.
-    fn add_vote_family(
-        &mut self,
-        name: &str,
-        help: &str,
-        report: &NodeReport,
-        count_loops: fn(usize, VoteCounts) -> usize,
-    ) {
+    /// Sums `count_loops`, which gets a replica's votes on a shard, by replica node.
+    fn add_vote_family(&mut self, name: &str, help: &str, report: &NodeReport, count_loops: fn(VoteCounts) -> usize) {
         let (configuration, mut counts) = (self.configuration, BTreeMap::<Labels, f64>::new());
         for (shard, shard_report) in configuration.cluster.get_shards_of(self.node.id).zip(report.shards.values()) {
             for (&replica, votes) in shard.replicas.iter().zip(shard_report.votes.into_iter().flatten()) {
                 let labels = vec![("replica", configuration.get_node(replica).name.clone())];
-                *counts.entry(labels).or_default() += count_loops(shard.loops.len(), votes) as f64;
+                *counts.entry(labels).or_default() += count_loops(votes) as f64;
             }
         }
         self.families.add_family(name, help, counts);
     }
 
     fn add_actuator_metrics(&mut self, report: &NodeReport, deadlines: &Deadlines) {
-        let help = "Loops without a recent timely vote of the replica for the applied value.";
-        self.add_vote_family("replica_absent_loops", help, report, |count, votes| count - votes.matching_loop_count);
+        let help = "Loops on which other replicas have agreed without a recent timely vote of this one.";
+        self.add_vote_family("replica_absent_loops", help, report, |votes| votes.absent_loop_count);
         let help = "Loops on which the replica has recently signed another value than the applied one.";
-        self.add_vote_family("replica_disagreeing_loops", help, report, |_, votes| votes.contradicting_loop_count);
+        self.add_vote_family("replica_disagreeing_loops", help, report, |votes| votes.contradicting_loop_count);
         self.families.add_value(
             "applied_periods_total",
             "Loop periods with setpoints in time.",

@@ -118,6 +118,9 @@ pub enum Refusal {
 /// The loops on which a replica has recently signed the applied value in time, and those on which it signed another.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct VoteCounts {
+    /// The loops on which others have signed values without it. Only for the metrics.
+    #[serde(skip)]
+    pub absent_loop_count: usize,
     pub matching_loop_count: usize,
     pub contradicting_loop_count: usize,
 }

@@ -170,6 +170,9 @@ impl Observer {
             let count_loops =
                 |predicate: &dyn Fn(&LoopVotes) -> bool| state.loops.iter().filter(|votes| predicate(votes)).count();
             let count_votes = |replica: usize| VoteCounts {
+                absent_loop_count: count_loops(&|votes| {
+                    votes.count_absent_periods(replica) > timeout / timing.period_ns
+                }),
                 matching_loop_count: count_loops(&|votes| is_within(votes.voters[replica].matched_period, timeout)),
                 contradicting_loop_count: count_loops(&|votes| {
                     is_within(votes.voters[replica].contradicted_period, CONTRADICTION_TIMEOUT)

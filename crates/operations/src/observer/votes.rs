@@ -61,6 +61,11 @@ impl LoopVotes {
         }
     }
 
+    /// The time since the replica's last timely vote counts only as far as others have agreed without it.
+    pub fn count_absent_periods(&self, replica: usize) -> Period {
+        self.agreed.period - self.voters[replica].matched_period
+    }
+
     pub fn note_application(&mut self, statement: &OutputStatement) {
         self.applied_period = statement.period;
         self.note_agreement(Vote::new(statement));

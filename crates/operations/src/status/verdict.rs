@@ -14,6 +14,8 @@ pub enum State {
     Running,
     /// The actuator gets the replica's signature on the applied value in time, and its peers hear it.
     Voting,
+    /// It has nothing to sign, because 2 other replicas have failed.
+    Waiting,
     /// The actuator node did not answer, so the replica's votes cannot be judged.
     Unknown,
     /// Others hear the replica, but its votes are absent or late.
@@ -71,8 +73,22 @@ impl NodeReports<'_> {
 
     /// Returns the state and, unless that is [`State::Voting`], the reason.
     pub fn evaluate_replica(self, shard: &Shard, replica: usize) -> (State, &'static str) {
-        let verdicts = self.get_witnesses(shard).map(|device| self.evaluate_for_device(shard, device, replica));
-        verdicts.max().expect("a shard has a witness")
+        let evaluate_alone = |replica| {
+            let verdicts = self.get_witnesses(shard).map(|device| self.evaluate_for_device(shard, device, replica));
+            verdicts.max().expect("a shard has a witness")
+        };
+        let failed_count =
+            (0..shard.replicas.len()).filter(|&other| evaluate_alone(other).0 >= State::Unreachable).count();
+        let is_controlled = |device: &Device| {
+            let report = self.0[usize::from(device.actuator)].and_then(|report| report.shards.get(&shard.id));
+            report.is_some_and(|report| report.controlled_loop_count > 0)
+        };
+        match evaluate_alone(replica) {
+            (State::Recovering, _) if failed_count >= 2 && !shard.devices.iter().any(is_controlled) => {
+                (State::Waiting, "it waits for the failed replicas, without which there is no quorum")
+            }
+            verdict => verdict,
+        }
     }
 
     /// The devices by which the shard's replicas are judged. One that applies nothing while others do is itself at fault.
@@ -112,6 +128,8 @@ impl NodeReports<'_> {
             {
                 (State::Voting, "")
             }
+            // The last replica has no peer that could hear it.
+            _ if links.is_empty() && self.0[usize::from(node)].is_some() => (State::Recovering, "no peer answers"),
             _ if unheard_count == links.len() && !is_heard_by_actuator => (State::Unreachable, "no node hears it"),
             _ => (State::Recovering, "its votes are absent or late"),
         }

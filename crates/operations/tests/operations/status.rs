@@ -188,7 +188,7 @@ fn two_lost_replicas_show_as_stalled_loops() {
     fleet.reports[REPLICAS[1]..=REPLICAS[2]].fill(NodeReport::default());
     let status = fleet.judge_fleet();
     assert_eq!((status.stalled_loops, status.sites[0].controlled_loop_count), (vec![0, 1, 2, 3], Some(0)));
-    assert_eq!(fleet.get_states(), [State::Recovering, State::Unreachable, State::Unreachable, State::Recovering]);
+    assert_eq!(fleet.get_states(), [State::Waiting, State::Unreachable, State::Unreachable, State::Waiting]);
 }
 
 #[test]
