@@ -17,7 +17,7 @@ without a plant could otherwise latch a trip before the first recorded sample.
 ## The reader
 
 The crate `comtrade` 0.2.1 calls itself not ready for production and lists binary data, other encodings and the time
-calculation as missing, so the project has its own reader. `chardetng` detects the encoding: of the published records that I
+calculation as missing, so the project has its own reader. `chardetng` detected the encoding, until [it was removed](trace-selection.md): of the published records that I
 tried, two were in Windows-1251 and two in Latin-1. If it guesses wrongly, `#5` still selects a column.
 
 - **The gap rule of CSV files does not apply.** A record that drops from 4,800 to 25 Hz would be one long gap.

@@ -98,6 +98,14 @@ fn a_marker_for_a_missing_sample_is_refused_until_it_is_declared() {
     }
 }
 
+#[test]
+fn the_voltage_of_a_solar_string_is_not_taken_for_that_of_the_grid() {
+    let csv =
+        format_dip("time,frequency,PV1 Voltage", |row, hz| format!("{row},{hz},{}", if row < 5 { 600 } else { 0 }));
+    expect_refusal(&csv, "", &["PV1 Voltage", "set voltage_columns"]);
+    expect_response(&csv, "voltage_columns = []");
+}
+
 /// Runs the C example with `command` on two traces, and returns its decided pressure readings by period.
 fn replay_pressure(command: &str, timing: &str) -> BTreeMap<i64, f64> {
     let (directory, root) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")));

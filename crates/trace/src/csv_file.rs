@@ -1,8 +1,9 @@
 //! A CSV file as the source of a trace.
 
-use super::columns::{GridColumns, count_known_names, select_time, split_unit};
+use super::columns::{is_same_name, select_time, split_unit};
+use super::known_names::{find_phases, is_date, is_frequency, is_phase_voltage, is_time, is_voltage};
 use super::series::{GAP_INTERVAL_COUNT_MAX, MISSING_VALUE_ADVICE, Series};
-use super::source::Source;
+use super::source::{ColumnMatch, Source};
 use super::table::Table;
 use super::text::decode_text;
 use super::time_axis::TimeAxis;
@@ -45,6 +46,11 @@ impl CsvFile {
         })
     }
 
+    fn find_columns(&self, is_match: impl Fn(&str) -> bool) -> Vec<usize> {
+        let columns = (0..self.table.names.len()).filter(|column| !self.time_columns.contains(column));
+        columns.filter(|&column| is_match(&self.table.get_label(column))).collect()
+    }
+
     pub fn validate_decimal_mark(&self, columns: &[usize]) -> Result<(), String> {
         self.table.validate_decimal_mark(columns)
     }
@@ -77,9 +83,17 @@ impl Source for CsvFile {
         Ok(series.bridge_missing_samples(if is_interpolated { f64::INFINITY } else { GAP_INTERVAL_COUNT_MAX }))
     }
 
-    fn select_grid_columns(&self, options: &TraceOptions) -> Result<GridColumns, String> {
-        let columns = GridColumns::select(&self.table.names, &self.time_columns, options);
-        columns.map_err(|reason| self.table.locate_in_header(reason))
+    fn match_frequency(&self) -> ColumnMatch {
+        let known = Some(self.find_columns(is_frequency)).filter(|columns| columns.len() == 1);
+        ColumnMatch { known: known.unwrap_or_default(), candidates: self.find_columns(may_be_frequency) }
+    }
+
+    fn match_voltages(&self) -> ColumnMatch {
+        let columns = self.find_columns(is_voltage);
+        let phases = find_phases(&columns, |column, phase| is_phase_voltage(&self.table.get_label(column), phase));
+        let phases = phases.filter(|phases| phases.len() == columns.len());
+        let known = if columns.len() == 1 { columns } else { phases.unwrap_or_default() };
+        ColumnMatch { known, candidates: self.find_columns(may_be_voltage) }
     }
 
     fn describe_times(&self) -> String {
@@ -91,6 +105,27 @@ impl Source for CsvFile {
     }
 }
 
+fn may_be_frequency(label: &str) -> bool {
+    is_frequency(label) || label.to_lowercase().contains("freq")
+}
+
+fn may_be_voltage(label: &str) -> bool {
+    is_voltage(label) || label.to_lowercase().contains("volt")
+}
+
+/// Counts the names that a header could have. A title above the header has at most one.
+fn count_header_names(names: &[String], options: &TraceOptions, feed_names: &[&str]) -> usize {
+    let configured =
+        options.time_column.iter().chain(&options.frequency_column).chain(options.voltage_columns.iter().flatten());
+    let configured = configured.map(String::as_str).chain(feed_names.iter().copied()).filter(|name| !name.is_empty());
+    let is_header_name = |name: &&String| {
+        let is_named = |configured| is_same_name(name, configured) || is_same_name(split_unit(name).0, configured);
+        [is_time, is_date, may_be_frequency, may_be_voltage].iter().any(|is_match| is_match(name))
+            || configured.clone().any(is_named)
+    };
+    names.iter().filter(is_header_name).count()
+}
+
 fn read_table(text: &str, options: &TraceOptions, feed_names: &[&str]) -> Result<Table, String> {
     if text.lines().next().is_some_and(|line| line.contains('\0')) {
         return Err("line 1 contains a NUL byte, expected CSV text, in UTF-16 only with a byte order mark, or a \
@@ -99,7 +134,7 @@ fn read_table(text: &str, options: &TraceOptions, feed_names: &[&str]) -> Result
     }
     let find_table = |known_count: usize, name_count: usize| {
         let is_header = |names: &[String]| {
-            count_known_names(names, options, feed_names) >= known_count
+            count_header_names(names, options, feed_names) >= known_count
                 && names.iter().filter(|name| !name.is_empty()).count() >= name_count
         };
         Table::find_in_text(text, is_header)

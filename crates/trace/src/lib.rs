@@ -7,6 +7,7 @@ mod comtrade;
 mod csv_file;
 mod feeds;
 mod grid;
+mod known_names;
 mod nominal_values;
 mod options;
 mod series;
@@ -127,7 +128,8 @@ impl TraceFile {
             format!("Trace {}: {} rows, {shown_duration_s} s, one per {interval_s} s", path.display(), times_s.len()),
             format!("  time       {}", source.describe_times()),
         ];
-        let grid = if usage.has_grid { Grid::read(source, options, &mut lines)? } else { Grid::default() };
+        let grid =
+            if usage.has_grid { Grid::read(source, time_columns, options, &mut lines)? } else { Grid::default() };
         let feeds = usage.fed_program.map(|program| read_feeds(source, options, program, &mut lines));
         let feeds = feeds.transpose()?.unwrap_or_default();
         lines.extend(describe_ignored(source.get_names(), &list_used_columns(time_columns, &grid, &feeds)));

@@ -17,7 +17,8 @@ const NORMAL_VOLTAGES_PU: RangeInclusive<f64> = 0.9..=1.1;
 /// Below this, a voltage belongs to an outage.
 const ENERGIZED_VOLTAGE_MIN_PU: f64 = 0.2;
 const VOLTAGE_MAX_PU: f64 = 2.0;
-/// Applies instead if the nominal value is the initial level, because the trace may then have started in a sag.
+/// If every phase exceeds this multiple of the initial level, the trace may have started in a sag. A ground fault raises
+/// only the healthy phases, by a factor of up to 1.73.
 const INFERRED_VOLTAGE_MAX_PU: f64 = 1.4;
 
 /// Returns the nominal frequency near which `frequency` starts, if there is one.
@@ -96,8 +97,9 @@ pub fn find_nominal_voltage(
             return Err(format!("{cell} could be in pu or in kV; set nominal_voltage"));
         }
         (None, _) => {
-            voltages.iter().try_for_each(|series| check_initial_level(source, series, level))?;
-            (level, "the initial level", INFERRED_VOLTAGE_MAX_PU)
+            check_initial_level(source, voltages, level)?;
+            let has_risen = voltages.iter().all(|series| series.compute_extremes().1 > INFERRED_VOLTAGE_MAX_PU * level);
+            (level, "the initial level", if has_risen { INFERRED_VOLTAGE_MAX_PU } else { VOLTAGE_MAX_PU })
         }
     };
     let symbol = if let VoltageUnit::Absolute(symbol) = unit { format!(" {symbol}") } else { String::new() };
@@ -114,21 +116,32 @@ pub fn find_nominal_voltage(
     Ok((nominal, description))
 }
 
-/// The initial `level` of all phases is the nominal value only if each starts there, and is mostly there while energized.
-fn check_initial_level(source: &dyn Source, series: &Series, level: f64) -> Result<(), String> {
-    let is_normal = |value: f64| level > 0.0 && NORMAL_VOLTAGES_PU.contains(&(value / level));
-    let mut value = series.compute_initial_level();
-    if is_normal(value) {
-        value = compute_median(series.get_values().filter(|&value| value >= ENERGIZED_VOLTAGE_MIN_PU * level));
+/// The initial `level` is the nominal value only if each phase starts there, and the phases are not all on one side of it
+/// for most of their energized samples. A fault record starts before its fault, so its phases may stay below.
+fn check_initial_level(source: &dyn Source, voltages: &[Series], level: f64) -> Result<(), String> {
+    let is_normal =
+        |series: &&Series| level > 0.0 && NORMAL_VOLTAGES_PU.contains(&(series.compute_initial_level() / level));
+    if let Some(series) = voltages.iter().find(|series| !is_normal(series)) {
+        return Err(describe_doubt(source, series, series.compute_initial_level(), level));
     }
-    if is_normal(value) {
-        return Ok(());
+    let medians =
+        Vec::from_iter(voltages.iter().map(|series| {
+            compute_median(series.get_values().filter(|&value| value >= ENERGIZED_VOLTAGE_MIN_PU * level))
+        }));
+    let is_above = medians.iter().all(|median| median / level > *NORMAL_VOLTAGES_PU.end());
+    let is_below = medians.iter().all(|median| median / level < *NORMAL_VOLTAGES_PU.start());
+    if is_above || is_below && !source.is_fault_record() {
+        return Err(describe_doubt(source, &voltages[0], medians[0], level));
     }
-    Err(format!(
+    Ok(())
+}
+
+fn describe_doubt(source: &dyn Source, series: &Series, value: f64, level: f64) -> String {
+    format!(
         "{} does not confirm that the initial voltage {} is the nominal one; set nominal_voltage",
         describe_level(source, series, value),
         level as f32
-    ))
+    )
 }
 
 /// `level` is a median of `series`, and so one of its values.

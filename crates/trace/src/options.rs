@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer};
 /// How to read a trace file. Without a key, only what the file states unambiguously is accepted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TraceOptions {
-    /// The name of the column with the times. By default it is detected.
+    /// The name of the column with the times. By default it is the one with a known name.
     pub time_column: Option<String>,
     /// A `strftime` format, for timestamps that are ambiguous or unusual.
     pub time_format: Option<String>,
@@ -20,9 +20,9 @@ pub struct TraceOptions {
     pub sample_interval_s: Option<f64>,
     /// The meaning of a jump in the time column.
     pub gaps: Option<GapPolicy>,
-    /// The name of the column with the grid's frequency. By default it is detected.
+    /// The name of the column with the grid's frequency. An empty name ignores the file's frequency.
     pub frequency_column: Option<String>,
-    /// One column, or one per phase. An empty list ignores the file's voltage.
+    /// One column, one per phase, or two line-to-line waveforms. An empty list ignores the file's voltage.
     pub voltage_columns: Option<Vec<String>>,
     /// The value that means 1 pu, in the unit of the voltage columns.
     pub nominal_voltage: Option<f64>,
@@ -152,7 +152,9 @@ pub enum MissingValue {
 impl TraceOptions {
     pub(super) fn has_grid_key(&self) -> bool {
         let has_voltages = self.voltage_columns.as_ref().is_some_and(|names| !names.is_empty());
-        self.frequency_column.is_some() || has_voltages || self.nominal_voltage.is_some()
+        self.frequency_column.as_ref().is_some_and(|name| !name.is_empty())
+            || has_voltages
+            || self.nominal_voltage.is_some()
     }
 
     pub(super) fn validate_keys(&self, is_comtrade: bool) -> Result<(), String> {

@@ -59,8 +59,11 @@ impl Series {
     pub fn compute_rms(mut self, frequency_hz: f64) -> Result<Self, String> {
         let (cycle_s, first_s) = (1.0 / frequency_hz, self.samples[0].time_s);
         let present = Vec::from_iter(self.samples.iter().filter(|sample| !sample.value.is_nan()).copied());
+        let describe_error =
+            || format!("an RMS value needs a whole cycle of {frequency_hz} Hz with at least 4 samples");
+        let mut previous = *present.first().ok_or_else(describe_error)?;
         let (mut integral, mut gaps_s) = (Self { samples: present, ..self.clone() }, Vec::new());
-        let (mut sum, mut previous) = (0.0, integral.samples[0]);
+        let mut sum = 0.0;
         gaps_s.push(f64::MIN..previous.time_s);
         for sample in &mut integral.samples {
             let interval_s = sample.time_s - previous.time_s;
@@ -80,9 +83,25 @@ impl Series {
             sample.value = if next_gap.start < end_s - TIME_TOLERANCE_S { f64::NAN } else { mean_square.sqrt() };
         }
         if self.get_values().count() < 2 {
-            return Err(format!("an RMS value needs a whole cycle of {frequency_hz} Hz with at least 4 samples"));
+            return Err(describe_error());
         }
         Ok(self)
+    }
+
+    /// Returns the line-to-line waveform that completes `self` and `other` to a sum of zero. Consecutive ones, such as AB
+    /// and BC, are 120 degrees apart. A positive correlation in the first cycle shows that one is reversed, as CB is.
+    pub fn compute_third_waveform(&self, other: &Self, frequency_hz: f64) -> Self {
+        let products =
+            self.samples.iter().map(|sample| (sample.time_s, sample.value * other.interpolate(sample.time_s)));
+        let products = Vec::from_iter(products.filter(|(_, product)| !product.is_nan()));
+        let first_cycle = products.iter().take_while(|(time_s, _)| time_s - products[0].0 < 1.0 / frequency_hz);
+        let sign = first_cycle.map(|(_, product)| product).sum::<f64>().signum();
+        let mut third = self.clone();
+        third
+            .samples
+            .iter_mut()
+            .for_each(|sample| sample.value = sign * other.interpolate(sample.time_s) - sample.value);
+        third
     }
 
     pub fn scale_values(&mut self, scale: f64, offset: f64) {

@@ -1,8 +1,15 @@
 //! What a trace needs of a file format.
 
 use super::TraceOptions;
-use super::columns::GridColumns;
 use super::series::Series;
+
+/// What a file says about one quantity of the grid.
+pub struct ColumnMatch {
+    /// The columns that are known to hold it. Empty if there are none, or if they are ambiguous.
+    pub known: Vec<usize>,
+    /// The columns that may hold it. Without a known one, a key must select or ignore them.
+    pub candidates: Vec<usize>,
+}
 
 /// Named columns of numbers against one time axis.
 pub trait Source {
@@ -22,6 +29,11 @@ pub trait Source {
         None
     }
 
+    /// Returns whether the file starts with the normal operation before a disturbance.
+    fn is_fault_record(&self) -> bool {
+        false
+    }
+
     /// Returns whether a column is declared to hold only 0 and 1.
     fn is_status(&self, _column: usize) -> bool {
         false
@@ -29,8 +41,10 @@ pub trait Source {
 
     fn read_series(&self, column: usize, options: &TraceOptions) -> Result<Series, String>;
 
-    /// Finds the columns that a plant follows.
-    fn select_grid_columns(&self, options: &TraceOptions) -> Result<GridColumns, String>;
+    fn match_frequency(&self) -> ColumnMatch;
+
+    /// Several known columns are in phase order.
+    fn match_voltages(&self) -> ColumnMatch;
 
     /// Describes where the times came from.
     fn describe_times(&self) -> String;

@@ -32,7 +32,7 @@ impl TimeUnit {
         format!("{self:?}").to_lowercase()
     }
 
-    fn parse_word(word: &str) -> Option<Self> {
+    pub(super) fn parse_word(word: &str) -> Option<Self> {
         Some(match word {
             "d" | "day" | "days" => Days,
             "h" | "hr" | "hrs" | "hour" | "hours" => Hours,

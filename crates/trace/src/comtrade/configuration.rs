@@ -10,13 +10,19 @@ pub enum DataFormat {
     Float32,
 }
 
+#[derive(Clone, Copy)]
+pub struct Calibration {
+    pub multiplier: f64,
+    pub offset: f64,
+    /// The delay of the channel's samples after the time of their row.
+    pub skew_s: f64,
+}
+
 pub struct AnalogChannel {
     pub phase: String,
     pub unit: String,
-    pub multiplier: f64,
-    pub offset: f64,
-    /// The delay of this channel's samples after the time of their row.
-    pub skew_s: f64,
+    /// An error matters only if the channel is read. Recorders write an infinite multiplier for an unused input.
+    pub calibration: Result<Calibration, String>,
     /// The transformer's ratio of primary to secondary values, and whether the stored values are primary.
     pub transformer: Option<(f64, bool)>,
 }
@@ -75,17 +81,23 @@ impl Line<'_> {
         extra_index.map_or(Ok(()), |index| Err(self.describe_error(index, &format!("at most {count_max} fields"))))
     }
 
+    fn parse_calibration(&self) -> Result<Calibration, String> {
+        Ok(Calibration {
+            multiplier: self.parse_number(5, None, "a finite multiplier for a channel that is read")?,
+            offset: self.parse_number(6, Some(0.0), "a finite offset for a channel that is read")?,
+            skew_s: self.parse_number(7, Some(0.0), "a finite skew for a channel that is read")? * 1e-6,
+        })
+    }
+
     fn parse_analog_channel(&self) -> Result<AnalogChannel, String> {
         self.check_field_count(13)?;
         let [primary, secondary] = [10, 11].map(|index| self.get_field(index).parse().unwrap_or(f64::NAN));
         let (ratio, side) = (primary / secondary, self.get_field(12).to_lowercase());
         let has_transformer = ratio.is_normal() && ["p", "s"].contains(&&*side);
         Ok(AnalogChannel {
-            phase: self.get_field(2).to_uppercase(),
+            phase: self.get_field(2).to_lowercase().replace(['-', ' '], ""),
             unit: self.get_field(4).to_owned(),
-            multiplier: self.parse_number(5, None, "the multiplier of an analog channel")?,
-            offset: self.parse_number(6, Some(0.0), "the offset of an analog channel")?,
-            skew_s: self.parse_number(7, Some(0.0), "the skew of an analog channel")? * 1e-6,
+            calibration: self.parse_calibration(),
             transformer: has_transformer.then_some((ratio, side == "p")),
         })
     }
@@ -108,6 +120,9 @@ impl Configuration {
         let counts = read_line("the channel counts")?;
         let analog_count: usize = counts.parse_count(1, "the number of analog channels, such as 8A")?;
         let status_count: usize = counts.parse_count(2, "the number of status channels, such as 16D")?;
+        if counts.parse_count::<usize>(0, "the number of channels")? != analog_count.saturating_add(status_count) {
+            return Err(counts.describe_error(0, &format!("the sum of {analog_count} and {status_count} channels")));
+        }
         let (mut names, mut analog_channels) = (Vec::new(), Vec::new());
         for index in 0..analog_count.saturating_add(status_count) {
             let line = read_line("its last channel")?;

@@ -6,6 +6,9 @@ use crate::text::decode_text;
 pub const SAMPLE_NUMBER_FIELD: usize = 0;
 pub const TIMESTAMP_FIELD: usize = 1;
 pub const FIRST_CHANNEL_FIELD: usize = 2;
+pub const MISMATCH_ADVICE: &str = "check that the data is complete and belongs to the configuration";
+/// File transfers and combined files add these after the last binary row.
+const PADDING_BYTES: &[u8] = b"\0\x1a\r\n";
 
 /// The rows stay encoded, because a trace uses few of a record's channels.
 pub enum Data {
@@ -14,13 +17,12 @@ pub enum Data {
 }
 
 impl Data {
-    /// Ignores what follows the last row that `configuration` declares.
+    /// Also reads one row more than `configuration` declares, because some recorders count their samples from 0.
     pub fn new(bytes: &[u8], configuration: &Configuration) -> Result<Self, String> {
         let (sample_count, channel_count) = (configuration.sample_count, configuration.names.len());
         let (data, row_count) = if configuration.format == DataFormat::Ascii {
             let text = decode_text(bytes);
-            let lines = text.lines().filter(|line| !trim_field(line).is_empty());
-            let rows: Vec<_> = lines.take(sample_count).map(str::to_owned).collect();
+            let rows = Vec::from_iter(text.lines().filter(|line| !trim_field(line).is_empty()).map(str::to_owned));
             for (number, row) in (1..).zip(&rows) {
                 check_field_count(number, row, FIRST_CHANNEL_FIELD + channel_count)?;
             }
@@ -29,13 +31,21 @@ impl Data {
         } else {
             let status_count = channel_count - configuration.analog_channels.len();
             let row_size = get_status_offset(configuration) + 2 * status_count.div_ceil(16);
-            let row_count = sample_count.min(bytes.len() / row_size);
-            (Self::Binary { bytes: bytes[..row_count * row_size].to_vec(), row_size }, row_count)
+            let unpadded_size =
+                bytes.iter().rposition(|byte| !PADDING_BYTES.contains(byte)).map_or(0, |index| index + 1);
+            let row_count = unpadded_size.div_ceil(row_size).max(sample_count.min(bytes.len() / row_size));
+            let bytes = bytes.get(..row_count * row_size).ok_or_else(|| {
+                format!(
+                    "the data has {} bytes, expected {sample_count} samples of {row_size} bytes; {MISMATCH_ADVICE}",
+                    bytes.len()
+                )
+            })?;
+            (Self::Binary { bytes: bytes.to_vec(), row_size }, row_count)
         };
-        if row_count < sample_count.max(2) {
+        if !(sample_count.max(2)..=sample_count + 1).contains(&row_count) {
             return Err(format!(
-                "the data has {row_count} complete samples, expected the {sample_count} that the configuration \
-                 declares, and at least 2"
+                "the data has {row_count} samples, expected the {sample_count} that the configuration declares, and at \
+                 least 2; {MISMATCH_ADVICE}"
             ));
         }
         Ok(data)

@@ -4,19 +4,21 @@ mod configuration;
 mod data;
 mod parts;
 
-use configuration::Configuration;
-use data::{Data, FIRST_CHANNEL_FIELD, SAMPLE_NUMBER_FIELD, TIMESTAMP_FIELD};
+use configuration::{Calibration, Configuration};
+use data::{Data, FIRST_CHANNEL_FIELD, MISMATCH_ADVICE, SAMPLE_NUMBER_FIELD, TIMESTAMP_FIELD};
 pub use parts::Parts;
 
-use super::columns::{GridColumns, find_by_name, find_configured_voltages};
+use super::known_names::{find_phases, is_frequency, is_phase_voltage};
 use super::series::Series;
-use super::source::Source;
+use super::source::{ColumnMatch, Source};
 use super::text::decode_text;
 use super::{GapPolicy, MissingValue, TraceOptions, TransformerSide};
 
-/// The phase fields of three line-to-neutral voltages, or what follows `U` or `V` at the end of their names.
-const PHASE_LABELS: [[&str; 3]; 5] =
-    [["A", "B", "C"], ["AN", "BN", "CN"], ["L1", "L2", "L3"], ["1", "2", "3"], ["R", "S", "T"]];
+/// The fraction of a record's duration by which its timestamps may differ from its sample rates. Recorders add up
+/// intervals that they have rounded to a microsecond, and follow the grid's frequency while they declare a fixed rate.
+const DURATION_TOLERANCE: f64 = 0.1;
+/// Some writers of sample rates give the timestamps in another of the units ns, us and ms than they declare.
+const TIMESTAMP_UNIT_FACTORS: [f64; 4] = [1.0, 1e-3, 1e3, 1e6];
 
 pub struct Record {
     configuration: Configuration,
@@ -35,19 +37,6 @@ impl Record {
     /// `units` are in lowercase.
     fn find_by_unit(&self, units: &[&str]) -> Vec<usize> {
         (0..self.get_names().len()).filter(|&column| units.contains(&&*self.get_unit(column).to_lowercase())).collect()
-    }
-
-    /// Returns the three phases among `voltage_columns`, if there is exactly one set.
-    fn find_phase_voltages(&self, voltage_columns: &[usize]) -> Option<Vec<usize>> {
-        let find_phase = |phase: &&str| {
-            let mut columns = voltage_columns.iter().copied().filter(|&column| {
-                let name = self.get_names()[column].to_uppercase();
-                self.configuration.analog_channels[column].phase == *phase
-                    || name.strip_suffix(phase).is_some_and(|prefix| prefix.ends_with(['U', 'V']))
-            });
-            columns.next().filter(|_| columns.next().is_none())
-        };
-        PHASE_LABELS.iter().find_map(|phases| phases.iter().map(find_phase).collect())
     }
 
     /// Returns the factor from an analog channel's stored values to those on `side` of its transformer.
@@ -85,6 +74,10 @@ impl Source for Record {
         Some(self.configuration.line_frequency_hz).filter(|&frequency_hz| frequency_hz > 0.0)
     }
 
+    fn is_fault_record(&self) -> bool {
+        true
+    }
+
     fn is_status(&self, column: usize) -> bool {
         column >= self.configuration.analog_channels.len()
     }
@@ -94,8 +87,14 @@ impl Source for Record {
         let mut skew_s = 0.0;
         if let Some(channel) = self.configuration.analog_channels.get(column) {
             let factor = self.compute_side_factor(column, options.transformer_side)?;
-            values.iter_mut().for_each(|value| *value = (channel.multiplier * *value + channel.offset) * factor);
-            skew_s = channel.skew_s;
+            let calibration = channel.calibration.clone();
+            let Calibration { multiplier, offset, skew_s: channel_skew_s } =
+                calibration.map_err(|reason| format!("channel {:?}: {reason}", self.get_names()[column]))?;
+            values.iter_mut().for_each(|value| *value = (multiplier * *value + offset) * factor);
+            skew_s = channel_skew_s;
+        } else if let Some(index) = values.iter().position(|value| !(value.is_nan() || [0.0, 1.0].contains(value))) {
+            let cell = self.describe_cell(index, column, values[index]);
+            return Err(format!("{cell} is a status, expected 0 or 1; {MISMATCH_ADVICE}"));
         }
         for marker in &options.missing_values {
             let MissingValue::Number(marker) = *marker else { continue };
@@ -108,26 +107,19 @@ impl Source for Record {
         Ok(if is_interpolated { series.bridge_missing_samples(f64::INFINITY) } else { series })
     }
 
-    fn select_grid_columns(&self, options: &TraceOptions) -> Result<GridColumns, String> {
-        let names = self.get_names();
-        let (frequencies, all_voltages) = (self.find_by_unit(&["hz"]), self.find_by_unit(&["v", "kv"]));
-        let frequency = match (&options.frequency_column, &frequencies[..]) {
-            (Some(name), _) => Some(find_by_name(names, "frequency_column", name)?),
-            (None, [] | [_]) => frequencies.first().copied(),
-            _ => return Err(format!("{} channels are in Hz; set frequency_column", frequencies.len())),
-        };
-        let voltages = match &options.voltage_columns {
-            Some(configured) => Some(find_configured_voltages(names, configured)?),
-            None if all_voltages.is_empty() => Some(Vec::new()),
-            None => self.find_phase_voltages(&all_voltages),
-        };
-        let voltages = voltages.filter(|voltages| frequency.is_some() || !voltages.is_empty()).ok_or_else(|| {
-            format!(
-                "the record does not have exactly one set of three phase voltages; set voltage_columns, or feed the \
-                 controller's channels with the key channels. The record's channels are {names:?}"
-            )
-        })?;
-        Ok(GridColumns { frequency, voltages })
+    fn match_frequency(&self) -> ColumnMatch {
+        let candidates = self.find_by_unit(&["hz"]);
+        let known =
+            Vec::from_iter(candidates.iter().copied().filter(|&column| is_frequency(&self.get_names()[column])));
+        ColumnMatch { known: if known.len() == 1 { known } else { Vec::new() }, candidates }
+    }
+
+    fn match_voltages(&self) -> ColumnMatch {
+        let candidates = self.find_by_unit(&["v", "kv"]);
+        let has_phase_field = |column: usize, phase: &str| self.configuration.analog_channels[column].phase == phase;
+        let known = find_phases(&candidates, has_phase_field)
+            .or_else(|| find_phases(&candidates, |column, phase| is_phase_voltage(&self.get_names()[column], phase)));
+        ColumnMatch { known: known.unwrap_or_default(), candidates }
     }
 
     fn describe_times(&self) -> String {
@@ -144,22 +136,48 @@ impl Source for Record {
 
 /// Returns the time of each row after the first.
 fn read_times(configuration: &Configuration, data: &Data) -> Result<Vec<f64>, String> {
-    let has_rates = !configuration.sample_rates.is_empty();
-    let (field, name) = if has_rates { (SAMPLE_NUMBER_FIELD, "sample number") } else { (TIMESTAMP_FIELD, "timestamp") };
-    let values = data.read_field(field, configuration)?;
-    let compute_time_s = |value: f64| match has_rates {
-        true => configuration.compute_sample_time_s(value),
-        false => value * configuration.timestamp_unit_s,
-    };
-    let times_s = Vec::from_iter(values.iter().map(|&value| compute_time_s(value) - compute_time_s(values[0])));
-    match times_s.array_windows().position(|[earlier, later]| !(later > earlier && later.is_finite())) {
-        None => Ok(times_s),
-        Some(index) => Err(format!(
-            "sample {} has the {name} {} after {}, expected increasing times; check that the data belongs to the \
-             configuration",
-            index + 2,
-            values[index + 1],
-            values[index]
-        )),
+    let numbers = data.read_field(SAMPLE_NUMBER_FIELD, configuration)?;
+    let first_number = usize::from(numbers[0] != 0.0);
+    if let Some(index) = (0..numbers.len()).find(|&index| numbers[index] != (first_number + index) as f64) {
+        let (row_number, number, expected) = (index + 1, numbers[index], first_number + index);
+        return Err(format!(
+            "sample {row_number} has the sample number {number}, expected {expected}; {MISMATCH_ADVICE}"
+        ));
     }
+    let timestamps = data.read_field(TIMESTAMP_FIELD, configuration)?;
+    let stamped_s =
+        Vec::from_iter(timestamps.iter().map(|value| (value - timestamps[0]) * configuration.timestamp_unit_s));
+    if configuration.sample_rates.is_empty() {
+        return find_disorder(&stamped_s).map_or(Ok(stamped_s), |index| {
+            let (row_number, earlier, later) = (index + 2, timestamps[index], timestamps[index + 1]);
+            Err(format!(
+                "sample {row_number} has the timestamp {later} after {earlier}, expected increasing times; {MISMATCH_ADVICE}"
+            ))
+        });
+    }
+    let start_s = configuration.compute_sample_time_s(numbers[0]);
+    let times_s = Vec::from_iter(numbers.iter().map(|&number| configuration.compute_sample_time_s(number) - start_s));
+    if let Some(index) = find_disorder(&times_s) {
+        return Err(format!("the sample rates give sample {} the time {} s", index + 2, times_s[index + 1]));
+    }
+    // Timestamps are optional beside sample rates, so those that do not increase are placeholders. Where the rate
+    // changes, recorders differ in which of the two applies to the interval.
+    let [duration_s, stamped_duration_s] = [&times_s, &stamped_s].map(|times_s| times_s[times_s.len() - 1]);
+    let intervals_s: f64 = configuration.sample_rates.iter().map(|rate| 1.0 / rate.rate_hz).sum();
+    let is_proportional = |factor: &f64| (factor * stamped_duration_s / duration_s - 1.0).abs() <= DURATION_TOLERANCE;
+    let is_consistent =
+        (duration_s - stamped_duration_s).abs() <= intervals_s || TIMESTAMP_UNIT_FACTORS.iter().any(is_proportional);
+    if !is_consistent && find_disorder(&stamped_s).is_none() {
+        return Err(format!(
+            "the data lasts {} s by its timestamps, but {} s by the sample rates; in the configuration, set the sample \
+             rate to 0 to use the timestamps, or the time multiplier to 0 to use the rates",
+            stamped_duration_s as f32, duration_s as f32
+        ));
+    }
+    Ok(times_s)
+}
+
+/// Returns the index of the first time that is not followed by a later, finite one.
+fn find_disorder(times_s: &[f64]) -> Option<usize> {
+    times_s.array_windows().position(|[earlier, later]| !(later > earlier && later.is_finite()))
 }

@@ -73,11 +73,20 @@ fn the_key_channels_selects_scales_and_holds_columns() {
         ("power", FeedOptions { scale: Some(1e-3), offset: 1.0, ..FeedOptions::new("#3") }),
         ("frequency", FeedOptions::new("f")),
     ]);
-    let windows_1252 = b"t,F\xfcllh\xf6he,P (kW),f\n0,1,1000,50\n2,3,3000,49\n";
-    let trace = read_csv(windows_1252, &options).unwrap();
+    let contents = "t,Füllhöhe,P (kW),f\n0,1,1000,50\n2,3,3000,49\n";
+    let trace = read_csv(contents, &options).unwrap();
     assert_eq!(sample_channels(&trace, 1.0), [1.0, 3.0, 49.5, -1.0]);
     assert_eq!(trace.get_nominal_frequency_hz(), Some(50.0));
     assert!(trace.get_description().contains("channel    power from \"P (kW)\" in kW: 2.000 to 4.000 MW"));
+}
+
+#[test]
+fn a_name_that_is_not_utf_8_is_selected_by_its_number() {
+    let windows_1252 = b"t,F\xfcllh\xf6he\n0,1\n2,3\n";
+    let trace = read_csv(windows_1252, &map_channels([("level", FeedOptions::new("#2"))])).unwrap();
+    assert_eq!(sample_channels(&trace, 1.0)[0], 2.0);
+    let reason = read_csv(b"Time (\xb5s),level\n0,1\n2,3\n", &TraceOptions::default()).unwrap_err();
+    assert!(reason.contains("set time_unit"), "{reason}");
 }
 
 #[test]

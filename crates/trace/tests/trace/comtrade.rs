@@ -17,11 +17,10 @@ const TIMES_S: [f64; 5] = [0.0, 0.001, 0.002, 0.003, 0.103];
 const ROWS: [(Option<i16>, i16, u16); 5] =
     [(Some(2), 1, 0), (Some(-4), 3, 0), (None, 5, 1), (Some(8), 7, 1), (Some(18), 9, 0)];
 
-fn get_published_path(name: &str) -> PathBuf {
+pub fn get_published_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/data/comtrade").join(name)
 }
 
-/// The timestamps are twice the times.
 fn encode_data(format: &str, is_1991: bool) -> Vec<u8> {
     let encode_value = |value: Option<i16>| match format {
         "BINARY" => value.unwrap_or(if is_1991 { -1 } else { i16::MIN }).to_le_bytes().to_vec(),
@@ -29,7 +28,7 @@ fn encode_data(format: &str, is_1991: bool) -> Vec<u8> {
         _ => value.map_or(f32::MIN, f32::from).to_le_bytes().to_vec(),
     };
     let encode_row = |(index, &(first, second, status)): (usize, &(Option<i16>, i16, u16))| {
-        let (number, timestamp) = (index as u32 + 1, (TIMES_S[index] * 2e6).round() as u32);
+        let (number, timestamp) = (index as u32 + 1, (TIMES_S[index] * 1e6).round() as u32);
         if format == "ASCII" {
             let first = first.map_or(if is_1991 { "" } else { " 99999" }.into(), |value| value.to_string());
             return format!("{number},{timestamp},{first}, {second},{status}\r\n").into_bytes();
@@ -66,11 +65,11 @@ fn sample_channels(trace: &TraceFile, time_s: f64) -> [Option<f32>; 3] {
 
 #[test]
 fn published_records_have_the_values_that_the_python_package_reads() {
-    for name in ["line-fault-1999-binary", "sample-2013-ascii"] {
+    for name in ["line-fault-1999-binary", "line-to-line-1997-binary", "sample-2013-ascii"] {
         let text = std::fs::read_to_string(get_published_path(name).with_extension("csv")).unwrap();
         let rows: Vec<Vec<f64>> =
             text.lines().map(|line| line.split(',').map(|cell| cell.parse().unwrap()).collect()).collect();
-        assert_eq!(rows.len(), 40);
+        assert!(rows.len() >= 40);
         let numbers = 1..rows[0].len();
         let options = map_channels(numbers.clone().map(|number| (number, FeedOptions::new(&format!("#{number}")))));
         let channels = numbers.clone().map(|number| Channel::new(number.to_string(), "")).collect();
@@ -111,13 +110,15 @@ fn every_revision_format_encoding_and_file_name_gives_the_same_readings() {
         for configuration in [
             text.replace("2013", "1999").replace('\n', "\r\n").replace(',', " , ").as_bytes(),
             (text.to_lowercase().replace("\n1\n", "\n\x1a")).as_bytes(),
-            timestamped.replace("\n1\n", "\n0.5\n").as_bytes(),
-            timestamped.replace(".000000", ".000000000").replace("\n1\n", "\n500\n").as_bytes(),
-            &encoding_rs::WINDOWS_1251.encode(&text).0,
+            text.replace(".000000", ".000000000").as_bytes(),
+            timestamped.as_bytes(),
+            timestamped.replace(".000000", ".000000000").replace("\n1\n", "\n1000\n").as_bytes(),
             &utf16,
         ] {
             check_files(&[("a.cfg", configuration), ("a.dat", &data)]);
         }
+        check_files(&[("a.cfg", text.replace("10,5", "10,4").as_bytes()), ("a.dat", &data)]);
+        check_files(&[("a.cfg", text.as_bytes()), ("a.dat", &[&data[..], &[0x1a; 128]].concat())]);
         check_files(&[("Fault.CFG", text.as_bytes()), ("FAULT.dat", &data)]);
         check_files(&[("a.DAT", &data), ("a.Cfg", text.as_bytes())]);
         let sections = format!(
@@ -177,7 +178,7 @@ fn a_plant_follows_the_rms_phase_voltages_of_a_relay_record() {
     }
     let error =
         TraceFile::read_file(&get_published_path("sample-2013-ascii.cfg"), &TraceOptions::default()).unwrap_err();
-    assert!(error.reason.contains("with the key channels. The record's channels are [\"IA\", \"IB\""), "{error}");
+    assert!(error.reason.starts_with("none of [\"IA\", \"IB\"") && error.reason.ends_with("or channels"), "{error}");
 }
 
 #[test]
@@ -197,14 +198,20 @@ fn a_defective_record_is_rejected_with_its_cause() {
     let data = String::from_utf8(encode_data("ASCII", false)).unwrap();
     for (original, replacement, expected) in [
         ("3,2A,1D", "3,two,1D", "line 2 of the COMTRADE configuration: field 2 is \"two\""),
-        ("3,2A,1D", "3,1A,1D", "line 5 of the COMTRADE configuration"),
-        ("3,2A,1D", "3,2A,99999999999D", "ends before its last channel"),
+        ("3,2A,1D", "3,1A,1D", "field 1 is \"3\", expected the sum of 1 and 1 channels"),
+        ("3,2A,1D", "2,1A,1D", "line 5 of the COMTRADE configuration"),
+        ("3,2A,1D", "100000000001,2A,99999999999D", "ends before its last channel"),
         ("0.5,1,", "0,5,1,", "line 3 of the COMTRADE configuration: field 14 is \"S\", expected at most 13 fields"),
         ("10,5", "10,3", "expected a sample number of at least 4"),
-        ("10,5", "10,4000000000", "the data has 5 complete samples, expected the 4000000000"),
+        ("10,5", "10,4000000000", "the data has 5 samples, expected the 4000000000"),
         ("FORMAT", "TEXT", "expected ASCII, BINARY, BINARY32 or FLOAT32"),
-        ("FORMAT", "BINARY", "check that the data belongs to the configuration"),
-        ("4,6000,", "2,6000,", "sample 4 has the sample number 2 after 3"),
+        ("FORMAT", "BINARY", "check that the data is complete and belongs to the configuration"),
+        ("4,3000,", "2,3000,", "sample 4 has the sample number 2, expected 4"),
+        ("5,103000,", "6,103000,", "sample 5 has the sample number 6, expected 5"),
+        ("1000,4\n10,5", "1000,2\n10,3", "the data has 5 samples, expected the 3"),
+        ("5,103000,", "5,903000,", "lasts 0.903 s by its timestamps, but 0.103 s by the sample rates"),
+        (" 7,1", " 7,2", "sample 4: 2 in channel \"Trip\" is a status, expected 0 or 1"),
+        ("0.5,1,", "inf,1,", "field 6 is \"inf\", expected a finite multiplier"),
         (",8, 7,", ",8,", "sample 4 of the ASCII data has 4 fields, expected 5"),
         (",8, 7,", ",8,x,", "sample 4 of the ASCII data: field 4 is \"x\""),
     ] {
@@ -214,4 +221,36 @@ fn a_defective_record_is_rejected_with_its_cause() {
     }
     let reason = read_files(&[("a.cfg", CONFIGURATION.as_bytes())], &map_all_channels()).unwrap_err();
     assert!(reason.contains("a.dat: No such file"), "{reason}");
+}
+
+#[test]
+fn binary_data_that_contradicts_its_configuration_is_rejected() {
+    let (text, data) = (CONFIGURATION.replace("FORMAT", "BINARY"), encode_data("BINARY", false));
+    let timestamped = text.replace("2\n1000,4\n10,5", "0\n0,5");
+    for (data, expected) in [
+        ([&[0, 0], &data[..]].concat(), "sample 1 has the sample number 65536, expected 1"),
+        ([&data[..], b"end"].concat(), "the data has 73 bytes, expected 5 samples of 14 bytes"),
+        (data[..69].to_vec(), "the data has 69 bytes"),
+        (data[14..].to_vec(), "the data has 4 samples, expected the 5"),
+        ([&data[..56], &[0; 14]].concat(), "sample 5 has the sample number 0, expected 5"),
+        (data.repeat(2), "the data has 10 samples, expected the 5"),
+        (encode_data("BINARY32", false), "the data has 90 bytes"),
+    ] {
+        for configuration in [&text, &timestamped] {
+            let files = [("a.cfg", configuration.as_bytes()), ("a.dat", &data)];
+            let reason = read_files(&files, &map_all_channels()).unwrap_err();
+            assert!(reason.contains(expected), "{reason}");
+        }
+    }
+}
+
+#[test]
+fn either_correction_that_the_error_proposes_gives_the_times() {
+    let text = CONFIGURATION.replace("2\n1000,4\n10,5", "1\n1000,5");
+    let read_duration_s = |text: &str| {
+        read_ascii(text, &encode_data("ASCII", false), &map_all_channels()).map(|trace| trace.get_duration_s() as f32)
+    };
+    assert!(read_duration_s(&text).unwrap_err().contains("set the sample rate to 0"));
+    assert_eq!(read_duration_s(&text.replace("1000,5", "0,5")), Ok(0.103));
+    assert_eq!(read_duration_s(&text.replace("FORMAT\n1", "FORMAT\n0")), Ok(0.004));
 }

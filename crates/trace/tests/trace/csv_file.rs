@@ -3,7 +3,7 @@
 use quorumloop_controller::GridTrace;
 use quorumloop_trace::{GapPolicy, MissingValue, TimeUnit, TraceFile, TraceOptions};
 
-fn read_trace(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<TraceFile, String> {
+pub fn read_trace(contents: impl AsRef<[u8]>, options: &TraceOptions) -> Result<TraceFile, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, contents).unwrap();
     TraceFile::read_file(file.path(), options).map_err(|error| error.reason)
@@ -35,6 +35,7 @@ fn the_same_trace_is_read_in_every_common_form() {
         "time,f\n2025-03-01 23:59:59 UTC,50\n2025-03-02 00:00:01 UTC,49.5\n",
         "#,TimeMs,GridFrequency\r1,0,50\r# a \"comment, too\r2,2000,49.5\r",
         "Time of day (s),f,note\n57120,50,\"two\nlines\"\n57122,49.5,\n",
+        "time (s),f (Hz)\ns,Hz\n0,50\n2,49.5\n",
         "time,f\n[ms],[Hz]\n0,50\n2000,49.5\n",
         "t,f\n0,50\n0.5,NaN\n1,\n1.5,#N/A\n2,49.5\n",
     ];
@@ -151,7 +152,7 @@ fn an_ambiguous_or_defective_file_is_rejected_with_its_cause() {
         ("0,50\n1,50\n", "line 1 is \"0,50\""),
         ("t\0,\0f\0", "line 1 contains a NUL byte"),
         ("t,f\n0,50\n", "1 rows below the header"),
-        ("t,freq_a,freq_b\n0,50,50\n1,50,50\n", "[\"freq_a\", \"freq_b\"] are ambiguous; set frequency_column"),
+        ("t,freq_a,freq_b\n0,50,50\n1,50,50\n", "[\"freq_a\", \"freq_b\"], do not identify the grid's frequency"),
         ("t,va,vb\n0,1,1\n1,1,1\n", "set voltage_columns"),
         ("t,f\n0,50,035\n1,50,036\n", "line 2 has 3 cells, but the header has 2"),
         ("t,f\r\n0,50\r\n\r\n1,5O\r\n", "line 4: \"5O\" in column \"f\" is not a number"),
@@ -176,9 +177,12 @@ fn an_ambiguous_or_defective_file_is_rejected_with_its_cause() {
         ("Time (s),f\n1565365920000,50\n1565365922000,50\n", "set time_unit"),
         ("t,f\n00:01,50\n00:02,50\n", "set time_format"),
         ("t,f\n2025-03-30 01:30,50\n2025-03-30 01:45,50\n2025-03-30 03:00,50\n", "daylight saving time"),
-        ("t,Nominal frequency,measured\n0,50,49\n1,50,49\n", "line 1: column \"Nominal frequency\" may not be"),
-        ("t,f,DCVoltage\n0,50,800\n1,50,800\n", "may not be the measured voltage of the grid; set voltage_columns"),
-        ("t,volt_low,volt_mean,volt_high\n0,1,1,1\n1,1,1,1\n", "are ambiguous; set voltage_columns"),
+        ("t,Nominal frequency,measured\n0,50,49\n1,50,49\n", "[\"Nominal frequency\"], do not identify"),
+        ("t,f,DCVoltage\n0,50,800\n1,50,800\n", "do not identify the grid's voltage; set voltage_columns"),
+        (
+            "t,volt_low,volt_mean,volt_high\n0,1,1,1\n1,1,1,1\n",
+            "do not identify the grid's voltage; set voltage_columns",
+        ),
         ("t,v\n0,0.69\n1,0.69\n", "line 2: \"0.69\" in column \"v\" could be in pu or in kV"),
         ("t,v\n0,230\n1,230\n2,9999\n", "line 4: \"9999\" in column \"v\" is outside 0 to 1.4 pu"),
         ("t,v\n0,230\n1,230\n2,-1\n", "line 4: \"-1\" in column \"v\" is outside"),
