@@ -31,13 +31,7 @@ const PULLED_CHUNK_SIZE: usize = 1 << 20;
 /// Above this many loop periods per second, CPU time is scarcer than disk space; see `journal/compression.md`.
 const DIGEST_PREDICTION_RATE_MAX_HZ: f64 = 250_000.0;
 
-/// Counts so far. Periods without an actuator record, and violations of deadlines, are counted only later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    pub applied_count: u64,
-    pub missed_count: u64,
-    pub violation_count: u64,
-}
+pub use crate::checker::Progress;
 
 /// Yields the `Block` and `Lost` entries of one shard.
 pub(crate) trait ShardSource: Send {

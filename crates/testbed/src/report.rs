@@ -11,6 +11,8 @@ use std::fmt;
 use std::path::Path;
 
 pub const FILE_NAME: &str = "report.json";
+/// The limit of promise 5b.
+pub(crate) const REJOIN_PERIODS_MAX: i64 = 50;
 /// Entries in each list of examples.
 pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
 const MISS_INTERVAL_MS_MIN: i64 = 100;
@@ -125,6 +127,8 @@ pub enum MissCause {
     NodeStall,
     Dropped,
     SlowStep,
+    /// Only in virtual time. It is a violation unless the scenario's steps or floods occupy the workers.
+    Overload,
     LateHop,
     SensorDown,
     /// One replica has restarted and another is faulty, so the other two cannot verify a value that may be decided.
@@ -150,6 +154,7 @@ impl MissCause {
             Self::NodeStall => "a correct node was stalled or starting",
             Self::Dropped => "a correct node dropped datagrams",
             Self::SlowStep => "the control step took too long or waited for a busy worker",
+            Self::Overload => "correct nodes were overloaded, and delayed or dropped their work",
             Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
             Self::SensorDown => "the sensor node was stopped",
             Self::UnverifiableCommit => "a restart beside a faulty replica left a commit that could not be verified",
@@ -208,6 +213,7 @@ pub enum Check {
     MissSignal,
     SafeDefault,
     UnexplainedMiss,
+    Overload,
     Certificate,
     VoteBeforeRejoin,
     RejoinTime,
@@ -223,7 +229,7 @@ impl Check {
             Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin
             | CommandLost => 2,
             PeriodOrder => 3,
-            Deadline | MissSignal | SafeDefault | UnexplainedMiss => 4,
+            Deadline | MissSignal | SafeDefault | UnexplainedMiss | Overload => 4,
             Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,
         }
     }

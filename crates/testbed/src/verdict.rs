@@ -1,7 +1,6 @@
 //! The sentences with which the summary and the page begin. A run without a violation can still have served badly.
 
-use crate::checker::REJOIN_PERIODS_MAX;
-use crate::report::Report;
+use crate::report::{REJOIN_PERIODS_MAX, Report};
 
 pub struct Verdict {
     /// The most serious first. There is at least one.

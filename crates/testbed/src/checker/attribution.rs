@@ -1,6 +1,6 @@
 //! Where the time of a period went: the latency of each stage, and the stage and node to which a miss is due.
 
-use super::faults::Condition;
+use super::condition::Condition;
 use super::timeline::{PeriodFacts, select_loop};
 use crate::report::Stage;
 use quorumloop_engine::{Decision, Shard, Timing};

@@ -1,7 +1,7 @@
 //! Which of a shard's wall clocks agree. No promise needs true time, so clocks that are wrong together are no fault.
 
 use super::faults::FaultCursor;
-use super::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex};
+use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex};
 use crate::scenario::{FaultKind, Scenario};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{NodeId, Time};

@@ -2,6 +2,7 @@
 
 use super::findings::Context;
 use super::frames::FrameStore;
+use super::outcome::Outcome;
 use super::probe::{Reexecution, Step};
 use super::votes::hash_output;
 use crate::faults::step_failure::find_common_failure;
@@ -9,7 +10,7 @@ use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
-use quorumloop_engine::{Decision, hash_state, truncate_digest};
+use quorumloop_engine::{hash_state, truncate_digest};
 use quorumloop_wire::{CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -34,33 +35,6 @@ pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) ->
 #[cold]
 fn search_whole_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
     items.binary_search_by_key(&key, get_key)
-}
-
-/// What all correct replicas must have in common for a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outcome {
-    pub period: Period,
-    pub frames: [u64; SOURCE_COUNT_MAX],
-    pub output_hash: u64,
-    pub state_hash: u64,
-}
-
-impl Outcome {
-    #[inline]
-    pub fn new(decision: &Decision) -> Self {
-        let Decision { period, frames, setpoints, state_hash, .. } = *decision;
-        Self { period, frames, output_hash: hash_output(setpoints), state_hash }
-    }
-
-    /// Names the first field in which `other` differs.
-    pub fn name_difference(&self, other: &Self) -> &'static str {
-        match self {
-            _ if self.period != other.period => "period",
-            _ if self.frames != other.frames => "input",
-            _ if self.output_hash != other.output_hash => "output",
-            _ => "state",
-        }
-    }
 }
 
 #[derive(Clone, Copy)]

@@ -1,8 +1,9 @@
 //! The one history that all correct replicas of a loop must share, and that every applied value must come from.
 
-use super::epoch_log::{EpochLog, ORIGIN_SLOT_COUNT, Outcome, Slot};
+use super::epoch_log::{EpochLog, ORIGIN_SLOT_COUNT, Slot};
 use super::findings::Context;
 use super::frames::FrameStore;
+use super::outcome::Outcome;
 use super::votes::Vote;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::{Check, Discontinuity, Stage};

@@ -2,13 +2,16 @@
 
 use super::attribution::Attributor;
 use super::clocks::ClockAgreement;
-use super::faults::{Condition, FaultCursor};
+use super::condition::Condition;
+use super::faults::FaultCursor;
 use super::findings::Context;
+use super::injected_delays::InjectedDelays;
+use super::probe::Miss;
 use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
+use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE};
 use super::timeline::{PeriodFacts, select_loop};
 use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
-use super::{ACTUATOR_ROLE, Miss, ROLE_COUNT, SENSOR_ROLE};
-use crate::manifest::Setup;
+use crate::manifest::{Driver, Setup};
 use crate::report::{Check, MissCause};
 use crate::scenario::{Scenario, ScheduledCommand};
 use quorumloop_engine::Shard;
@@ -23,6 +26,8 @@ struct LoopState {
     has_inconsistent_sources: bool,
     recovery: Recovery,
     evidence: EvidenceWindow,
+    /// In virtual time: the last delay among correct nodes that the scenario did not inject, with its period.
+    overload: Option<(Period, MissCause)>,
     consecutive_miss_count: u64,
     /// The last period of the current series of misses that a failed step explains.
     step_failure_until: Period,
@@ -37,6 +42,7 @@ pub struct Liveness {
     first_period: Period,
     loops: Vec<LoopState>,
     faults: FaultCursor,
+    injected_delays: InjectedDelays,
     clocks: ClockAgreement,
     is_down: [bool; ROLE_COUNT],
     /// The last periods that each of these conditions affects.
@@ -52,6 +58,17 @@ fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
     loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
 }
 
+/// A controller's own crashes and timeouts are in no scenario. Returns the delay of replicas that have one per worker.
+fn find_hung_steps(scenario: &Scenario, facts: &PeriodFacts) -> TimingEvidence {
+    let mut evidence = TimingEvidence::default();
+    for (replica, &failed_steps) in facts.failed_steps.iter().enumerate() {
+        if (failed_steps & facts.aborted_steps).into_iter().count() >= scenario.get_simulated_worker_count() {
+            evidence.add_delay(Delay::Overload, ReplicaSet::from_replica(replica));
+        }
+    }
+    evidence
+}
+
 fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
     shard.replicas.iter().any(|node| !command.recipients.contains(node))
 }
@@ -65,6 +82,7 @@ impl Liveness {
             has_inconsistent_sources: false,
             recovery: Recovery::new(),
             evidence: EvidenceWindow::default(),
+            overload: None,
             consecutive_miss_count: 0,
             step_failure_until: Period::MIN,
             attributor: Attributor::default(),
@@ -75,6 +93,7 @@ impl Liveness {
             first_period,
             loops: loops.collect(),
             faults: FaultCursor::default(),
+            injected_delays: InjectedDelays::default(),
             is_down: [false; _],
             clocks: ClockAgreement::default(),
             clock_step_until: 0,
@@ -99,6 +118,9 @@ impl Liveness {
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
         let has_other_faults = self.faults.advance(scenario, interval.clone()).is_some() || period == self.first_period;
+        if setup.manifest.driver == Driver::Simulate {
+            self.injected_delays.update(setup, shard, &self.faults, interval.clone(), has_other_faults);
+        }
         if has_other_faults || is_down != self.is_down || self.clocks.has_step {
             self.clocks.update(scenario, shard, &self.faults, interval);
             self.is_down = is_down;
@@ -137,12 +159,21 @@ impl Liveness {
             evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
         }
         let has_delay = evidence != TimingEvidence::default();
+        let needs_injection = has_delay && setup.manifest.driver == Driver::Simulate;
+        let hung_steps =
+            if needs_injection { find_hung_steps(&setup.scenario, facts) } else { TimingEvidence::default() };
         let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let shard_index = self.first_index + index;
             let select = |sets| select_loop(sets, shard_index);
             let mut condition = self.loops[index].condition;
             select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
+            let (recorded, mut evidence) = (evidence, evidence);
+            if needs_injection {
+                let is_recorded = recorded.find_cause(condition.suspects).is_some();
+                let injected = self.injected_delays.get_evidence(index).unite_evidence(hung_steps);
+                evidence = if is_recorded { injected } else { TimingEvidence::default() };
+            }
             let loop_period = LoopPeriod {
                 period,
                 condition,
@@ -160,6 +191,9 @@ impl Liveness {
             state.recovery.advance(shard, &loop_period, context);
             let suspects = state.recovery.get_suspects(condition);
             state.evidence.push_period(period, evidence, suspects);
+            if needs_injection && let Some(cause) = recorded.find_cause(suspects) {
+                state.overload = Some((period, cause));
+            }
             let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
             context.statistics.late_count += u64::from(late_cause.is_some());
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
@@ -201,6 +235,7 @@ impl Liveness {
             context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
         }
         let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
+        let overload = state.overload.filter(|&(at, _)| cause.is_none() && period <= at + ASYNCHRONY_PERIODS);
         match cause {
             Some(MissCause::UnverifiableCommit) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
                 context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
@@ -213,16 +248,23 @@ impl Liveness {
                     format_args!("still missed {RECOVERY_PERIODS_MAX} periods after 3 replicas were available");
                 context.report_absence(Check::RecoveryTime, period, detail)
             }
-            None => {
-                let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);
-                context.report_absence(Check::UnexplainedMiss, period, detail)
-            }
+            None => match overload.map(|(_, symptom)| symptom.get_description()) {
+                Some(symptom) => {
+                    let detail = format_args!("missed in an overload that the scenario does not inject: {symptom}");
+                    context.report_absence(Check::Overload, period, detail)
+                }
+                None => {
+                    let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);
+                    context.report_absence(Check::UnexplainedMiss, period, detail)
+                }
+            },
         }
         let quorum = context.cluster.settings.get_vote_quorum();
         let attribution =
             state.attributor.attribute_miss(shard, shard_index, facts, condition, quorum, self.is_down[ACTUATOR_ROLE]);
 
         let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
+        let cause = cause.or(overload.map(|_| MissCause::Overload));
         let statistics = &mut *context.statistics;
         *statistics.miss_causes.entry(cause.unwrap_or(fallback)).or_default() += 1;
         *statistics.miss_attribution.entry(attribution).or_default() += 1;

@@ -7,6 +7,7 @@ mod actuation;
 mod attribution;
 mod clocks;
 mod commands;
+mod condition;
 mod coverage;
 mod digest_cache;
 mod epoch_log;
@@ -15,10 +16,14 @@ mod feedback;
 mod findings;
 mod frames;
 mod history;
+mod injected_delays;
 mod liveness;
+mod node_state;
+mod outcome;
 mod probe;
 mod recovery;
 mod replica;
+mod roles;
 mod shard;
 mod signatures;
 mod statistics;
@@ -27,40 +32,19 @@ mod timing_evidence;
 mod votes;
 
 pub(crate) use coverage::{Coverage, StepMeter, get_true_time};
-pub(crate) use epoch_log::Outcome;
+pub(crate) use outcome::Outcome;
 pub(crate) use probe::{Miss, Probe, Reexecution, Step};
-pub(crate) use recovery::REJOIN_PERIODS_MAX;
+pub use statistics::Progress;
 pub(crate) use statistics::Statistics;
 pub(crate) use timing_evidence::ASYNCHRONY_PERIODS;
 pub(crate) use votes::{Vote, VoteStore, hash_output};
 
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
-use crate::monitor::Progress;
 use anyhow::{Context, Result};
 use quorumloop_engine::Shard;
 use quorumloop_files::entry::Entry;
-use quorumloop_wire::REPLICA_COUNT;
 use shard::ShardChecker;
-
-/// Indexes a shard's nodes: the replicas by replica index, then two for each device. These are those of the first.
-type RoleIndex = usize;
-const SENSOR_ROLE: RoleIndex = REPLICA_COUNT;
-const ACTUATOR_ROLE: RoleIndex = REPLICA_COUNT + 1;
-/// Of a shard with one device.
-const ROLE_COUNT: usize = REPLICA_COUNT + 2;
-
-/// Returns `role` as it is for the device `device_index` in place of the first.
-#[inline]
-fn get_device_role(role: RoleIndex, device_index: usize) -> RoleIndex {
-    if role < REPLICA_COUNT { role } else { role + 2 * device_index }
-}
-
-/// The inverse of [`get_device_role`]. A replica has no device index.
-#[inline]
-fn split_role(role: RoleIndex) -> (RoleIndex, Option<usize>) {
-    role.checked_sub(REPLICA_COUNT).map_or((role, None), |index| (SENSOR_ROLE + index % 2, Some(index / 2)))
-}
 
 /// Checks one shard.
 pub(crate) struct Checker {

@@ -1,6 +1,6 @@
 //! Hands the checker's results for one loop to `replay`, so that both commands always reach the same verdict.
 
-use super::epoch_log::Outcome;
+use super::outcome::Outcome;
 use crate::report::{MissCause, Stage};
 use quorumloop_wire::{CheckpointId, LoopId, NodeId, Period, SOURCE_COUNT_MAX};
 

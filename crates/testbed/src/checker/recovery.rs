@@ -1,19 +1,17 @@
 //! Follows one loop through its faults: which replicas are catching up, and how long they and the loop may take.
 
-use super::faults::Condition;
+use super::condition::Condition;
 use super::findings::Context;
 use super::timing_evidence::{ASYNCHRONY_PERIODS, TimingEvidence};
-use crate::report::Check;
+use crate::report::{Check, REJOIN_PERIODS_MAX};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
 
-pub const REJOIN_PERIODS_MAX: i64 = 50;
 /// Periods from when 3 correct replicas are connected until a loop that was past the fault limit works again.
 pub const RECOVERY_PERIODS_MAX: i64 = 250;
 
-/// Periods for which a replica still counts as faulty after its fault has ended and it votes again. A false vote
-/// can be for a slot that is decided 3 periods later, and its peers suspect it for 4 periods after that.
-const HANDOVER_PERIODS: Period = 8;
+/// Periods for which a replica still counts as faulty after its fault has ended and it votes again.
+const HANDOVER_PERIODS: Period = 4;
 
 /// What is known about one loop in one period.
 pub struct LoopPeriod {
@@ -177,7 +175,7 @@ impl Recovery {
         let Some(timer) = self.rejoins[replica] else { return };
         let is_stalled = facts.is_missed || self.has_recent_alarm(facts.period);
         let is_excused = self.is_recovering() || is_stalled && self.may_have_unverifiable_commit(facts.condition);
-        if timer.undisturbed_count > REJOIN_PERIODS_MAX && !is_excused && !self.reported.contains(replica) {
+        if timer.undisturbed_count >= REJOIN_PERIODS_MAX && !is_excused && !self.reported.contains(replica) {
             self.reported = self.reported.add_replica(replica);
             let elapsed = facts.period - timer.started_at;
             let detail = format_args!("replica {replica} has not signed a timely output after {elapsed} periods");

@@ -1,8 +1,8 @@
 //! What one replica of a loop must do by itself: execute slots in order, and sign only after it has rejoined.
 
-use super::epoch_log::Outcome;
 use super::findings::Context;
 use super::history::History;
+use super::outcome::Outcome;
 use crate::report::Check;
 use quorumloop_engine::Decision;
 use quorumloop_wire::{Certificate, CheckpointId, Period, ReplicaSet};

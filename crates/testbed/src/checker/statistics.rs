@@ -1,9 +1,9 @@
 //! The figures of a report. Merging is commutative, so they do not depend on how shards are spread over threads.
 
-use super::{Coverage, Probe};
+use super::coverage::Coverage;
+use super::probe::Probe;
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
-use crate::monitor::Progress;
 use crate::report::{
     Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
     get_miss_interval_ms,
@@ -14,6 +14,14 @@ use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// Counts so far. Periods without an actuator record, and violations of deadlines, are counted only later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub applied_count: u64,
+    pub missed_count: u64,
+    pub violation_count: u64,
+}
 
 const MISSED_PERIOD_COUNT_MAX: usize = 2000;
 

@@ -1,7 +1,7 @@
 //! What the records say about each period of one shard, from when they arrive until its deadlines are checked.
 
+use super::roles::{ROLE_COUNT, RoleIndex, get_device_role};
 use super::timing_evidence::TimingEvidence;
-use super::{ROLE_COUNT, RoleIndex, get_device_role};
 use crate::report::Stage;
 use quorumloop_engine::{DEVICE_COUNT_MAX, SHARD_SIZE_MAX};
 use quorumloop_protocol::LoopSet;

@@ -12,39 +12,44 @@ pub enum Delay {
     NodeStall,
     Dropped,
     SlowStep,
+    /// Only a scenario shows this one: its steps occupy all workers.
+    Overload,
     LateHop,
 }
 
-const CAUSES: [MissCause; 4] = [MissCause::NodeStall, MissCause::Dropped, MissCause::SlowStep, MissCause::LateHop];
+const CAUSES: [MissCause; 5] =
+    [MissCause::NodeStall, MissCause::Dropped, MissCause::SlowStep, MissCause::Overload, MissCause::LateHop];
 /// Follows the replica indexes.
 const NO_FAULTY_REPLICA: usize = REPLICA_COUNT;
 
-/// For each kind of delay, bit `i` says that one occurred among the correct nodes if replica `i` is the faulty one.
+/// For each kind of delay, bit `i` of its byte says that one occurred among the correct nodes if replica `i` is the faulty one.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct TimingEvidence([u8; CAUSES.len()]);
+pub struct TimingEvidence(u64);
 
 impl TimingEvidence {
     pub fn add_delay(&mut self, delay: Delay, involved: ReplicaSet) {
-        self.0[delay as usize] |= ReplicaSet::ALL.to_bits() & !involved.to_bits() | 1 << NO_FAULTY_REPLICA;
+        let bits = ReplicaSet::ALL.to_bits() & !involved.to_bits() | 1 << NO_FAULTY_REPLICA;
+        self.0 |= u64::from(bits) << (8 * delay as usize);
     }
 
     pub fn unite_evidence(self, other: Self) -> Self {
-        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+        Self(self.0 | other.0)
     }
 
     /// Keeps the evidence that a hop exceeded the delay bound.
-    pub fn remove_slow_steps(mut self) -> Self {
-        self.0[Delay::SlowStep as usize] = 0;
-        self
+    pub fn remove_slow_steps(self) -> Self {
+        Self(self.0 & !(0xff << (8 * Delay::SlowStep as usize)))
     }
 
     /// Returns a cause if there is one whichever of `suspects` is the faulty replica. All or none of the replicas as
     /// `suspects` means that no node is excluded.
+    #[inline]
     pub fn find_cause(self, suspects: ReplicaSet) -> Option<MissCause> {
+        let kinds = (self.0 != 0).then(|| self.0.to_le_bytes())?;
         let is_open = suspects == ReplicaSet::ALL || suspects.is_empty();
         let required = if is_open { 1 << NO_FAULTY_REPLICA } else { suspects.to_bits() };
-        let is_explained = self.0.iter().fold(0, |bits, kind| bits | kind) & required == required;
-        self.0.iter().position(|kind| is_explained && kind & required != 0).map(|index| CAUSES[index])
+        let is_explained = kinds.iter().fold(0, |bits, kind| bits | kind) & required == required;
+        kinds.iter().position(|kind| is_explained && kind & required != 0).map(|index| CAUSES[index])
     }
 }
 
@@ -61,8 +66,7 @@ impl EvidenceWindow {
     #[inline]
     pub fn unite_evidence(&self, period: Period, current: TimingEvidence) -> TimingEvidence {
         let earlier = if period < self.empty_from { &self.periods[..] } else { &[] };
-        let add_bits = |bits: u32, evidence: &TimingEvidence| bits | u32::from_ne_bytes(evidence.0);
-        TimingEvidence(earlier.iter().fold(add_bits(0, &current), add_bits).to_ne_bytes())
+        earlier.iter().copied().fold(current, TimingEvidence::unite_evidence)
     }
 
     /// Call once for each period, in order. Delays that the replica which is faulty in `period` accounts for are not

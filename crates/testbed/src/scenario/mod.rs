@@ -18,9 +18,12 @@ use quorumloop_protocol::LoopSet;
 use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, NodeId, Time};
 use serde::Deserialize;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
+
+/// The time of a datagram on a link of the simulator that has no fault.
+pub const SIMULATED_HOP_TIME: RangeInclusive<Time> = 20_000..=60_000;
 
 /// Times are nanoseconds from time 0.
 #[derive(Clone, Debug)]
@@ -340,6 +343,10 @@ impl Scenario {
     /// By default, enough shards that every worker of every replica node has one.
     pub fn get_shard_count_min(&self, worker_count: usize) -> usize {
         self.shard_count.unwrap_or(worker_count * self.replica_node_count.div_ceil(quorumloop_wire::REPLICA_COUNT))
+    }
+
+    pub fn get_simulated_worker_count(&self) -> usize {
+        self.worker_count.unwrap_or(4)
     }
 
     pub fn get_period_count(&self) -> i64 {

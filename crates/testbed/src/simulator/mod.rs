@@ -38,14 +38,12 @@ use threads::MachineThreads;
 /// The shared clock minus the monotonic clock, which is the simulator's own time.
 const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
 const FIRST_TIME: Time = 100_000_000_000_000;
-const HOP_TIME: RangeInclusive<Time> = 20_000..=60_000;
 /// Between the datagrams of one send that arrive one by one, as at 10 Gbit/s.
 const DATAGRAM_INTERVAL: Time = 1_100;
 /// From the creation of a process until its workers run.
 const STARTUP_TIME: RangeInclusive<Time> = 5_000_000..=15_000_000;
 /// From a worker's request for a save until the file is on a healthy disk.
 const SAVE_TIME: Time = 5_000_000;
-const DEFAULT_WORKER_COUNT: usize = 4;
 
 struct Transmission {
     sent_at: Time,
@@ -98,7 +96,7 @@ impl Simulator {
         let mut random = Rng::with_seed(scenario.seed);
         let secret_keys: Vec<_> =
             (0..scenario.get_node_count()).map(|_| SecretKey(std::array::from_fn(|_| random.u8(..)))).collect();
-        let worker_count = scenario.worker_count.unwrap_or(DEFAULT_WORKER_COUNT);
+        let worker_count = scenario.get_simulated_worker_count();
         let shard_count = scenario.get_shard_count_min(worker_count);
         let cluster_id = random.u128(..).to_le_bytes();
         let manifest =
@@ -250,7 +248,7 @@ impl Simulator {
         }
         // Each of several devices is a machine with one core.
         let is_small = setup.scenario.device_count > 1 && setup.scenario.find_device(node_id).is_some();
-        let worker_count = if is_small { 1 } else { setup.scenario.worker_count.unwrap_or(DEFAULT_WORKER_COUNT) };
+        let worker_count = if is_small { 1 } else { setup.scenario.get_simulated_worker_count() };
         let secret_key = &self.secret_keys[usize::from(node_id)];
         let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
         let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;

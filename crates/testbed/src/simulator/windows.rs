@@ -4,7 +4,8 @@
 
 use super::host::Effects;
 use super::machine::Window;
-use super::{DATAGRAM_INTERVAL, EventKey, ExecutedStep, HOP_TIME, SAVE_TIME, Simulator, Sink, Transmission};
+use super::{DATAGRAM_INTERVAL, EventKey, ExecutedStep, SAVE_TIME, Simulator, Sink, Transmission};
+use crate::scenario::SIMULATED_HOP_TIME;
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Period, Time};
@@ -19,7 +20,8 @@ impl Simulator {
         let mut window = Window { end, event_count: 0, scenario, origin, has_probe };
         while let Some((start_time, _)) = self.find_next_key().filter(|&key| key < end) {
             self.finish_requested_saves(start_time, sink)?;
-            (window.end, window.event_count) = (end.min((start_time + HOP_TIME.start(), 0)), self.event_count);
+            (window.end, window.event_count) =
+                (end.min((start_time + SIMULATED_HOP_TIME.start(), 0)), self.event_count);
             self.run_window(&window, window.scenario.timing.get_period(start_time));
             self.commit_window(&window, sink)?;
         }
@@ -89,7 +91,7 @@ impl Simulator {
 
     /// Returns the time at which the last datagram arrives.
     fn schedule_arrivals(&mut self, sender: NodeId, transmission: Transmission, earliest_arrival: Time) -> Time {
-        let first_arrival = transmission.sent_at + self.random.i64(HOP_TIME);
+        let first_arrival = transmission.sent_at + self.random.i64(SIMULATED_HOP_TIME);
         let arrivals = &mut self.machines[usize::from(transmission.peer)].arrivals;
         let mut insert_arrival = |at: Time, part| {
             self.event_count += 1;

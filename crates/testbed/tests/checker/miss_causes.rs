@@ -1,4 +1,4 @@
-//! A miss is a violation unless a fault or a recorded delay explains it.
+//! A miss is a violation unless a fault or a delay explains it. In virtual time the scenario must inject the delay.
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
 use quorumloop_engine::{Clock, DropReason, Record};
@@ -50,6 +50,10 @@ fn plant_late_hop(trace: &Trace, period: Period, peer: usize, delay: i64) -> Tra
     plant_evidence(trace, period, |now| Record::LateHop { peer: get_replica_node(peer), caused_at: now.now - delay })
 }
 
+fn relabel_as_real_run(trace: &Trace) -> Trace {
+    trace.edit_manifest(|manifest| manifest.driver = Driver::Run)
+}
+
 fn get_causes(report: &Report) -> Vec<MissCause> {
     report.miss_causes.keys().copied().collect()
 }
@@ -81,7 +85,7 @@ fn nothing_within_the_fault_limit_explains_a_miss() {
 
 #[test]
 fn a_late_hop_explains_its_own_periods_and_the_next_24() {
-    let trace = plant_miss(&Trace::simulate(200, &[]));
+    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(200, &[])));
     for (period, delay) in [(MISSED_PERIOD - 24, 201_000), (MISSED_PERIOD + 30, 30 * PERIOD_NS)] {
         assert_eq!(get_causes(&plant_late_hop(&trace, period, 1, delay).expect_clean()), [MissCause::LateHop]);
     }
@@ -112,31 +116,71 @@ fn a_late_hop_before_time_0_explains_the_next_24_periods_only_on_a_real_machine(
 #[test]
 fn a_late_hop_from_the_faulty_replica_explains_nothing() {
     let trace = plant_miss(&Trace::simulate(140, &["at_ms = 10, kind = 'withhold', node = 'replica1'"]));
+    let trace = relabel_as_real_run(&trace);
     plant_late_hop(&trace, MISSED_PERIOD, 1, 201_000).expect_violations(&[Check::UnexplainedMiss]);
     plant_late_hop(&trace, MISSED_PERIOD, 2, 201_000).expect_clean();
 }
 
 #[test]
-fn a_fault_and_its_late_hops_explain_no_miss_from_the_ninth_period_after_its_end() {
+fn a_fault_and_its_late_hops_explain_no_miss_from_the_fifth_period_after_its_end() {
     let simulate_handover = |gap_periods: Period| {
         let end_ms = 2 * (MISSED_PERIOD - gap_periods);
         let first = format!("at_ms = 10, duration_ms = {}, kind = 'withhold', node = 'replica1'", end_ms - 10);
         let second = format!("at_ms = {}, kind = 'withhold', node = 'replica2'", 2 * MISSED_PERIOD);
-        let trace = plant_miss(&Trace::simulate(140, &[&first, &second]));
+        let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[&first, &second])));
         plant_late_hop(&trace, MISSED_PERIOD - gap_periods - 1, 1, 201_000)
     };
-    assert_eq!(get_causes(&simulate_handover(7).expect_clean()), [MissCause::Recovery]);
-    simulate_handover(8).expect_violations(&[Check::UnexplainedMiss]);
+    assert_eq!(get_causes(&simulate_handover(3).expect_clean()), [MissCause::Recovery]);
+    simulate_handover(4).expect_violations(&[Check::UnexplainedMiss]);
 }
 
 #[test]
 fn only_drops_of_valid_datagrams_explain_a_miss() {
-    let trace = plant_miss(&Trace::simulate(140, &[]));
+    let trace = relabel_as_real_run(&plant_miss(&Trace::simulate(140, &[])));
     let plant_drop =
         |reason| plant_evidence(&trace, MISSED_PERIOD, |_| Record::Dropped { peer: ACTUATOR_NODE, reason, count: 3 });
     let report = plant_drop(DropReason::Overflow).expect_clean();
     assert_eq!((get_causes(&report), report.dropped["overflow"]), (vec![MissCause::Dropped], 3));
     plant_drop(DropReason::Malformed).expect_violations(&[Check::UnexplainedMiss]);
+}
+
+#[test]
+fn in_virtual_time_a_delay_or_a_drop_of_the_product_is_an_overload_and_a_violation() {
+    let trace = plant_miss(&Trace::simulate(140, &[]));
+    let overflow = |_| Record::Dropped { peer: ACTUATOR_NODE, reason: DropReason::Overflow, count: 3 };
+    for trace in
+        [plant_late_hop(&trace, MISSED_PERIOD - 1, 1, 201_000), plant_evidence(&trace, MISSED_PERIOD, overflow)]
+    {
+        assert_eq!(get_causes(&trace.expect_violations(&[Check::Overload])), [MissCause::Overload]);
+    }
+}
+
+/// A hop of the simulator takes up to 60 us, and the delay bound is 200 us.
+#[test]
+fn in_virtual_time_only_an_injected_delay_among_correct_nodes_explains_a_miss() {
+    let link = |delay_us| format!("{{ kind = 'link', from = ['replica1'], to = ['replica0'], delay_us = {delay_us} }}");
+    let liar = "{ kind = 'withhold', node = 'replica1' }";
+    let cases = [
+        (format!("fault = [{}]", link(140)), None),
+        (format!("fault = [{}]", link(141)), Some(MissCause::LateHop)),
+        (format!("fault = [{}, {}]", link(71), link(70)), Some(MissCause::LateHop)),
+        (format!("fault = [{}, {liar}]", link(141)), None),
+        ("fault = [{ kind = 'link', from = ['sensors'], delay_us = 190 }]".into(), None),
+        ("fault = [{ kind = 'link', delay_us = 150, duration_ms = 60 }]".into(), None),
+        ("load = [{ extra_step_us = 1200 }]".into(), None),
+        ("load = [{ extra_step_us = 1201 }]".into(), Some(MissCause::SlowStep)),
+        ("worker_count = 1\nload = [{ extra_step_us = 300 }]".into(), Some(MissCause::Overload)),
+    ];
+    for (keys, expected) in cases {
+        let trace = plant_miss(&Trace::simulate_text(&format!("duration_ms = 140\nloop_count = 1\n{keys}")));
+        let report = plant_late_hop(&trace, MISSED_PERIOD, 2, 201_000).create_report();
+        let outcome = (get_causes(&report), report.violation_count);
+        assert_eq!(
+            outcome,
+            (vec![expected.unwrap_or(MissCause::Overload)], expected.is_none().into()),
+            "{keys}\n{report}"
+        );
+    }
 }
 
 #[test]

@@ -282,16 +282,17 @@ fn promise_5_rejects_a_vote_of_a_replica_that_is_not_voting() {
 
 #[test]
 fn promise_5_allows_50_periods_for_a_rejoin() {
-    // The replica returns in period 25 + `delay`, but the scenario says that its partition ended in period 25.
-    let claim_early_heal = |delay: i64| {
-        let format_fault = |duration_ms| {
-            format!("at_ms = 10, duration_ms = {duration_ms}, kind = 'link', to = ['replica1'], loss = 1")
-        };
-        let trace = Trace::simulate(300, &[&format_fault(41 + 2 * delay)]);
-        trace.edit_manifest(|manifest| manifest.scenario = format_scenario(300, 1, &[&format_fault(41)]))
+    // The scenario claims that the partition ended `lead_periods` before it did.
+    let format_fault =
+        |duration_ms| format!("at_ms = 10, duration_ms = {duration_ms}, kind = 'link', to = ['replica1'], loss = 1");
+    let trace = Trace::simulate(300, &[&format_fault(161)]);
+    let true_periods = trace.expect_clean().rejoin_periods_max;
+    let claim_early_heal = |lead_periods: i64| {
+        let scenario = format_scenario(300, 1, &[&format_fault(161 - 2 * lead_periods)]);
+        trace.edit_manifest(|manifest| manifest.scenario = scenario)
     };
-    assert!((40..=50).contains(&claim_early_heal(40).expect_clean().rejoin_periods_max));
-    assert!(claim_early_heal(52).expect_violations(&[RejoinTime]).rejoin_periods_max > 50);
+    assert_eq!(claim_early_heal(50 - true_periods).expect_clean().rejoin_periods_max, 50);
+    assert_eq!(claim_early_heal(51 - true_periods).expect_violations(&[RejoinTime]).rejoin_periods_max, 51);
 }
 
 #[test]

@@ -156,11 +156,11 @@ fn speculation_on_one_loop_never_delays_another() {
 #[test]
 fn an_overload_is_signalled_and_service_resumes_when_it_ends() {
     // A step longer than a period, and steps that only together exceed the workers' time.
-    for (loop_count, extra_step_us) in [(1, 5000), (16, 600)] {
+    for (loop_count, extra_step_us, cause) in [(1, 5000, MissCause::SlowStep), (16, 600, MissCause::Overload)] {
         let load = format!("[{{ extra_step_us = {extra_step_us}, at_ms = 20, duration_ms = 600 }}]");
         let run = Run::simulate(&format!("duration_ms = 700; loop_count = {loop_count}; load = {load}"), NO_FAULT);
         assert!(run.report.missed_ppm > 400_000.0, "{run}");
-        run.expect_misses(MissCause::SlowStep, 10..310 + 24);
+        run.expect_misses(cause, 10..310 + 24);
     }
 }
 

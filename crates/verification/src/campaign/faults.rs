@@ -24,6 +24,27 @@ pub fn draw_loop_lie(random: &mut Random, node: &str) -> String {
     format!("kind = {kind}, node = {node}")
 }
 
+/// A lie to some peers about some of `loops`, or another lie for each peer and loop.
+pub fn draw_selective_lie(random: &mut Random, node: &str, loops: &[usize]) -> String {
+    let percent = random.draw_item(&[30, 70, 100, 100]);
+    let loops: Vec<_> = loops.iter().filter(|_| random.draw_chance(percent)).collect();
+    let keys = match random.draw_index(3) {
+        0 => {
+            let interval_periods = random.draw_item(&[1, 1, 3, 20]);
+            return format!(
+                "kind = 'random_lies', node = {node}, loops = {loops:?}, interval_periods = {interval_periods}"
+            );
+        }
+        1 => {
+            let classes = ["observation", "prepare", "commit", "decision", "status", "relay", "readings", "other"];
+            let classes: Vec<_> = classes.into_iter().filter(|_| random.draw_chance(60)).collect();
+            format!("kind = 'omit', node = {node}, messages = {classes:?}")
+        }
+        _ => draw_loop_lie(random, node),
+    };
+    format!("{keys}, loops = {loops:?}, to = [{}, 'actuators']", draw_replica_list(random))
+}
+
 pub fn draw_lie(random: &mut Random, node: &str) -> String {
     match random.draw_index(8) {
         0 => format!("kind = 'replay', node = {node}"),
@@ -164,7 +185,7 @@ pub fn draw_command(random: &mut Random) -> String {
 }
 
 /// One to four replicas.
-fn draw_replica_list(random: &mut Random) -> String {
+pub fn draw_replica_list(random: &mut Random) -> String {
     let (first, count) = (random.draw_index(4), 1 + random.draw_index(4));
     Vec::from_iter((0..count).map(|offset| format_replica((first + offset) % 4))).join(", ")
 }

@@ -12,9 +12,8 @@ const PERIOD_US: i64 = 2000;
 const LEAD_PERIODS: Period = 264;
 /// Between the end of one replica's fault and the start of another's.
 const HANDOVER_PERIODS: Period = 60;
-/// The same in the families that test it: after a flood, a lie and a stop, which includes the simulator's rejoin.
-const FLOOD_HANDOVER_PERIODS: Period = 4;
-const LIE_HANDOVER_PERIODS: Period = 8;
+/// The same in the families that test it: after a lie or a flood, and after a stop, which includes the simulator's rejoin.
+const LIE_HANDOVER_PERIODS: Period = 4;
 const STOP_HANDOVER_PERIODS: Period = 16;
 const RECOVERY_PERIODS: Period = 250;
 /// Periods at the end in which a recovered loop must not miss.
@@ -56,12 +55,24 @@ pub enum Family {
     SeveralDevices,
     /// One replica spends the budgets of its links and lies, and then another stops. No deadline may be missed.
     BudgetFlood,
+    /// One liar per loop, which treats each peer and each loop differently. No deadline may be missed.
+    SelectiveLiar,
 }
 
 impl Family {
     pub fn is_within_fault_limit(self) -> bool {
         use Family::*;
-        matches!(self, SingleFault | FaultPerLoop | SensorDelay | LargeShard | MovingFault | ExcessInput | BudgetFlood)
+        matches!(
+            self,
+            SingleFault
+                | FaultPerLoop
+                | SensorDelay
+                | LargeShard
+                | MovingFault
+                | ExcessInput
+                | BudgetFlood
+                | SelectiveLiar
+        )
     }
 }
 
@@ -108,6 +119,7 @@ impl Case {
             Family::MovingFault => generator.add_moving_fault(),
             Family::ExcessInput => generator.add_excess_input(),
             Family::BudgetFlood => generator.add_budget_flood(),
+            Family::SelectiveLiar => generator.add_selective_liars(),
             Family::LastingFault => generator.add_lasting_fault(),
             Family::FaultyDevice => generator.add_faulty_device(),
             Family::SeveralDevices => generator.add_several_devices(),
@@ -137,6 +149,7 @@ impl Generator {
             Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, quorumloop_wire::BATCH_SIZE_MAX]),
             Family::FaultyDevice | Family::SeveralDevices => random.draw_item(&[2, 2, 3, 4, 4, 7]),
             Family::BudgetFlood => random.draw_item(&[1, 2, 3, 16, 64]),
+            Family::SelectiveLiar => random.draw_item(&[1, 2, 3, 8, 8, 16, 33, 64]),
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };
@@ -265,12 +278,34 @@ impl Generator {
         self.add_fault(start..start + 25, |random| draw_stop(random, next));
     }
 
+    /// A flood makes its replica faulty in all loops, so only a single liar floods.
+    fn add_selective_liars(&mut self) {
+        let (replicas, liar_count) = (self.draw_replicas(), self.random.draw_item(&[1, 1, 2, 4]));
+        let liar_indexes: Vec<_> = (0..self.loop_count).map(|_| self.random.draw_index(liar_count)).collect();
+        for (index, &replica) in replicas[..liar_count].iter().enumerate() {
+            let loops: Vec<_> = (0..self.loop_count).filter(|&loop_id| liar_indexes[loop_id] == index).collect();
+            let (interval_us, node) = (self.draw_interval_us(0..20), format_replica(replica));
+            let times = self.format_times(interval_us.start..interval_us.end + 20 * PERIOD_US);
+            for _ in 0..=self.random.draw_index(5) {
+                let keys = match liar_count == 1 && self.random.draw_chance(20) {
+                    true => format!(
+                        "{}, to = [{}]",
+                        draw_budget_flood(&mut self.random, &node),
+                        draw_replica_list(&mut self.random)
+                    ),
+                    false => draw_selective_lie(&mut self.random, &node, &loops),
+                };
+                self.faults.push(format!("{keys}, {times}"));
+            }
+        }
+    }
+
     fn add_excess_input(&mut self) {
         let [flooder, next, ..] = &self.draw_replicas().map(format_replica);
         for _ in 0..=self.random.draw_index(2) {
             self.add_fault(0..20, |random| draw_flood(random, flooder));
         }
-        let start = self.end_period + FLOOD_HANDOVER_PERIODS;
+        let start = self.end_period + LIE_HANDOVER_PERIODS;
         self.add_fault(start..start + 25, |random| draw_stop(random, next));
         for _ in 0..=self.random.draw_index(3) {
             self.add_fault(0..start, draw_feedback_fault);
@@ -487,7 +522,12 @@ impl Generator {
             ("fault", format_tables(&self.faults)),
         ];
         let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
-        keys.into_iter().chain(ride_through).map(|(key, value)| format!("{key} = {value}\n")).collect()
+        let receive_offload = ("receive_offload", random.draw_chance(50).to_string());
+        keys.into_iter()
+            .chain(ride_through)
+            .chain([receive_offload])
+            .map(|(key, value)| format!("{key} = {value}\n"))
+            .collect()
     }
 }
 

@@ -2,9 +2,9 @@
 
 use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
+use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
-use crate::checker::votes::Support;
-use crate::checker::{Statistics, Vote};
+use crate::checker::votes::{Support, Vote};
 use crate::report::Check;
 use anyhow::{Result, bail};
 use quorumloop_engine::Record;

@@ -7,22 +7,22 @@ mod sensor_records;
 
 use super::actuation::Actuation;
 use super::commands::CommandDurability;
-use super::faults::{affects_sensors, find_role};
+use super::coverage::{Coverage, StepMeter, get_true_time};
+use super::faults::affects_sensors;
 use super::feedback::{FeedbackCheck, FeedbackLayout};
 use super::findings::{Context, Findings};
 use super::history::History;
 use super::liveness::Liveness;
+use super::node_state::NodeState;
 use super::replica::ReplicaState;
+use super::roles::{ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, split_role};
 use super::signatures::SignatureVerifier;
+use super::statistics::Statistics;
 use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
-use super::{
-    ACTUATOR_ROLE, Coverage, RoleIndex, SENSOR_ROLE, Statistics, StepMeter, get_device_role, get_true_time, split_role,
-};
 use crate::manifest::Setup;
 use crate::scenario::{Fault, FaultKind};
 use anyhow::{Context as _, Result, bail, ensure};
-use nodes::NodeState;
 use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};

@@ -1,63 +1,25 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::faults::{FaultCursor, find_role, get_faulty_loops, is_corruption, select_replicas};
+use crate::checker::faults::get_faulty_loops;
+use crate::checker::node_state::NodeState;
+use crate::checker::roles::{
+    ACTUATOR_ROLE, RoleIndex, SENSOR_ROLE, find_role, get_device_role, select_replicas, split_role,
+};
+use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
-use crate::checker::{ACTUATOR_ROLE, REPLICA_COUNT, RoleIndex, SENSOR_ROLE, Statistics, get_device_role, split_role};
 use crate::manifest::Driver;
 use crate::report::Check;
-use crate::scenario::{Fault, FaultKind, Scenario};
-use quorumloop_engine::{Clock, DropReason, Role, Shard};
+use crate::scenario::FaultKind;
+use quorumloop_engine::{Clock, DropReason, Role};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::{LoopSet, RETURN_PERIODS, get_lag_tolerance};
-use quorumloop_wire::{LoopId, NodeId, Period, Time};
+use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
 use std::ops::RangeInclusive;
 
 /// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
 const HANG_TIME: Time = 2_000_000_000;
-
-#[derive(Default)]
-pub struct NodeState {
-    last_block_at: Time,
-    down_since: Option<Time>,
-    /// When a process was created that has not recorded a block yet.
-    created_at: Option<Time>,
-    /// The scenario's faults at the time of the last block.
-    faults: FaultCursor,
-    /// Of the last block, and the true period in which it last changed.
-    pub clock_offset: Time,
-    stepped_period: Period,
-    /// Neither the scenario nor the machine has stepped the clock.
-    pub has_true_clock: bool,
-    /// No fault in the scenario makes this replica sign anything but its decided outputs.
-    pub is_always_correct: bool,
-    pub lying_loops: LoopSet,
-    /// Loops whose state is corrupted again and again, and those with one flip, which recurs if its slot is replayed.
-    pub corrupted_loops: LoopSet,
-    pub flipped_loops: LoopSet,
-    /// By peer: the times of that peer's datagrams say nothing about this node.
-    has_false_times: Vec<bool>,
-    /// By peer: the periods that its last late hop covers.
-    late_periods: Vec<Option<RangeInclusive<Period>>>,
-}
-
-impl NodeState {
-    pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
-        let faults =
-            scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));
-        let has_clock_fault = faults.clone().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-        let is_wrong = |fault: &Fault| fault.kind.is_lie() || is_corruption(&fault.kind);
-        let is_always_correct = !has_clock_fault && !faults.clone().any(is_wrong);
-        Self {
-            has_true_clock: !has_clock_fault,
-            is_always_correct,
-            has_false_times: vec![false; role_count],
-            late_periods: vec![None; role_count],
-            ..Self::default()
-        }
-    }
-}
 
 impl ShardChecker {
     fn is_simulated(&self) -> bool {

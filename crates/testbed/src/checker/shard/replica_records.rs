@@ -1,10 +1,10 @@
 //! The records of a replica node.
 
 use super::{LoopState, ShardChecker, Visit};
-use crate::checker::Statistics;
 use crate::checker::attribution::{get_early_lead, get_stage_durations, is_slow_step};
 use crate::checker::commands::is_shifted_command;
-use crate::checker::epoch_log::Outcome;
+use crate::checker::outcome::Outcome;
+use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
 use crate::manifest::Setup;
 use crate::recorded_controller::ControllerMatch;

@@ -1,7 +1,7 @@
 //! The frames of a sensor node.
 
 use super::ShardChecker;
-use crate::checker::Statistics;
+use crate::checker::statistics::Statistics;
 use anyhow::Result;
 use quorumloop_wire::Sample;
 
