@@ -1,8 +1,8 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
-use crate::constants::{ROOT_BURST, WITNESS_PERIODS};
+use crate::constants::{IMMEDIATE_BATCH_COUNT, WITNESS_PERIODS};
 use crate::lane::Lane;
-use crate::link::{Datagram, Inbox};
+use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, OwnedTimeline};
@@ -61,8 +61,6 @@ struct ActuatorService {
     /// Indexes of the inbox's datagrams whose signature is valid.
     verified: Vec<usize>,
     last_link_index: usize,
-    /// By lane index: the links on which the last poll left votes that no loop needs.
-    surplus_links: Vec<LinkSet>,
     feedback: DatagramBuffer,
     feedback_kind: Kind,
     clock_outbox: ClockOutbox,
@@ -92,7 +90,6 @@ pub fn create_actuator_workers(
         verifier: VoteVerifier::new(),
         verified: Vec::with_capacity(256),
         last_link_index: 0,
-        surplus_links: vec![0; shared.len()],
         feedback: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         feedback_kind: node.device_kind.get_feedback_kind(),
         clock_outbox: ClockOutbox::new(),
@@ -101,35 +98,14 @@ pub fn create_actuator_workers(
 }
 
 impl ActuatorService {
-    /// Selects one link, round robin. A worker that stalls then holds the votes of only one replica, and a faulty
-    /// replica gets no more than its share of the verifications.
-    fn select_link(&mut self, links: LinkSet) -> LinkSet {
-        let later_links = links >> self.last_link_index >> 1 << self.last_link_index << 1;
-        let links = if later_links == 0 { links } else { later_links };
-        self.last_link_index = links.trailing_zeros() as usize % LinkSet::BITS as usize;
-        links & links.wrapping_neg()
+    /// Returns the links of the replicas whose votes no loop needs.
+    fn select_surplus_links(&self, lane: &Lane<ActuatorShard>, lane_index: usize) -> LinkSet {
+        let demand = &self.shared[lane_index].demand;
+        lane.get_replica_links().map(|(index, replica, _)| LinkSet::from(!demand.needs_replica(replica)) << index).sum()
     }
 
-    /// Returns the links whose votes are not needed, and those that send more than a correct replica does.
-    fn select_surplus_links(
-        &self,
-        context: &WorkerContext<ActuatorShard>,
-        lane_index: usize,
-        links: LinkSet,
-        now: Time,
-    ) -> LinkSet {
-        if links == 0 {
-            return 0;
-        }
-        let (demand, period_ns) =
-            (&self.shared[lane_index].demand, context.pool.node.cluster.settings.timing.period_ns);
-        let surplus = context.pool.lanes[lane_index].get_replica_links().filter(|&(index, replica, link)| {
-            links >> index & 1 == 1 && (!demand.needs_replica(replica) || link.budget.get_debt(now) > 2 * period_ns)
-        });
-        surplus.map(|(index, ..)| 1 << index).sum()
-    }
-
-    /// Fills the inbox from one of `links`. Returns false if none had anything to read.
+    /// Fills the inbox from one of `links`, round robin, so that a worker that stalls holds the votes of only one replica.
+    /// Returns false if none had anything to read.
     fn receive_votes(
         &mut self,
         context: &mut WorkerContext<ActuatorShard>,
@@ -140,7 +116,8 @@ impl ActuatorService {
     ) -> bool {
         let WorkerContext { pool, inbox, .. } = context;
         while links != 0 {
-            let link = self.select_link(links);
+            self.last_link_index = select_next_link(links, self.last_link_index);
+            let link = 1 << self.last_link_index;
             links &= !link;
             if inbox.receive_datagrams(&pool.node, &pool.lanes[lane_index], link, now, host) {
                 return true;
@@ -173,12 +150,13 @@ impl ActuatorService {
         }
         let period = node.cluster.settings.timing.get_period(clock.now);
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
-        let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
-        for (_, datagram) in inbox.get_datagrams().enumerate().filter(|(index, _)| self.verified.contains(index)) {
-            if let Err(reason) = store_votes(lane, loops, datagram, visit) {
+        let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
+        inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
+            if let Err(reason) = store_votes(lane, loops, datagram, clock, block, host) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
-        }
+        });
+        let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
         if is_due || !self.verified.is_empty() {
             for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
                 if is_due || state.actuator.has_quorum() {
@@ -206,37 +184,41 @@ impl ActuatorService {
     }
 
     /// The inbox holds one link's datagrams. Early votes are skipped if that replica's final ones have followed them.
-    fn verify_batches(&mut self, context: &WorkerContext<ActuatorShard>, lane_index: usize, host: &mut dyn Host) {
+    fn verify_batches(&mut self, context: &mut WorkerContext<ActuatorShard>, lane_index: usize, host: &mut dyn Host) {
         let (pool, lane) = (&*context.pool, &context.pool.lanes[lane_index]);
         let period =
             pool.node.cluster.settings.timing.get_period(host.read_clock().monotonic + lane.timeline.get_offset());
         self.verified.clear();
-        for (index, datagram) in context.inbox.get_datagrams().enumerate() {
-            let is_superseded = datagram.kind == Kind::EarlyOutputs
-                && context.inbox.get_datagrams().skip(index).any(|later| later.kind == Kind::Outputs);
-            if is_superseded || datagram.kind == Kind::Clock {
-                continue;
-            }
+        let final_index = context
+            .inbox
+            .get_datagrams()
+            .filter(|datagram| datagram.kind == Kind::Outputs)
+            .last()
+            .map(|last| last.index);
+        let is_selected = |datagram: &Datagram| {
+            datagram.kind != Kind::Clock && (datagram.kind != Kind::EarlyOutputs || Some(datagram.index) > final_index)
+        };
+        context.inbox.serve_datagrams(lane, host, is_selected, |datagram, host| {
             let link = &lane.links[datagram.link_index];
             if (datagram.kind, link.role) == (Kind::Simulated, Role::Sensor) {
                 if pool.node.device_kind != DeviceKind::Simulated {
                     let guard = &self.shared[lane_index].simulation_guard;
                     lane.count_drops(link, guard.store_announcement(datagram.payload, period), 1);
                 }
-                continue;
+                return;
             }
             let origin = (&lane.shard, &self.shared[lane_index], link);
             match self.verifier.verify_batch(&pool.node, origin, datagram, period, host) {
-                Ok(is_verified) => self.verified.extend(is_verified.then_some(index)),
+                Ok(is_verified) => self.verified.extend(is_verified.then_some(datagram.index)),
                 Err(reason) => lane.count_drops(link, reason, 1),
             }
-        }
+        });
     }
 
     fn record_surplus_votes(&self, lane: &Lane<ActuatorShard>, inbox: &Inbox, block: &mut BlockWriter) {
-        let datagrams = inbox.get_datagrams().enumerate().filter(|(index, _)| !self.verified.contains(index));
+        let datagrams = inbox.get_datagrams().filter(|datagram| !self.verified.contains(&datagram.index));
         // The limit keeps a flood out of the recording.
-        for (_, Datagram { link_index, kind, payload }) in datagrams.take(2 * ROOT_BURST) {
+        for Datagram { link_index, kind, payload, .. } in datagrams.take(2 * IMMEDIATE_BATCH_COUNT) {
             if let (Kind::Outputs, Role::Replica(replica)) = (kind, lane.links[link_index].role) {
                 block.push_record(&Record::SurplusVotes { replica, payload });
             }
@@ -349,16 +331,18 @@ fn store_votes(
     lane: &Lane<ActuatorShard>,
     loops: &mut [Loop],
     datagram: Datagram,
-    visit: &mut Visit,
+    clock: Clock,
+    block: &mut BlockWriter,
+    host: &mut dyn Host,
 ) -> Result<(), DropReason> {
     let Role::Replica(replica) = lane.links[datagram.link_index].role else { return Err(DropReason::Malformed) };
-    visit.block.push_record(&Record::Votes { replica, payload: datagram.payload });
+    block.push_record(&Record::Votes { replica, payload: datagram.payload });
     let statements = SignedBatch::parse(datagram.payload)?.get_statements();
-    visit.host.note_work(Work::Messages(statements.len()));
+    host.note_work(Work::Messages(statements.len()));
     for statement in statements {
         let vote = OutputStatement::parse(statement)?;
         let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-        loops[loop_index].actuator.store_vote(replica, &vote, visit.clock)?;
+        loops[loop_index].actuator.store_vote(replica, &vote, clock)?;
     }
     Ok(())
 }
@@ -378,9 +362,12 @@ impl Service for ActuatorService {
         host: &mut dyn Host,
     ) -> bool {
         let lane = &context.pool.lanes[lane_index];
-        let links = host.poll_links(lane.shard.id);
-        self.surplus_links[lane_index] = self.select_surplus_links(context, lane_index, links, now);
-        if !self.receive_votes(context, lane_index, links & !self.surplus_links[lane_index], now, host) {
+        let links = lane.poll_links(host);
+        // Surplus votes wait until no lane has needed ones.
+        let surplus_links = if links == 0 { 0 } else { links & self.select_surplus_links(lane, lane_index) };
+        context.inbox.has_skipped_input |= surplus_links != 0;
+        let links = if context.inbox.is_idle { links } else { links & !surplus_links };
+        if !self.receive_votes(context, lane_index, links, now, host) {
             if !context.pool.lanes[lane_index].is_due(now) {
                 return false;
             }
@@ -388,25 +375,5 @@ impl Service for ActuatorService {
         }
         self.visit_lane(context, lane_index, now, host);
         true
-    }
-
-    /// Surplus votes wait until no lane has needed ones.
-    fn serve_background(
-        &mut self,
-        context: &mut WorkerContext<ActuatorShard>,
-        now: Time,
-        host: &mut dyn Host,
-    ) -> Result<(), Time> {
-        for lane_index in 0..self.surplus_links.len() {
-            let links = std::mem::take(&mut self.surplus_links[lane_index]);
-            if links != 0
-                && !context.pool.lanes[lane_index].is_in_use(now)
-                && self.receive_votes(context, lane_index, links, now, host)
-            {
-                self.visit_lane(context, lane_index, now, host);
-                return Ok(());
-            }
-        }
-        Err(Time::MAX)
     }
 }

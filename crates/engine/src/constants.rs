@@ -1,5 +1,5 @@
-//! Every limit and interval of the engine, with its reason. Times are in nanoseconds. The costs of a link's input are in
-//! [`crate::budget`], and the limits from which ports follow are in `placement.rs`.
+//! Every limit and interval of the engine, with its reason. Times are in nanoseconds. The limits from which ports
+//! follow are in `placement.rs`.
 
 use quorumloop_protocol::FRAME_PERIODS;
 use quorumloop_wire::{Period, Time};
@@ -20,15 +20,6 @@ pub const VISIT_DATAGRAM_COUNT: usize = 32;
 /// Visits in a row that may only store input, while a backlog is read. Rules that ran on a part of it would act on periods
 /// that have passed. The limit keeps continuous input from blocking them.
 pub const DEFERRAL_COUNT_MAX: u32 = 64;
-/// The time per read that discards the input of a link over its budget. Such a read takes about 1 us, so a flood gets a
-/// quarter of an idle worker at most, and a full socket buffer is empty 3 to 11 ms after the flood has ended.
-pub const DISCARD_INTERVAL: Time = 4_000;
-/// The tokens of about 1 ms, so that a worker that is idle only in a part of each period can use them.
-pub const DISCARD_BURST: usize = 256;
-/// Tokens of a discard budget that a worker spends before it looks for other work, which so waits only microseconds.
-pub const DISCARD_PIECE_TOKEN_COUNT: usize = 8;
-/// Coalesced datagrams that cost as much to discard as one read.
-pub const DISCARD_TOKEN_DATAGRAM_COUNT: usize = 8;
 /// Reads that empty a full socket buffer.
 pub const DISCARD_READ_COUNT_MAX: usize = 4096;
 /// Answers to clock requests per link and period, at most. It bounds the system calls that a faulty replica can cause.
@@ -60,8 +51,6 @@ pub const TIMEOUT_BURST_PERIODS: Period = 4;
 
 // Catching up
 
-/// Datagrams of replies per peer and visit, so that they delay urgent work by only microseconds.
-pub const REPLY_DATAGRAM_COUNT: usize = 12;
 /// Loops that are answered at once. They share their groups.
 pub const REPLY_LOOP_COUNT: usize = 8;
 /// Certificates that a worker verifies in one task. Its buffers hold a state for each.
@@ -71,19 +60,9 @@ pub const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
 
 // Votes
 
-/// How often a replica signs a shard's waiting outputs per period. Each time yields up to [`crate::Shard::get_batch_count`]
-/// signed batches. The actuator verifies 1.5 times as many, so a correct replica is never refused and a faulty one cannot
-/// use up its time.
-pub const ROOT_RATE: usize = 8;
-/// How often it signs at once, so that loops that decide at different times need not wait for each other.
-pub const ROOT_BURST: usize = 4;
-/// [`ROOT_RATE`] for early votes. Both ends budget them separately, so they never take a token from a final vote.
-pub const EARLY_ROOT_RATE: usize = 4;
-/// [`ROOT_BURST`] for early votes. It is lower because no deadline depends on them.
-pub const EARLY_ROOT_BURST: usize = 2;
-/// Votes of one replica that are hashed per loop and period, and at once: its vote, another worker's repetition of it,
-/// and a late vote that shares their batch.
-pub const VOTE_RATE: usize = 3;
+/// Batches of outputs per period that a replica signs as soon as they are ready: those of ballot 0 and of a recovery ballot, each
+/// in two parts. Later ones share a signature for as long as their deadline allows.
+pub const IMMEDIATE_BATCH_COUNT: usize = 4;
 /// Merkle roots that a worker of an actuator node keeps: one per datagram of the largest shard, with up to 8 setpoints
 /// per loop.
 pub const DIGEST_CACHE_ENTRY_COUNT: usize = 32;

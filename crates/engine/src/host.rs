@@ -24,7 +24,7 @@ pub enum Poll {
     /// Poll again when a datagram arrives, after [`Host::wake_workers`], or at the monotonic time `wake_at`.
     Idle {
         wake_at: Time,
-        /// A datagram is waiting that the worker may not read yet, so waiting for one would not block.
+        /// Another worker is using a lane, so waiting for a datagram of that lane might not block.
         is_throttled: bool,
     },
 }
@@ -35,6 +35,13 @@ pub struct Reception {
     pub size: usize,
     /// The size of each datagram but the last.
     pub segment_size: usize,
+}
+
+impl Reception {
+    #[inline]
+    pub fn get_datagram_count(&self) -> usize {
+        self.size.div_ceil(self.segment_size.max(1)).max(1)
+    }
 }
 
 /// The arguments of one control step.

@@ -1,14 +1,13 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
-use crate::budget::{Budget, DATAGRAM_COST, REPLY_COST, VERIFICATION_COST, get_input_burst, get_input_rate};
-use crate::constants::{DISCARD_BURST, DISCARD_INTERVAL, LOCK_TIMEOUT};
-use crate::link::select_links;
+use crate::budget::Budget;
+use crate::constants::LOCK_TIMEOUT;
+use crate::fair_queue::FairQueue;
 use crate::timeline::PublishedTimeline;
-use crate::vote_verifier::get_vote_datagram_rate;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard};
 use crossbeam_utils::CachePadded;
-use quorumloop_protocol::{Clock, Rejection};
-use quorumloop_wire::{NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
+use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, LOG_LENGTH, Rejection};
+use quorumloop_wire::{Certificate, NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed};
@@ -18,18 +17,11 @@ pub struct Link {
     pub role: Role,
     /// The index of the peer's device in the lane's shard; 0 for a replica.
     pub device_index: usize,
-    /// Both ends are replicas.
-    pub is_replica_pair: bool,
-    /// For the peer's input. Beyond it the peer's datagrams stay in its own socket buffer, until an idle worker discards
-    /// them. See [`Lane::refund_common_work`].
-    pub budget: Budget,
-    /// For the work that a replica causes in the background: replies to `FETCH`, and verifying certificates.
-    pub background_budget: Budget,
-    /// The monotonic time from which a replica's waiting datagrams are discarded; [`Time::MAX`] if none has had to wait
-    /// since the socket was empty. A correct replica waits only until another has sent as much.
-    pub discard_at: AtomicI64,
-    /// In reads that discard datagrams.
-    pub discard_budget: Budget,
+    /// In datagrams of replies to the peer's `FETCH`. See [`create_reply_budget`].
+    pub reply_budget: Budget,
+    /// The monotonic time from which the peer's certificates are verified. An invalid signature, which only a faulty replica sends,
+    /// moves it a period ahead.
+    pub verify_at: AtomicI64,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
@@ -44,8 +36,7 @@ pub struct Lane<State> {
     pub shard: Shard,
     /// The sensor nodes, the replicas, then the actuator nodes in the order of their devices.
     pub links: Vec<Link>,
-    /// The links whose ends are both replicas.
-    pub replica_pairs: LinkSet,
+    pub queue: FairQueue,
     pub timeline: Arc<PublishedTimeline>,
     state: CachePadded<SpinMutex<State>>,
     /// See [`Self::try_claim_input`].
@@ -60,57 +51,35 @@ pub struct Lane<State> {
     has_drops: AtomicBool,
 }
 
-/// Returns the budget of a link from a node with `role` to `node`. `shard` holds the loops of that link.
-fn create_link_budget(node: &Node, shard: &Shard, role: Role) -> Budget {
-    let (settings, loop_count) = (&node.cluster.settings, shard.loops.len());
-    let (period_ns, row_size) = (settings.timing.period_ns, settings.frame_layout.get_total_size());
-    let get_datagram_cost = |loop_size: usize| DATAGRAM_COST * (24 + loop_count * loop_size / PAYLOAD_SIZE_MAX);
-    let rate = match (shard.find_role(node.get_id()), role) {
-        (Some(Role::Actuator), _) => DATAGRAM_COST * get_vote_datagram_rate(settings, shard),
-        (Some(Role::Replica(_)), Role::Replica(_)) => {
-            return Budget::new(get_input_rate(loop_count), period_ns, get_input_burst(loop_count));
-        }
-        // A worker may repeat the frames.
-        _ => get_datagram_cost(4 * (row_size + 64)),
-    };
-    Budget::new(rate, period_ns, 8 * rate)
+/// Returns the datagrams per period that a device's link stays under: its frames or its feedback, which a second worker may
+/// repeat, in half-filled datagrams, and its clock messages. Returns `None` for a replica's link.
+fn find_datagram_rate(node: &Node, shard: &Shard, link: &Link) -> Option<usize> {
+    let (row_size, loop_count) =
+        (node.cluster.settings.frame_layout.get_total_size(), shard.devices[link.device_index].loops.len());
+    (!matches!(link.role, Role::Replica(_))).then_some(24 + loop_count * 4 * (row_size + 64) / PAYLOAD_SIZE_MAX)
 }
 
-/// The rate suffices to repeat the votes of every loop in every period. The burst is for a replica that rejoins: a
-/// certificate and a few logged slots per loop in one direction, and their verification in the other.
-fn create_background_budget(node: &Node, shard: &Shard) -> Budget {
+/// Replies run in idle time, but they also load the sender's network, which the other peers need. So they are limited to
+/// twice what a correct replica can use: each certificate and each logged slot once, and the votes of every period.
+fn create_reply_budget(node: &Node, shard: &Shard) -> Budget {
     let settings = &node.cluster.settings;
-    let (row_size, verification_cost) =
-        (settings.frame_layout.get_total_size(), VERIFICATION_COST * shard.get_batch_count());
-    let get_reply_cost = |loop_size: usize| REPLY_COST * (12 + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX);
-    let rate = get_reply_cost(400 + row_size) + verification_cost;
-    let burst = rate + get_reply_cost(2000 + 12 * row_size + settings.state_size) + 8 * verification_cost;
-    Budget::new(rate, settings.timing.period_ns, burst)
+    let slot_size = settings.frame_layout.get_total_size() + 400;
+    let loop_size = Certificate::get_size_max(settings.state_size) + LOG_LENGTH as usize * slot_size;
+    let datagram_count = 2 * (4 * LOG_LENGTH as usize + shard.loops.len() * loop_size / PAYLOAD_SIZE_MAX);
+    Budget::new(datagram_count, CHECKPOINT_PERIODS * settings.timing.period_ns, datagram_count)
 }
 
 impl Link {
-    /// A device's budgets are those of its own loops, whatever else the shard holds.
     fn new(node: &Node, shard: &Shard, peer: NodeId) -> Self {
-        let (device_index, role) =
-            (shard.find_device_index(peer), shard.find_role(peer).expect("a peer has a role in the shard"));
-        let shard = &device_index.map_or_else(|| shard.clone(), |index| shard.select_device(&shard.devices[index]));
         Self {
             peer,
-            role,
-            device_index: device_index.unwrap_or(0),
-            budget: create_link_budget(node, shard, role),
-            is_replica_pair: matches!(role, Role::Replica(_)) && shard.replicas.contains(&node.get_id()),
-            background_budget: create_background_budget(node, shard),
-            discard_at: AtomicI64::new(Time::MAX),
-            discard_budget: Budget::new(1, DISCARD_INTERVAL, DISCARD_BURST),
+            role: shard.find_role(peer).expect("a peer has a role in the shard"),
+            device_index: shard.find_device_index(peer).unwrap_or(0),
+            reply_budget: create_reply_budget(node, shard),
+            verify_at: AtomicI64::new(Time::MIN),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         }
-    }
-
-    /// The monotonic time from which an idle worker may discard datagrams that are over the budget.
-    pub fn get_discard_time(&self) -> Time {
-        if self.is_replica_pair { self.discard_at.load(Relaxed) } else { Time::MIN }
     }
 
     /// True if the peer is the sensor node of the source of `frame`, for its loop. `shard` is the lane's.
@@ -126,13 +95,10 @@ impl<State> Lane<State> {
         let period_ns = node.cluster.settings.timing.period_ns;
         let links: Vec<_> =
             shard.get_peers(node.get_id()).into_iter().map(|peer| Link::new(node, shard, peer)).collect();
+        let datagram_rates: Vec<_> = links.iter().map(|link| find_datagram_rate(node, shard, link)).collect();
         Self {
             shard: shard.clone(),
-            replica_pairs: links
-                .iter()
-                .enumerate()
-                .map(|(index, link)| LinkSet::from(link.is_replica_pair) << index)
-                .sum(),
+            queue: FairQueue::new(node.cluster.settings.timing, &datagram_rates),
             links,
             timeline: node.timelines[usize::from(shard.id)].clone(),
             state: SpinMutex::new(state).into(),
@@ -154,17 +120,10 @@ impl<State> Lane<State> {
         )
     }
 
-    /// Refunds to every peer of a replica the work that 2 of them have caused, one of which is correct. Contested slots,
-    /// replies and backlogs load all links alike, so a budget limits only what one peer sends beyond the others.
+    /// Returns the links on which input may be waiting.
     #[inline]
-    pub fn refund_common_work(&self, now: Time) {
-        let links = select_links(self, self.replica_pairs).map(|(_, link)| link);
-        let debts = links.clone().map(|link| link.budget.get_debt(now));
-        let (_, common_debt) =
-            debts.fold((0, 0), |(highest, second), debt: Time| (debt.max(highest), debt.min(highest).max(second)));
-        if common_debt > 0 {
-            links.for_each(|link| link.budget.refund_debt(common_debt));
-        }
+    pub fn poll_links(&self, host: &mut dyn Host) -> LinkSet {
+        self.queue.select_waiting_links(host.poll_links(self.shard.id))
     }
 
     /// Returns the links to the actuator nodes of `devices`, whose bit `i` represents device `i`. This node must not be

@@ -6,12 +6,13 @@
 //! protocol transitions, never a step, a signature or a system call.
 
 mod actuator;
-pub mod budget;
+mod budget;
 mod certificates;
 mod cluster;
 mod commands;
 mod constants;
 mod digest_cache;
+mod fair_queue;
 mod feedback;
 mod host;
 mod lane;
@@ -54,7 +55,6 @@ pub use timeline::PublishedTimeline;
 /// The parts of which the roles are built, for a role that is defined outside this crate.
 pub mod service {
     pub use crate::budget::Budget;
-    pub use crate::constants::{ROOT_BURST, ROOT_RATE};
     pub use crate::lane::Lane;
     pub use crate::link::Datagram;
     pub use crate::output_sender::send_outputs;

@@ -1,10 +1,7 @@
 //! A worker's private buffers for receiving and sending, so that neither needs the lane's lock.
 
-use crate::budget::{DATAGRAM_COST, READ_COST, compute_payload_cost};
-use crate::constants::{
-    DISCARD_PIECE_TOKEN_COUNT, DISCARD_READ_COUNT_MAX, DISCARD_TOKEN_DATAGRAM_COUNT, VISIT_DATAGRAM_COUNT,
-    WITNESS_PERIODS,
-};
+use crate::constants::{DISCARD_READ_COUNT_MAX, VISIT_DATAGRAM_COUNT, WITNESS_PERIODS};
+use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list_links};
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
@@ -16,15 +13,28 @@ use std::sync::atomic::Ordering::Relaxed;
 /// An authenticated datagram in the [`Inbox`].
 #[derive(Clone, Copy)]
 pub struct Datagram<'a> {
+    /// Unique within one visit.
+    pub index: usize,
     pub link_index: usize,
     pub kind: Kind,
     pub payload: &'a [u8],
 }
 
+#[derive(Clone)]
+struct Entry {
+    link_index: usize,
+    kind: Kind,
+    payload: Range<usize>,
+    /// It has gone back to its link's queue.
+    is_postponed: bool,
+    /// The current [`Inbox::serve_datagrams`] has yet to serve it.
+    is_pending: bool,
+}
+
 pub struct Inbox {
     bytes: Box<[u8]>,
     used_size: usize,
-    datagrams: Vec<(usize, Kind, Range<usize>)>,
+    datagrams: Vec<Entry>,
     /// Per link: the datagrams read, including those that were dropped.
     read_counts: Box<[usize]>,
     /// Per link: the earliest cause of its datagrams.
@@ -37,8 +47,12 @@ pub struct Inbox {
     pub unshifted_links: LinkSet,
     pub shifted_links: LinkSet,
     pub has_clock_messages: bool,
-    /// When to look again at a link that is over its budget, or at a lane that another worker is using.
-    pub throttled_until: Option<Time>,
+    /// The worker has nothing else to do, so it also reads one link that is over its share.
+    pub is_idle: bool,
+    /// Input has been left for an idle worker, since this was last reset.
+    pub has_skipped_input: bool,
+    /// The last link that was read while it was over its share.
+    excess_link_index: usize,
 }
 
 impl Inbox {
@@ -47,7 +61,7 @@ impl Inbox {
         Self {
             bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
             used_size: 0,
-            datagrams: Vec::with_capacity(link_count * (VISIT_DATAGRAM_COUNT + 128)),
+            datagrams: Vec::with_capacity(link_count * VISIT_PAYLOAD_COUNT_MAX),
             read_counts: vec![0; link_count].into(),
             caused_at: vec![Time::MAX; link_count].into(),
             polled_at: 0,
@@ -55,7 +69,9 @@ impl Inbox {
             unshifted_links: 0,
             shifted_links: 0,
             has_clock_messages: false,
-            throttled_until: None,
+            is_idle: false,
+            has_skipped_input: false,
+            excess_link_index: 0,
         }
     }
 
@@ -68,9 +84,68 @@ impl Inbox {
         self.datagrams.clear();
     }
 
+    /// The datagrams that have not been postponed.
     pub fn get_datagrams(&self) -> impl Iterator<Item = Datagram<'_>> {
-        let datagrams = self.datagrams.iter().cloned();
-        datagrams.map(|(link_index, kind, range)| Datagram { link_index, kind, payload: &self.bytes[range] })
+        (0..self.datagrams.len())
+            .filter(|&index| !self.datagrams[index].is_postponed)
+            .map(|index| self.get_datagram(index))
+    }
+
+    #[inline]
+    fn get_datagram(&self, index: usize) -> Datagram<'_> {
+        let Entry { link_index, kind, payload, .. } = self.datagrams[index].clone();
+        Datagram { index, link_index, kind, payload: &self.bytes[payload] }
+    }
+
+    /// Passes the datagrams that `is_selected` accepts to `serve`, and charges the time to their links. After one quantum, a
+    /// replica that is over its share waits until another has caught up. If none does, its datagrams are postponed to a later visit.
+    #[inline]
+    pub fn serve_datagrams<State>(
+        &mut self,
+        lane: &Lane<State>,
+        host: &mut dyn Host,
+        is_selected: impl Fn(&Datagram) -> bool,
+        mut serve: impl FnMut(Datagram, &mut dyn Host),
+    ) {
+        let mut pending_count = 0;
+        for index in 0..self.datagrams.len() {
+            let is_pending = !self.datagrams[index].is_postponed && is_selected(&self.get_datagram(index));
+            self.datagrams[index].is_pending = is_pending;
+            pending_count += usize::from(is_pending);
+        }
+        if pending_count == 0 {
+            return;
+        }
+        let (queue, mut now) = (&lane.queue, host.read_clock().monotonic);
+        let quantum_ends_at = now + queue.get_quantum();
+        while pending_count > 0 {
+            let (mut waiting_links, last_count): (LinkSet, _) = (0, pending_count);
+            for index in 0..self.datagrams.len() {
+                let Entry { link_index, is_pending: true, .. } = self.datagrams[index] else { continue };
+                let must_wait =
+                    now >= quantum_ends_at && queue.is_replica_link(link_index) && queue.is_over_share(link_index);
+                waiting_links |= LinkSet::from(must_wait) << link_index;
+                if waiting_links >> link_index & 1 == 0 {
+                    serve(self.get_datagram(index), host);
+                    let started_at = std::mem::replace(&mut now, host.read_clock().monotonic);
+                    queue.add_service(link_index, 0, now - started_at);
+                    (self.datagrams[index].is_pending, pending_count) = (false, pending_count - 1);
+                }
+            }
+            if pending_count == last_count {
+                return self.postpone_pending(lane);
+            }
+        }
+    }
+
+    #[cold]
+    fn postpone_pending<State>(&mut self, lane: &Lane<State>) {
+        for entry in self.datagrams.iter_mut().filter(|entry| entry.is_pending) {
+            entry.is_postponed = true;
+            if !lane.queue.postpone_payload(entry.link_index, entry.kind, &self.bytes[entry.payload.clone()]) {
+                lane.count_drops(&lane.links[entry.link_index], DropReason::Overflow, 1);
+            }
+        }
     }
 
     /// True if the visit has left so much unread that this node must have fallen behind. One link with more to read may
@@ -96,69 +171,83 @@ impl Inbox {
         self.clear();
         self.polled_at = now;
         let is_backlog = now - lane.visited_at.load(Relaxed) > LOG_LENGTH * node.cluster.settings.timing.period_ns;
-        for (_, link) in select_links(lane, lane.replica_pairs & !links) {
-            if link.discard_at.load(Relaxed) != Time::MAX {
-                link.discard_at.store(Time::MAX, Relaxed);
-            }
-        }
-        if links & lane.replica_pairs != 0 {
-            lane.refund_common_work(now);
-        }
-        let mut read_links: LinkSet = 0;
-        for (link_index, link) in select_links(lane, links) {
-            let ready_at = link.budget.get_ready_time();
+        lane.queue.enter_period(node.cluster.settings.timing.get_period(now + lane.timeline.get_offset()));
+        let (mut read_links, mut resumed_links, mut excess_links): (LinkSet, LinkSet, LinkSet) = (0, 0, 0);
+        for link_index in list_links(links) {
             if is_backlog {
-                self.discard_backlog(lane, link, host);
-            } else if now < ready_at {
-                link.discard_at.fetch_min(now + node.cluster.settings.timing.period_ns, Relaxed);
-                let retry_at =
-                    Some(link.get_discard_time()).filter(|&time| time > now).unwrap_or(ready_at).min(ready_at);
-                self.throttled_until = Some(self.throttled_until.map_or(retry_at, |time| time.min(retry_at)));
+                self.discard_backlog(lane, link_index, host);
+            } else if lane.queue.is_over_share(link_index) {
+                lane.queue.note_excess(link_index, now);
+                excess_links |= 1 << link_index;
+            } else if self.resume_link(lane, link_index) {
+                resumed_links |= 1 << link_index;
             } else {
                 read_links |= LinkSet::from(self.read_link(node, lane, link_index, host)) << link_index;
             }
         }
         // One read nearly always empties a link. A poll confirms that for all links, and costs less than another read.
         if read_links != 0 {
-            for (link_index, link) in select_links(lane, read_links & host.poll_links(lane.shard.id)) {
-                while now >= link.budget.get_ready_time() && self.read_link(node, lane, link_index, host) {}
+            for link_index in list_links(read_links & host.poll_links(lane.shard.id)) {
+                while !lane.queue.is_over_share(link_index) && self.read_link(node, lane, link_index, host) {}
             }
         }
-        read_links != 0
+        self.has_skipped_input |= excess_links != 0;
+        read_links | resumed_links != 0
+            || self.is_idle && excess_links != 0 && self.read_excess(node, lane, excess_links, host)
     }
 
-    /// Discards a few datagrams of the links that are over their budget, and returns true if there were any. Left in
-    /// the socket, they would delay the peer's messages for dozens of periods after it has been repaired.
+    /// Reads or discards the input of one of `links`, round robin, for at most a quantum. Returns true if it kept any.
     #[cold]
-    pub fn discard_excess<State>(&mut self, lane: &Lane<State>, now: Time, host: &mut dyn Host) -> bool {
-        let is_over_budget = |link: &Link| now < link.budget.get_ready_time() && now >= link.get_discard_time();
-        if !lane.links.iter().any(is_over_budget) {
+    fn read_excess<State>(&mut self, node: &Node, lane: &Lane<State>, links: LinkSet, host: &mut dyn Host) -> bool {
+        let link_index = select_next_link(links, self.excess_link_index);
+        let (link, ends_at) = (&lane.links[link_index], self.polled_at + lane.queue.get_quantum());
+        self.excess_link_index = link_index;
+        if lane.queue.is_flooded(link_index, self.polled_at) {
+            let mut drop_count = 0;
+            lane.queue.take_postponed(link_index, |postponed| drop_count = postponed.payloads.len() as u32);
+            while let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes) {
+                drop_count += reception.get_datagram_count() as u32;
+                if host.read_clock().monotonic >= ends_at {
+                    break;
+                }
+            }
+            lane.count_drops(link, DropReason::OverBudget, drop_count);
             return false;
         }
-        self.clear();
-        let mut token_count = 0;
-        for (_, link) in select_links(lane, host.poll_links(lane.shard.id)).filter(|(_, link)| is_over_budget(link)) {
-            while token_count < DISCARD_PIECE_TOKEN_COUNT
-                && now >= link.discard_budget.get_ready_time()
-                && let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes)
-            {
-                let datagram_count = reception.size.div_ceil(reception.segment_size.max(1)).max(1);
-                let cost = datagram_count.div_ceil(DISCARD_TOKEN_DATAGRAM_COUNT);
-                link.discard_budget.spend_tokens(cost, now);
-                lane.count_drops(link, DropReason::OverBudget, datagram_count as u32);
-                token_count += cost;
-            }
+        if !self.resume_link(lane, link_index) {
+            // Half of the quantum is left for serving them.
+            let ends_at = ends_at - lane.queue.get_quantum() / 2;
+            while self.read_link(node, lane, link_index, host) && host.read_clock().monotonic < ends_at {}
         }
-        token_count > 0
+        self.unfinished_links = 0;
+        self.used_size > 0
+    }
+
+    /// Takes the link's postponed payloads. Returns false if it has none.
+    #[inline]
+    fn resume_link<State>(&mut self, lane: &Lane<State>, link_index: usize) -> bool {
+        self.bytes.len() - self.used_size >= VISIT_SIZE_MAX
+            && lane.queue.take_postponed(link_index, |Postponed { bytes, payloads }| {
+                self.bytes[self.used_size..][..bytes.len()].copy_from_slice(bytes);
+                for &(kind, size) in payloads {
+                    self.push_entry(link_index, kind, self.used_size..self.used_size + size);
+                    self.used_size += size;
+                }
+            })
+    }
+
+    #[inline]
+    fn push_entry(&mut self, link_index: usize, kind: Kind, payload: Range<usize>) {
+        self.datagrams.push(Entry { link_index, kind, payload, is_postponed: false, is_pending: false });
     }
 
     /// After a long pause a checkpoint is both newer and cheaper than what the sockets hold.
     #[cold]
-    fn discard_backlog<State>(&mut self, lane: &Lane<State>, link: &Link, host: &mut dyn Host) {
+    fn discard_backlog<State>(&mut self, lane: &Lane<State>, link_index: usize, host: &mut dyn Host) {
+        let link = &lane.links[link_index];
+        lane.queue.take_postponed(link_index, |_| ());
         let receptions = std::iter::from_fn(|| host.receive_datagrams(lane.shard.id, link.peer, &mut self.bytes));
-        let counts = receptions
-            .take(DISCARD_READ_COUNT_MAX)
-            .map(|reception| reception.size.div_ceil(reception.segment_size.max(1)) as u32);
+        let counts = receptions.take(DISCARD_READ_COUNT_MAX).map(|reception| reception.get_datagram_count() as u32);
         lane.count_drops(link, DropReason::Backlog, counts.sum());
     }
 
@@ -169,22 +258,17 @@ impl Inbox {
             self.unfinished_links |= 1 << link_index;
             return false;
         }
-        let buffer = &mut self.bytes[start..][..RECEIVE_SIZE_MAX];
+        let (buffer, started_at) = (&mut self.bytes[start..][..RECEIVE_SIZE_MAX], host.read_clock().monotonic);
         let Some(reception) = host.receive_datagrams(lane.shard.id, link.peer, buffer) else { return false };
         let (end, segment_size) = (start + reception.size, reception.segment_size.max(1));
-        let datagram_count = reception.size.div_ceil(segment_size).max(1);
         self.used_size = end;
-        self.read_counts[link_index] += datagram_count;
-        let read_cost = if link.is_replica_pair { READ_COST } else { 0 };
-        link.budget.spend_tokens(read_cost + DATAGRAM_COST * datagram_count, self.polled_at);
+        self.read_counts[link_index] += reception.get_datagram_count();
         for offset in (start..end).step_by(segment_size) {
             if let Err(reason) = self.accept_datagram(node, lane, link_index, offset..end.min(offset + segment_size)) {
                 lane.count_drops(link, reason, 1);
             }
         }
-        if link.is_replica_pair {
-            lane.refund_common_work(self.polled_at);
-        }
+        lane.queue.add_service(link_index, reception.get_datagram_count(), host.read_clock().monotonic - started_at);
         true
     }
 
@@ -204,18 +288,12 @@ impl Inbox {
             compare_fingerprints(header.fingerprint, node.cluster.fingerprint)?;
         }
         if (header.sender, header.shard) != (link.peer, lane.shard.id)
-            || self.datagrams.len() == self.datagrams.capacity()
+            || self.read_counts[link_index] > VISIT_PAYLOAD_COUNT_MAX
         {
             return Err(DropReason::Malformed);
         }
-        if link.is_replica_pair {
-            if link.budget.is_overdrawn(self.polled_at) {
-                return Err(DropReason::OverBudget);
-            }
-            link.budget.spend_tokens(compute_payload_cost(kind, payload), self.polled_at);
-        }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
-        self.datagrams.push((link_index, kind, start..start + payload.len()));
+        self.push_entry(link_index, kind, start..start + payload.len());
         *if header.is_shifted { &mut self.shifted_links } else { &mut self.unshifted_links } |= 1 << link_index;
         self.has_clock_messages |= kind == Kind::Clock;
         // No deadline depends on these kinds, so their delay explains no miss.
@@ -246,12 +324,15 @@ impl Inbox {
 
 /// Returns each of `links` with its index.
 #[inline]
-pub fn select_links<State>(lane: &Lane<State>, mut links: LinkSet) -> impl Iterator<Item = (usize, &Link)> + Clone {
-    std::iter::from_fn(move || {
-        let index = links.trailing_zeros() as usize;
-        links &= links.wrapping_sub(1);
-        Some((index, lane.links.get(index)?))
-    })
+pub fn select_links<State>(lane: &Lane<State>, links: LinkSet) -> impl Iterator<Item = (usize, &Link)> + Clone {
+    list_links(links).map_while(|index| Some((index, lane.links.get(index)?)))
+}
+
+/// Returns the first of `links` after `last_index`, or else the first. `links` must not be empty.
+#[inline]
+pub fn select_next_link(links: LinkSet, last_index: usize) -> usize {
+    let later_links = links >> last_index >> 1 << last_index << 1;
+    if later_links == 0 { links } else { later_links }.trailing_zeros() as usize
 }
 
 fn compare_fingerprints(received: Fingerprint, expected: Fingerprint) -> Result<(), DropReason> {

@@ -1,6 +1,5 @@
 //! Verifies the signature of a Merkle root once, however many datagrams and certificates share it.
 
-use crate::budget::Budget;
 use crate::{DropReason, Host, Node, Work};
 use quorumloop_wire::{NodeId, Root};
 
@@ -24,20 +23,15 @@ impl RootCache {
         self.roots.iter().flatten().any(|(id, verified)| *id == signer && verified.signature == *signature)
     }
 
-    /// A verification counts against `budget`, which belongs to the link on which the root arrived.
     pub fn verify_root(
         &mut self,
         node: &Node,
         signer: NodeId,
         root: &Root,
-        budget: Option<&Budget>,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         if self.has_root(signer, root) {
             return Ok(());
-        }
-        if budget.is_some_and(|budget| !budget.try_spend_token(host.read_clock().monotonic)) {
-            return Err(DropReason::OverBudget);
         }
         host.note_work(Work::Verify);
         if !root.verify_signature(&node.cluster.id, signer, node.keyring.get_verifying_key(signer)) {

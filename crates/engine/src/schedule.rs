@@ -80,6 +80,10 @@ impl LaneAssignment {
         host.wake_workers();
     }
 
+    fn is_available<State>(&self, pool: &WorkerPool<State>, lane_index: usize, now: Time) -> bool {
+        pool.node.get_usual_worker(lane_index) == self.index || now >= pool.get_lease_expiry(lane_index)
+    }
+
     /// The usual lanes, then those whose lease has expired.
     pub fn get_available_lanes<State>(&self, pool: &WorkerPool<State>, now: Time) -> impl Iterator<Item = usize> {
         let has_expired_lease = move |index: &&usize| now >= pool.get_lease_expiry(**index);
@@ -126,6 +130,10 @@ struct ScheduledWorker<S: Service> {
     pool: Arc<WorkerPool<S::State>>,
     /// A worker that has not been idle for a period does one piece of background work, which may end the overload.
     background_due_at: Time,
+    /// The last lane whose excess input it served.
+    excess_lane_index: usize,
+    /// The last poll skipped a lane that another worker was using.
+    has_skipped_lane: bool,
 }
 
 pub fn create_workers<S: Service>(
@@ -157,6 +165,8 @@ pub fn create_workers<S: Service>(
             service: create_service(&pool.node),
             pool: pool.clone(),
             background_due_at: Time::MAX,
+            excess_lane_index: 0,
+            has_skipped_lane: false,
         })
     };
     map_in_parallel(&Vec::from_iter(0..pool.node.worker_count), pool.node.worker_count, create_worker)
@@ -165,7 +175,8 @@ pub fn create_workers<S: Service>(
 impl<S: Service> ScheduledWorker<S> {
     /// Returns the time of the next timer if there was nothing to do.
     fn serve_next(&mut self, now: Time, host: &mut dyn Host) -> Result<(), Time> {
-        let Self { context, service, pool, background_due_at } = self;
+        let Self { context, service, pool, background_due_at, has_skipped_lane, .. } = self;
+        context.inbox.has_skipped_input = false;
         if let Some(lane_index) = service.find_unfinished_lane() {
             service.serve_lane(context, lane_index, now, host);
             return Ok(());
@@ -185,7 +196,7 @@ impl<S: Service> ScheduledWorker<S> {
             if position >= usual_lanes.len() && now < lease_expires_at {
                 wake_at = wake_at.min(lease_expires_at);
             } else if lane.is_in_use(now) {
-                context.inbox.throttled_until = Some(now + LOCK_RETRY_DELAY);
+                (wake_at, *has_skipped_lane) = (wake_at.min(now + LOCK_RETRY_DELAY), true);
             } else if service.serve_lane(context, lane_index, now, host) {
                 return Ok(());
             } else {
@@ -194,12 +205,28 @@ impl<S: Service> ScheduledWorker<S> {
         }
         *background_due_at = Time::MAX;
         let Err(background_at) = service.serve_background(context, now, host) else { return Ok(()) };
-        let WorkerContext { inbox, assignment, .. } = context;
-        let has_discarded = inbox.throttled_until.is_some()
-            && assignment
-                .get_available_lanes(pool, now)
-                .any(|index| inbox.discard_excess(&pool.lanes[index], now, host));
-        if has_discarded { Ok(()) } else { Err(background_at.min(wake_at)) }
+        if !context.inbox.has_skipped_input {
+            return Err(background_at.min(wake_at));
+        }
+        self.serve_excess(now, host);
+        Ok(())
+    }
+
+    /// Serves one quantum of the input that has been left for an idle worker. The lanes take turns.
+    fn serve_excess(&mut self, now: Time, host: &mut dyn Host) {
+        let Self { context, service, pool, excess_lane_index, .. } = self;
+        (context.inbox.is_idle, context.inbox.has_skipped_input) = (true, false);
+        for _ in 0..pool.lanes.len() {
+            *excess_lane_index = (*excess_lane_index + 1) % pool.lanes.len();
+            let is_available = context.assignment.is_available(pool, *excess_lane_index, now)
+                && !pool.lanes[*excess_lane_index].is_in_use(now);
+            if is_available && service.serve_lane(context, *excess_lane_index, now, host)
+                || context.inbox.has_skipped_input
+            {
+                break;
+            }
+        }
+        context.inbox.is_idle = false;
     }
 }
 
@@ -227,13 +254,7 @@ impl<S: Service> Worker for ScheduledWorker<S> {
             assignment.has_announced_work = false;
             self.pool.leases[assignment.index].overdue_at.store(Time::MAX, Relaxed);
         }
-        let throttled_until = self.context.inbox.throttled_until.take();
-        match result {
-            Ok(()) => Poll::Busy,
-            Err(wake_at) => Poll::Idle {
-                wake_at: throttled_until.map_or(wake_at, |time| time.min(wake_at)),
-                is_throttled: throttled_until.is_some(),
-            },
-        }
+        let is_throttled = std::mem::take(&mut self.has_skipped_lane);
+        result.map_or_else(|wake_at| Poll::Idle { wake_at, is_throttled }, |()| Poll::Busy)
     }
 }

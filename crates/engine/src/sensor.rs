@@ -204,7 +204,7 @@ impl Service for SensorService {
     ) -> bool {
         let WorkerContext { pool, inbox, sender, block, assignment } = context;
         let (node, lane, timing) = (&pool.node, &pool.lanes[lane_index], pool.node.cluster.settings.timing);
-        let links = host.poll_links(lane.shard.id);
+        let links = lane.poll_links(host);
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {
             return false;
         }

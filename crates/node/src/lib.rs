@@ -1,6 +1,7 @@
 //! Drives a node's engine with threads, UDP sockets, the system clocks and a disk. It holds no protocol rule.
 
 mod disk_space;
+mod duty_limit;
 mod host;
 mod network;
 mod ring;

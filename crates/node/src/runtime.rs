@@ -1,5 +1,6 @@
 //! The threads of a node: one per worker, and two that write checkpoints.
 
+use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
 use crate::saving::{DiskThread, WriteRequest, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
@@ -180,6 +181,8 @@ fn run_workers(
     let timing = hosts[0].get_node().cluster.settings.timing;
     let sleeping_hosts = hosts.clone();
     let mut sleep = create_sleep(&sleeping_hosts);
+    let mut duty_limit =
+        has_real_time_policy().then(|| DutyLimit::new(timing.period_ns, hosts[0].read_clock().monotonic));
     while !is_stopping.load(Relaxed) {
         let (mut wake_at, mut is_busy) = (Time::MAX, false);
         for (worker, host) in workers.iter_mut().zip(&mut hosts) {
@@ -189,6 +192,9 @@ fn run_workers(
                 }
                 _ => is_busy = true,
             }
+        }
+        if let Some(limit) = &mut duty_limit {
+            limit.pause_if_due(&mut hosts[0]);
         }
         if is_busy {
             continue;
@@ -209,6 +215,9 @@ fn run_workers(
         }
         if duration > 0 {
             sleep(duration, &hosts);
+            if let Some(limit) = &mut duty_limit {
+                limit.note_sleep(clock.monotonic, hosts[0].read_clock().monotonic);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ mod assembly;
 pub mod benchmark;
 mod checker;
 pub mod export;
-mod faults;
+pub mod faults;
 mod html;
 pub mod launcher;
 pub mod manifest;

@@ -3,8 +3,7 @@
 
 use quorumloop_controller::{COMMAND_SOURCE, StepContext, StepError};
 use quorumloop_engine::service::{
-    Budget, ClockOutbox, Datagram, Lane, ROOT_BURST, ROOT_RATE, Service, WorkerContext, create_workers,
-    follow_timeline, send_outputs,
+    Budget, ClockOutbox, Datagram, Lane, Service, WorkerContext, create_workers, follow_timeline, send_outputs,
 };
 use quorumloop_engine::{
     BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, SHARD_SIZE_MAX, Shard,
@@ -16,6 +15,9 @@ use quorumloop_wire::{
     SOURCE_COUNT_MAX, Sample, SlotIndex, Time, encode_floats,
 };
 use std::sync::atomic::Ordering::Relaxed;
+
+/// Signed batches per period. Outputs that are ready within that fraction of a period share a signature.
+const BATCH_RATE: usize = 8;
 
 /// The step timeout unless the scenario sets one.
 const TIMEOUT_PERIODS: Period = 4;
@@ -152,7 +154,7 @@ pub fn create_unreplicated_workers(node: Node, wall: Clock, has_commands: bool) 
     let create_lane = |shard: &Shard| {
         let timeline = TimelineFollower::new(settings.timing, FollowerKind::Replica(shard.devices.len()));
         let (loops, frame_sizes) = (shard.loops.clone().map(create_loop).collect(), program.get_frame_sizes().to_vec());
-        let root_budget = Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST);
+        let root_budget = Budget::new(BATCH_RATE, settings.timing.period_ns, BATCH_RATE / 2);
         Lane::new(&node, shard, UnreplicatedShard { timeline, loops, frame_sizes, root_budget })
     };
     let lanes = node.get_shards().map(create_lane).collect();
@@ -191,7 +193,7 @@ impl UnreplicatedService {
                 state.offer_command(node, period, block);
             }
             self.results.push((index, state.execute_step(node, period, host)));
-            if host.read_clock().monotonic > clock.monotonic + timing.period_ns / ROOT_RATE as Time {
+            if host.read_clock().monotonic > clock.monotonic + timing.period_ns / BATCH_RATE as Time {
                 return clock.monotonic;
             }
         }
@@ -250,7 +252,7 @@ impl Service for UnreplicatedService {
     ) -> bool {
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let links = host.poll_links(lane.shard.id);
+        let links = lane.poll_links(host);
         if !inbox.receive_datagrams(node, lane, links, now, host) && !lane.is_due(now) {
             return false;
         }

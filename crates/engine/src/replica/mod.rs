@@ -252,7 +252,7 @@ impl Service for ReplicaService {
         self.stop_speculation();
         let WorkerContext { pool, inbox, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        let (links, has_results) = (host.poll_links(lane.shard.id), self.unfinished_lane.is_some());
+        let (links, has_results) = (lane.poll_links(host), self.unfinished_lane.is_some());
         let is_due = has_results || lane.is_due(now);
         if links == 0 && !is_due {
             return false;
@@ -286,7 +286,7 @@ impl Service for ReplicaService {
         let lane = &context.pool.lanes[lane_index];
         if self.claim_input(&context.pool.node, lane, now) {
             // Timers may expire during any visit, and the rules require that all pending input is read first.
-            let links = host.poll_links(lane.shard.id);
+            let links = lane.poll_links(host);
             context.inbox.receive_datagrams(&context.pool.node, lane, links, now, host);
             self.visit_lane(context, lane_index, purpose, host);
         }

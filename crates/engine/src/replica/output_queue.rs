@@ -1,21 +1,23 @@
 //! The loops of a shard whose outputs wait to share one signature.
 
-use crate::budget::Budget;
-use quorumloop_protocol::LoopSet;
-use quorumloop_wire::Time;
+use crate::constants::IMMEDIATE_BATCH_COUNT;
+use quorumloop_protocol::{Clock, LoopSet, Timing};
+use quorumloop_wire::{Period, Time};
 
 /// Times are monotonic.
 pub struct OutputQueue {
+    timing: Timing,
     loops: LoopSet,
     /// When the oldest of the waiting outputs became ready.
     pub oldest_at: Time,
-    /// In signed batches.
-    root_budget: Budget,
+    /// The period of the last batch, and the batches signed in it.
+    batches: (Period, usize),
+    next_batch_at: Time,
 }
 
 impl OutputQueue {
-    pub fn new(root_budget: Budget) -> Self {
-        Self { loops: LoopSet::EMPTY, oldest_at: 0, root_budget }
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, loops: LoopSet::EMPTY, oldest_at: 0, batches: (0, 0), next_batch_at: Time::MIN }
     }
 
     #[inline]
@@ -36,13 +38,20 @@ impl OutputQueue {
         if self.loops.is_empty() {
             return Time::MAX;
         }
-        (self.oldest_at + get_delay()).max(self.root_budget.get_ready_time())
+        (self.oldest_at + get_delay()).max(self.next_batch_at)
     }
 
-    /// Empties the queue and charges one batch.
+    /// Empties the queue.
+    ///
+    /// A faulty replica can time the decision of each loop, and a signature for each would overload the actuator. So after
+    /// [`IMMEDIATE_BATCH_COUNT`], the next batch waits for half of the time that is left until a vote must be sent to meet its
+    /// deadline. No output is held past that time, and the number of batches is logarithmic in the period.
     #[inline]
-    pub fn take_loops(&mut self, now: Time) -> LoopSet {
-        self.root_budget.spend_tokens(1, now);
+    pub fn take_loops(&mut self, clock: Clock) -> LoopSet {
+        let period = self.timing.get_period(clock.now);
+        self.batches = (period, if self.batches.0 == period { self.batches.1 + 1 } else { 1 });
+        let slack = self.timing.get_tick(period + 1) - self.timing.delay_bound_ns - clock.now;
+        self.next_batch_at = clock.monotonic + if self.batches.1 < IMMEDIATE_BATCH_COUNT { 0 } else { slack / 2 };
         std::mem::take(&mut self.loops)
     }
 }

@@ -1,16 +1,16 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
-use crate::budget::{HASH_COST, VERIFICATION_COST};
 use crate::constants::{CERTIFICATE_COUNT_MAX, PRECOMPUTED_SHARD_COUNT_MIN};
 use crate::lane::{Lane, Link};
-use crate::link::Inbox;
+use crate::link::{Datagram, Inbox};
 use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet,
-    SignedBatch, Time,
+    SignedBatch,
 };
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Shortens the verification of the peers' checkpoints, which on a fully loaded worker delays another shard's votes.
 pub fn precompute_peer_keys(node: &Node) {
@@ -95,17 +95,16 @@ impl Verifier {
         &mut self,
         node: &Node,
         lane: &Lane<State>,
-        inbox: &Inbox,
+        inbox: &mut Inbox,
         host: &mut dyn Host,
     ) {
-        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Checkpoints) {
+        let is_selected = |datagram: &Datagram| datagram.kind == Kind::Checkpoints;
+        inbox.serve_datagrams(lane, host, is_selected, |datagram, host| {
             let link = &lane.links[datagram.link_index];
-            if let Err(reason) =
-                self.verify_signature_batch(node, &lane.shard, link, datagram.payload, inbox.polled_at, host)
-            {
-                reject_signature(lane, link, reason, host);
+            if let Err(reason) = self.verify_signature_batch(node, &lane.shard, link, datagram.payload, host) {
+                lane.count_drops(link, reason, 1);
             }
-        }
+        });
     }
 
     fn verify_signature_batch(
@@ -114,20 +113,13 @@ impl Verifier {
         shard: &Shard,
         link: &Link,
         payload: &[u8],
-        polled_at: Time,
         host: &mut dyn Host,
     ) -> Result<(), DropReason> {
         let Role::Replica(signer) = link.role else { return Err(DropReason::Malformed) };
         let batch = SignedBatch::parse(payload)?;
         host.note_work(Work::Hashes(batch.get_statements().len()));
         let root = batch.compute_root(&mut self.opener.tree)?;
-        if !self.opener.roots.has_root(link.peer, &root) {
-            if link.budget.is_overdrawn(polled_at) {
-                return Err(DropReason::OverBudget);
-            }
-            link.budget.spend_tokens(VERIFICATION_COST, polled_at);
-        }
-        self.opener.roots.verify_root(node, link.peer, &root, None, host)?;
+        self.opener.roots.verify_root(node, link.peer, &root, host)?;
         self.split_batch(shard, signer, &batch)
     }
 
@@ -158,12 +150,9 @@ impl Verifier {
         Ok(())
     }
 
-    pub fn has_room_for_certificate(&self) -> bool {
-        self.certificates.len() < CERTIFICATE_COUNT_MAX
-    }
-
-    /// [`Self::verify_certificates`] must follow before the certificates are used.
-    pub fn push_certificate(&mut self, loop_index: usize, certificate: &[u8]) {
+    /// [`Self::verify_certificates`] must follow before the certificates are used. Returns true if another may be added: only
+    /// the last of a task may have signatures that are not yet verified, so that a forged one delays urgent work little.
+    pub fn push_certificate(&mut self, shard: &Shard, loop_index: usize, certificate: &[u8]) -> bool {
         let start = self.certificate_bytes.len();
         self.certificate_bytes.extend_from_slice(certificate);
         self.certificates.push(ReceivedCertificate {
@@ -171,6 +160,14 @@ impl Verifier {
             bytes: start..self.certificate_bytes.len(),
             opened: None,
         });
+        let is_verified = |certificate: Certificate| {
+            let proofs = certificate.proofs.iter().zip(&shard.replicas);
+            let verified = proofs.filter(|&(proof, &signer)| {
+                proof.is_some_and(|proof| self.opener.roots.has_signature(signer, proof.signature))
+            });
+            verified.count() >= certificate.checkpoint.get_quorum()
+        };
+        self.certificates.len() < CERTIFICATE_COUNT_MAX && Certificate::parse(certificate).is_ok_and(is_verified)
     }
 
     /// Opens the certificates that came from one link.
@@ -184,30 +181,32 @@ impl Verifier {
         let link = &lane.links[link_index];
         let Role::Replica(sender) = link.role else { return self.certificates.clear() };
         self.certificate_sender = sender;
-        link.background_budget.spend_tokens(4 * HASH_COST * self.certificates.len(), host.read_clock().monotonic);
+        let mut has_verified = false;
         for (received, state) in self.certificates.iter_mut().zip(&mut self.states) {
+            // The signatures of the last certificate were known, so it paired them with another statement.
+            if has_verified {
+                return;
+            }
             let loop_id = lane.shard.loops.start + received.loop_index as LoopId;
             let may_verify = &mut || {
-                let has_budget =
-                    link.background_budget.try_spend_tokens(VERIFICATION_COST, host.read_clock().monotonic);
-                has_budget.then(|| host.note_work(Work::Verify)).is_some()
+                host.note_work(Work::Verify);
+                has_verified = true;
+                true
             };
             let bytes = &self.certificate_bytes[received.bytes.clone()];
             match self.opener.open_certificate(node, loop_id, bytes, state, may_verify) {
                 Ok(opened) => received.opened = Some(opened),
-                Err(OpenError::Invalid(reason)) => reject_signature(lane, link, reason, host),
+                Err(OpenError::Invalid(reason)) => {
+                    if reason == DropReason::InvalidSignature {
+                        link.verify_at
+                            .store(host.read_clock().monotonic + node.cluster.settings.timing.period_ns, Relaxed);
+                    }
+                    lane.count_drops(link, reason, 1);
+                }
                 Err(OpenError::Discarded | OpenError::NotConverted(..)) => {
                     lane.count_drops(link, DropReason::OutOfRange, 1)
                 }
             }
         }
     }
-}
-
-fn reject_signature<State>(lane: &Lane<State>, link: &Link, reason: DropReason, host: &mut dyn Host) {
-    if reason == DropReason::InvalidSignature {
-        // Only a faulty peer sends one, so it loses its burst.
-        link.background_budget.empty_bucket(host.read_clock().monotonic);
-    }
-    lane.count_drops(link, reason, 1);
 }

@@ -5,6 +5,7 @@ use quorumloop_controller::Registry;
 use quorumloop_engine::*;
 use quorumloop_wire::*;
 use std::collections::{HashMap, VecDeque};
+use std::mem::take;
 use std::sync::{Arc, Mutex};
 
 const FIRST_PERIOD: Period = 1000;
@@ -29,7 +30,7 @@ fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> 
     buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
 }
 
-/// The host of one node, whose links the test fills.
+/// The host of one node, whose links the test fills. Its work takes as long as in the simulator.
 #[derive(Default)]
 struct QueueHost {
     now: Time,
@@ -81,12 +82,14 @@ impl Host for QueueHost {
     }
 
     fn note_work(&mut self, work: Work) {
-        match work {
-            Work::Hashes(count) => self.hash_count += count,
-            Work::Messages(count) => self.message_count += count,
-            Work::Verify => self.verification_count += 1,
-            _ => {}
-        }
+        let (total, count, duration) = match work {
+            Work::Hashes(count) => (&mut self.hash_count, count, 130),
+            Work::Messages(count) => (&mut self.message_count, count, 100),
+            Work::Verify => (&mut self.verification_count, 1, 25_000),
+            _ => return,
+        };
+        *total += count;
+        self.now += count as Time * duration;
     }
 }
 
@@ -151,7 +154,7 @@ impl ActuatorDevice for ApplicationCounter {
 }
 
 #[test]
-fn an_actuator_hashes_only_what_the_budget_of_a_faulty_replica_allows() {
+fn an_actuator_serves_correct_replicas_before_the_flood_of_a_faulty_one() {
     const LOOP_COUNT: usize = 50;
     const PERIOD_COUNT: usize = 20;
     let cluster = create_cluster(LOOP_COUNT);
@@ -175,53 +178,66 @@ fn an_actuator_hashes_only_what_the_budget_of_a_faulty_replica_allows() {
                 let buffer = sign_votes(&replicas[signer], epoch, period + 1);
                 host.push_datagrams(3, &seal_buffer(buffer, &replicas[3], ACTUATOR));
             }
-            host.poll_until_idle(&mut *workers[0], TIMING.get_tick(period));
             for replica in &replicas[..2] {
                 host.push_datagrams(replica.get_id(), &seal_buffer(sign_votes(replica, 1, period), replica, ACTUATOR));
             }
-            host.poll_until_idle(&mut *workers[0], TIMING.get_tick(period) + 400_000);
+            (host.now, host.hash_count, host.verification_count) = (TIMING.get_tick(period), 0, 0);
+            while *applied_count.lock().unwrap() < LOOP_COUNT * (period - FIRST_PERIOD + 1) as usize {
+                assert_eq!(workers[0].poll(host), Poll::Busy, "signer={signer}, period={period}");
+            }
+            let QueueHost { hash_count, verification_count, .. } = *host;
+            assert!((LOOP_COUNT..5 * LOOP_COUNT).contains(&hash_count), "signer={signer}, hash_count={hash_count}");
+            assert!(verification_count <= 6, "signer={signer}, verification_count={verification_count}");
+            while host.now < TIMING.get_tick(period + 1) - 100_000 && workers[0].poll(host) == Poll::Busy {}
         }
-        assert_eq!(*applied_count.lock().unwrap(), LOOP_COUNT * PERIOD_COUNT, "signer={signer}");
-        // One vote per loop for the correct replicas, 3 for the faulty one, and the paths of their datagrams.
-        let (hash_count, verification_count) = (host.hash_count / PERIOD_COUNT, host.verification_count / PERIOD_COUNT);
-        assert!((LOOP_COUNT..5 * LOOP_COUNT).contains(&hash_count), "signer={signer}, hash_count={hash_count}");
-        assert!(verification_count <= 6, "signer={signer}, verification_count={verification_count}");
     }
 }
 
-/// Gives replica 0 of 50 loops, in each of 20 periods, the datagrams that `sender` writes in 10 calls of `fill_buffer`.
-fn flood_replica(sender: NodeId, fill_buffer: impl Fn(&Node, Period, &mut DatagramBuffer)) -> QueueHost {
+/// Gives replica 0 of 50 loops, in each of 20 periods, the datagrams that `sender` writes in 10 calls of `fill_buffer`. Replica 1
+/// sends a datagram after every other poll. Returns the most hashes and the most messages for which such a datagram waited.
+fn flood_replica(sender: NodeId, fill_buffer: impl Fn(&Node, Period, &mut DatagramBuffer)) -> (usize, usize) {
     let cluster = create_cluster(50);
     let (sender, mut host) = (create_node(&cluster, sender), QueueHost::new(&cluster, 0));
     let worker = &mut *create_replica_workers(create_node(&cluster, 0), &mut host, |_| None).remove(0);
+    let (mut empty, mut counts_max) = (DatagramBuffer::new(1), (0, 0));
+    empty.push_datagram(Kind::Messages, &[]);
+    let empty = seal_buffer(empty, &create_node(&cluster, 1), 0);
     for period in FIRST_PERIOD..FIRST_PERIOD + 20 {
         for _ in 0..10 {
             let mut buffer = DatagramBuffer::new(40);
             fill_buffer(&sender, period, &mut buffer);
             host.push_datagrams(sender.get_id(), &seal_buffer(buffer, &sender, 0));
         }
-        host.poll_until_idle(worker, TIMING.get_tick(period));
+        host.now = TIMING.get_tick(period);
+        while host.now < TIMING.get_tick(period + 1) - 200_000 && worker.poll(&mut host) == Poll::Busy {
+            host.push_datagrams(1, &empty);
+            while !host.queues[&1].is_empty() {
+                worker.poll(&mut host);
+            }
+            counts_max =
+                (counts_max.0.max(take(&mut host.hash_count)), counts_max.1.max(take(&mut host.message_count)));
+        }
     }
-    host
+    counts_max
 }
 
 #[test]
-fn a_replica_hashes_only_3_checkpoints_per_loop_and_period_of_a_peer() {
-    let host = flood_replica(3, |sender, period, buffer| {
+fn a_peer_waits_for_at_most_one_share_of_a_flood_of_checkpoints() {
+    let (hash_count, _) = flood_replica(3, |sender, period, buffer| {
         let mut batch = BatchBuilder::default();
         (0..50).for_each(|loop_id| {
             batch.add_statement(|bytes| Checkpoint { loop_id, period, ..Default::default() }.encode(bytes))
         });
         batch.sign_batch(Kind::Checkpoints, &sender.keyring, buffer);
     });
-    // The burst is that of 4 periods.
-    assert!((50 * 20..=3 * 50 * 24).contains(&host.hash_count), "hash_count={}", host.hash_count);
+    // A share of 50 us and a quantum of 20 us, in which the first batch's signature is verified.
+    assert!((1..=(70_000 - 25_000) / 130).contains(&hash_count), "hash_count={hash_count}");
 }
 
 /// Only the first frame of a source and period is hashed, so the others cost little more than their datagrams.
 #[test]
-fn a_replica_reads_only_8_frames_per_source_and_period() {
-    let host = flood_replica(SENSORS, |sender, period, buffer| {
+fn a_peer_waits_for_at_most_8_frames_per_source_of_a_flood() {
+    let (_, message_count) = flood_replica(SENSORS, |sender, period, buffer| {
         for (source, declared) in sender.cluster.program.get_description().sources.iter().enumerate() {
             for key in (0..4 * 50).map(|index| (index % 50, period, source)) {
                 Sample::encode_in_buffer(buffer, Kind::Frames, key, declared.channel_indexes.len(), |_| ());
@@ -229,7 +245,5 @@ fn a_replica_reads_only_8_frames_per_source_and_period() {
         }
     });
     let usual_count = 50 * create_cluster(1).shards[0].devices[0].sources.len();
-    // The burst is that of 8 periods.
-    let expected = 20 * usual_count..=8 * 28 * usual_count;
-    assert!(expected.contains(&host.message_count), "message_count={}, expected={expected:?}", host.message_count);
+    assert!((usual_count..=8 * usual_count).contains(&message_count), "message_count={message_count}");
 }

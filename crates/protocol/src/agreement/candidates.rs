@@ -31,9 +31,7 @@ impl Agreement {
             return (changed, changed);
         }
         let observed = self.observations.present[own];
-        let [first, second, third] =
-            [1, 2, 3].map(|offset| self.observations.get_differing(own, (own + offset) % REPLICA_COUNT));
-        let outvoted = first & (second | third) | second & third;
+        let outvoted = self.observations.find_outvoted(own);
         let disputed = changed & (outvoted | self.masks.recovering | (self.masks.contested - observed));
         let undisputed = (changed & observed) - disputed - self.masks.speculated;
         self.masks.changed -= changed;

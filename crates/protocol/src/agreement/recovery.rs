@@ -1,12 +1,11 @@
 //! Recovery ballots (S, R, V): two rounds that give every correct replica the same vector of statuses.
 
 use super::choice::choose_value;
+use super::statuses::VersionId;
 use super::tally::{ReplicaSlots, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink};
 use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
-use quorumloop_wire::{
-    Body, History, REPLICA_COUNT, ReplicaSet, Status, StoredVotes, Time, Value, get_relayed_origins,
-};
+use quorumloop_wire::{Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins};
 
 impl Agreement {
     /// The slots in whose recovery ballots this replica takes part.
@@ -124,33 +123,35 @@ impl Agreement {
     fn send_own_relays(&self, recipient: usize, slots: SlotSet, send: &mut impl MessageSink) {
         let (own, origins) = (self.replica_index, get_relayed_origins(self.replica_index, recipient));
         self.send_messages(ReplicaSet::from_replica(recipient), slots, send, |slot| {
-            Body::Relay(self.slots[slot].ballot, origins.map(|origin| self.statuses.find_status(own, origin, slot)))
+            let find_status =
+                |origin| Some(self.statuses.get_status(origin, slot, self.statuses.find_version(own, origin, slot)?));
+            Body::Relay(self.slots[slot].ballot, origins.map(find_status))
         });
     }
 
     /// The status of the peer `origin` on which 2 of the other 3 replicas agree.
     #[inline]
-    fn find_agreed_status(&self, origin: usize, slot: usize) -> Option<Status<'_>> {
+    fn find_agreed_status(&self, origin: usize, slot: usize) -> Option<VersionId> {
         let [first, second, third] =
-            [1, 2, 3].map(|offset| self.statuses.find_status((origin + offset) % REPLICA_COUNT, origin, slot));
+            [1, 2, 3].map(|offset| self.statuses.find_version((origin + offset) % REPLICA_COUNT, origin, slot));
         first.filter(|_| first == second || first == third).or_else(|| second.filter(|_| second == third))
     }
 
     /// The status that the peer `origin` has sent, unless a relay contradicts it and the other has not arrived or does so
     /// too. A contradiction takes a faulty replica, so the others are correct and their relays will arrive.
-    fn find_undisputed_status(&self, origin: usize, slot: usize) -> Option<Status<'_>> {
-        let status = self.statuses.find_status(origin, origin, slot)?;
+    fn find_undisputed_status(&self, origin: usize, slot: usize) -> Option<VersionId> {
+        let status = self.statuses.find_version(origin, origin, slot)?;
         let senders = get_relayed_origins(self.replica_index, origin).into_iter();
         let senders = senders.filter(|&sender| self.statuses.has_relay[sender].contains(slot));
-        let mut copies = senders.map(|sender| self.statuses.find_status(sender, origin, slot)).peekable();
+        let mut copies = senders.map(|sender| self.statuses.find_version(sender, origin, slot)).peekable();
         (copies.peek().is_none() || copies.any(|copy| copy.is_none_or(|copy| copy == status))).then_some(status)
     }
 
     #[inline]
-    fn choose_from<'a>(&'a self, slot: usize, find_status: impl Fn(usize) -> Option<Status<'a>>) -> Option<Value> {
+    fn choose_from(&self, slot: usize, find_status: impl Fn(usize) -> Option<VersionId>) -> Option<Value> {
         let vector = std::array::from_fn(|origin| match origin == self.replica_index {
             true => Some(self.statuses.get_own_status(slot)),
-            false => find_status(origin),
+            false => find_status(origin).map(|id| self.statuses.get_status(origin, slot, id)),
         });
         choose_value(&vector, self.ids[slot].previous_period)
     }

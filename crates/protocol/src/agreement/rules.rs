@@ -24,11 +24,13 @@ impl Agreement {
     }
 
     /// Updates the masks that follow from the stored votes.
-    fn count_votes(&mut self) {
+    pub(super) fn count_votes(&mut self) {
         self.resolve_pending_commits();
         self.prepares.compare_votes();
         if self.observations.compare_votes() {
-            self.masks.contested |= self.observations.compare_pairs(&[SlotSet::ALL; _]).1;
+            // If the 3 correct replicas differ, one of them is outvoted by 2Δ, and its `CONTESTED` arrives when the ballot is
+            // due. A faulty replica alone outvotes none.
+            self.masks.contested |= self.observations.find_outvoted(self.replica_index);
         }
         if self.commits.compare_votes() {
             let (equal, differing) = self.commits.compare_pairs(&self.masks.announced);
@@ -85,7 +87,7 @@ impl Agreement {
         }
         self.announce_contests(send);
         let voted = voted | self.advance_recovery(context, send);
-        self.send_readings(send);
+        self.send_readings(context.now, send);
         voted
     }
 
@@ -134,11 +136,13 @@ impl Agreement {
     ///
     /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
     /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
-    /// them even without a contest, which such a peer would otherwise start.
-    fn send_readings(&mut self, send: &mut impl MessageSink) {
+    /// them even without a contest, which such a peer would otherwise start. No peer lags before its observation is due, or a
+    /// faulty replica could make the first correct one that decides send all readings to the last.
+    fn send_readings(&mut self, now: Time, send: &mut impl MessageSink) {
         let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
+        let early = self.masks.observed_now.keep_if(now <= self.timing.get_hop_time(self.period, 2));
         for peer in self.get_peers().iter() {
-            let lagging = (self.masks.decided | self.masks.recovering) - self.observations.present[peer];
+            let lagging = (self.masks.decided | self.masks.recovering) - self.observations.present[peer] - early;
             let lacking = contested & (self.observations.get_differing(self.replica_index, peer) | lagging);
             let lacking = lacking | (outdated - self.observations.present[peer]);
             let (recipient, unsent) = (ReplicaSet::from_replica(peer), lacking - self.masks.sent_readings[peer]);

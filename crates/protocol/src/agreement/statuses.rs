@@ -5,35 +5,32 @@
 
 use super::tally::ReplicaSlots;
 use crate::memory::Column;
-use crate::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, SlotSet, allocate_bytes, allocate_vector};
+use crate::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, SlotSet, allocate_vector};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, STATUS_SIZE_MAX, Status, get_relayed_origins};
 
-/// A range of a [`Buffer`]. It is empty for a report of no status.
-#[derive(Clone, Copy, Default)]
-struct Location {
-    offset: u32,
-    size: u32,
+type StatusBytes = ArrayVec<u8, STATUS_SIZE_MAX>;
+
+/// Numbers the distinct versions of one peer's status in a slot, in the order of their arrival.
+pub type VersionId = u8;
+
+/// The versions of one peer's status: the one that it has sent, and those that the other two have relayed. A third distinct one
+/// agrees with neither of the others, and only a faulty origin has three, so its bytes are never needed.
+#[derive(Clone, Default)]
+struct Versions {
+    /// By sender. The sender of a status that was received directly is its origin.
+    ids: [Option<VersionId>; REPLICA_COUNT],
+    statuses: [StatusBytes; 2],
 }
 
-/// What one peer has sent. Short ballots fill it from the start, and long ones from the end.
-#[derive(Clone)]
-struct Buffer {
-    bytes: Box<[u8]>,
-    short_size: usize,
-    long_size: usize,
-}
-
-impl Buffer {
-    /// Returns `None` if the buffer is full.
+impl Versions {
     #[inline]
-    fn push_status(&mut self, status: Option<Status>, is_long: bool) -> Option<Location> {
-        let bytes = status.map_or(&[][..], Status::as_bytes);
-        let last_offset = (self.bytes.len() - self.long_size).checked_sub(bytes.len())?;
-        let offset = (last_offset >= self.short_size).then_some(if is_long { last_offset } else { self.short_size })?;
-        *if is_long { &mut self.long_size } else { &mut self.short_size } += bytes.len();
-        self.bytes[offset..][..bytes.len()].copy_from_slice(bytes);
-        Some(Location { offset: offset as u32, size: bytes.len() as u32 })
+    fn intern_status(&mut self, status: Status) -> VersionId {
+        let position = self.statuses.iter().position(|stored| stored.is_empty() || stored[..] == *status.as_bytes());
+        if let Some(stored) = position.map(|id| &mut self.statuses[id]).filter(|stored| stored.is_empty()) {
+            stored.try_extend_from_slice(status.as_bytes()).expect("a status has at most STATUS_SIZE_MAX bytes");
+        }
+        position.unwrap_or(self.statuses.len()) as VersionId
     }
 }
 
@@ -58,11 +55,12 @@ pub struct StatusStore {
     pub has_new_status: SlotSet,
     /// Some mask other than `long` is not empty.
     is_in_use: bool,
-    /// By sender, then by origin. The sender of a status that was received directly is its origin.
-    locations: Column<[[Location; REPLICA_COUNT]; REPLICA_COUNT]>,
-    buffers: [Buffer; REPLICA_COUNT],
+    /// By origin: its versions are of the ballot that is due.
+    has_versions: ReplicaSlots,
+    /// By the origin's distance from this replica, less 1.
+    versions: [Column<Versions>; REPLICA_COUNT - 1],
     /// This replica's last status, of whatever ballot.
-    own_statuses: Column<ArrayVec<u8, STATUS_SIZE_MAX>>,
+    own_statuses: Column<StatusBytes>,
     scratch: Vec<u8>,
 }
 
@@ -73,13 +71,6 @@ fn find_long_ballot(period: Period) -> Option<Ballot> {
 
 impl StatusStore {
     pub fn new(replica_index: usize, loop_count: usize, period: Period) -> Self {
-        // A correct peer sends 3 statuses per slot, of which only a liar's is usually large. What does not fit is lost.
-        let size = (2 * loop_count + 4) * STATUS_SIZE_MAX;
-        let create_buffer = |sender| Buffer {
-            bytes: allocate_bytes(if sender == replica_index { 0 } else { size }),
-            short_size: 0,
-            long_size: 0,
-        };
         Self {
             replica_index,
             period,
@@ -92,8 +83,8 @@ impl StatusStore {
             unprepared: SlotSet::EMPTY,
             has_new_status: SlotSet::EMPTY,
             is_in_use: false,
-            locations: Column::new(loop_count),
-            buffers: std::array::from_fn(create_buffer),
+            has_versions: Default::default(),
+            versions: std::array::from_fn(|_| Column::new(loop_count)),
             own_statuses: Column::new(loop_count),
             scratch: allocate_vector(STATUS_SIZE_MAX),
         }
@@ -106,9 +97,6 @@ impl StatusStore {
         let continued = self.long.keep_if(is_same_long_ballot);
         self.remove_slots(SlotSet::ALL - continued);
         self.is_in_use &= !continued.is_empty();
-        for buffer in &mut self.buffers {
-            (buffer.short_size, buffer.long_size) = (0, if continued.is_empty() { 0 } else { buffer.long_size });
-        }
         if !is_same_long_ballot {
             slots.into_iter().for_each(|slot| self.open_slot(slot, get_previous_period(slot)));
         }
@@ -122,7 +110,12 @@ impl StatusStore {
     pub fn remove_slots(&mut self, slots: SlotSet) {
         self.long -= slots;
         if self.is_in_use {
-            let by_replica = self.has_status.iter_mut().chain(&mut self.has_relay).chain(&mut self.relayed);
+            let by_replica = self
+                .has_status
+                .iter_mut()
+                .chain(&mut self.has_relay)
+                .chain(&mut self.relayed)
+                .chain(&mut self.has_versions);
             let others = [&mut self.has_vector, &mut self.has_choice, &mut self.unprepared, &mut self.has_new_status];
             by_replica.chain(others).for_each(|mask| *mask -= slots);
         }
@@ -130,7 +123,7 @@ impl StatusStore {
 
     pub fn remove_peer_statuses(&mut self, slots: SlotSet) {
         for peer in (0..REPLICA_COUNT).filter(|&peer| peer != self.replica_index) {
-            for masks in [&mut self.has_status, &mut self.has_relay, &mut self.relayed] {
+            for masks in [&mut self.has_status, &mut self.has_relay, &mut self.relayed, &mut self.has_versions] {
                 masks[peer] -= slots;
             }
         }
@@ -146,33 +139,45 @@ impl StatusStore {
         if self.long.contains(slot) { self.get_long_ballot() } else { self.period }
     }
 
+    #[inline(always)]
+    fn get_column_index(&self, origin: usize) -> usize {
+        (origin + REPLICA_COUNT - 1 - self.replica_index) % REPLICA_COUNT
+    }
+
+    /// Returns false if the bytes of `status` have not been kept.
+    #[inline]
+    fn store_version(&mut self, sender: usize, origin: usize, slot: usize, status: Option<Status>) -> bool {
+        let versions = &mut self.versions[self.get_column_index(origin)][slot];
+        if !self.has_versions[origin].contains(slot) {
+            self.has_versions[origin].add_member(slot);
+            versions.statuses.iter_mut().for_each(ArrayVec::clear);
+        }
+        versions.ids[sender] = status.map(|status| versions.intern_status(status));
+        self.has_new_status.add_member(slot);
+        self.is_in_use = true;
+        versions.ids[sender].is_some_and(|id| usize::from(id) < versions.statuses.len())
+    }
+
     /// Keeps the first status of `sender` in the ballot that is due.
     #[inline]
     pub fn store_status(&mut self, sender: usize, slot: usize, ballot: Ballot, status: Status) {
         if ballot == self.get_due_ballot(slot)
             && !self.has_status[sender].contains(slot)
-            && let Some(location) = self.buffers[sender].push_status(Some(status), self.long.contains(slot))
+            && self.store_version(sender, sender, slot, Some(status))
         {
-            self.locations[slot][sender][sender] = location;
             self.has_status[sender].add_member(slot);
-            self.has_new_status.add_member(slot);
-            self.is_in_use = true;
         }
     }
 
     /// Keeps the first relay of `sender` in the ballot that is due.
     #[inline]
     pub fn store_relay(&mut self, sender: usize, slot: usize, ballot: Ballot, statuses: [Option<Status>; 2]) {
-        if ballot != self.get_due_ballot(slot) || self.has_relay[sender].contains(slot) {
-            return;
+        if ballot == self.get_due_ballot(slot) && !self.has_relay[sender].contains(slot) {
+            for (origin, status) in get_relayed_origins(sender, self.replica_index).into_iter().zip(statuses) {
+                self.store_version(sender, origin, slot, status);
+            }
+            self.has_relay[sender].add_member(slot);
         }
-        for (origin, status) in get_relayed_origins(sender, self.replica_index).into_iter().zip(statuses) {
-            let Some(location) = self.buffers[sender].push_status(status, self.long.contains(slot)) else { return };
-            self.locations[slot][sender][origin] = location;
-        }
-        self.has_relay[sender].add_member(slot);
-        self.has_new_status.add_member(slot);
-        self.is_in_use = true;
     }
 
     /// Stores this replica's status for the ballot that is due.
@@ -194,16 +199,20 @@ impl StatusStore {
         Status::from_bytes(&self.own_statuses[slot])
     }
 
-    /// Returns the status of the peer `origin` as `sender` reports it. This replica reports what it has relayed.
+    /// Returns the version of the status of the peer `origin` that `sender` reports. This replica reports what it has relayed.
     #[inline(always)]
-    pub fn find_status(&self, sender: usize, origin: usize, slot: usize) -> Option<Status<'_>> {
+    pub fn find_version(&self, sender: usize, origin: usize, slot: usize) -> Option<VersionId> {
         let (present, sender) = match sender {
             _ if sender == origin => (&self.has_status[origin], origin),
             _ if sender == self.replica_index => (&self.relayed[origin], origin),
             _ => (&self.has_relay[sender], sender),
         };
-        let Location { offset, size } = self.locations[slot][sender][origin];
-        let get_bytes = || &self.buffers[sender].bytes[offset as usize..][..size as usize];
-        (present.contains(slot) && size > 0).then(|| Status::from_bytes(get_bytes()))
+        present.contains(slot).then(|| self.versions[self.get_column_index(origin)][slot].ids[sender]).flatten()
+    }
+
+    /// `id` must be a version that the origin itself has sent, or that two senders report.
+    #[inline(always)]
+    pub fn get_status(&self, origin: usize, slot: usize, id: VersionId) -> Status<'_> {
+        Status::from_bytes(&self.versions[self.get_column_index(origin)][slot].statuses[usize::from(id)])
     }
 }

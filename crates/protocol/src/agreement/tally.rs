@@ -114,6 +114,14 @@ impl Tally {
         self.get_differing_pair(PAIRS.iter().position(|&other| other == pair).expect("the replicas differ"))
     }
 
+    /// The slots in which the votes of 2 other replicas differ from that of `replica`.
+    #[inline]
+    pub fn find_outvoted(&self, replica: usize) -> SlotSet {
+        let [first, second, third] =
+            [1, 2, 3].map(|offset| self.get_differing(replica, (replica + offset) % REPLICA_COUNT));
+        first & (second | third) | second & third
+    }
+
     /// The slots in which 2 of `voters` have equal votes, and those in which 2 have different ones.
     pub fn compare_pairs(&self, voters: &ReplicaSlots) -> (SlotSet, SlotSet) {
         let get_voters = |pair_index: usize| voters[PAIRS[pair_index].0] & voters[PAIRS[pair_index].1];

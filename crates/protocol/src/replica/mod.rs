@@ -223,7 +223,7 @@ impl Replica {
         self.loops - self.get_fenced_loops()
     }
 
-    /// The caller does not read the messages of `peers` for now, so no round of a ballot waits for them.
+    /// The caller postpones input of `peers`, which flood it or forge signatures, so no round of a ballot waits for them.
     #[inline]
     pub fn set_throttled_peers(&mut self, peers: ReplicaSet) {
         self.needs_agreement |= std::mem::replace(&mut self.throttled_peers, peers) != peers;

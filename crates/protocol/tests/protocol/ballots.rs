@@ -76,6 +76,7 @@ fn a_round_does_not_wait_for_a_replica_that_is_not_a_voter() {
 fn a_late_quorum_of_observations_is_prepared_only_after_the_timeout_of_its_own_ballot() {
     for (ballot, hop_count, is_prepared) in [(BALLOT, 4, false), (BALLOT, 5, true), (BALLOT + 1, 5, false)] {
         let mut node = start_with_observations(&[(1, b"true"), (3, b"fake")]);
+        node.receive_message(&[3], 1, Body::Contested);
         node.advance_time(ballot, 3);
         node.receive_observation(&[2], 1, create_input(BALLOT, b"true"));
         node.advance_time(ballot, hop_count);

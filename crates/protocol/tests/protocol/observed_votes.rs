@@ -65,12 +65,24 @@ fn a_delayed_commit_of_the_observation_does_not_replace_a_later_commit() {
 }
 
 #[test]
-fn a_differing_observation_contests_the_slot() {
+fn a_slot_is_contested_once_two_observations_differ_from_the_own_one() {
     let node = &mut start_observing();
     deliver_message(node, &[1], create_observation(b"true"));
-    assert!(!node.has_sent(1, |body| body == Body::Contested));
     deliver_message(node, &[3], create_observation(b"else"));
+    assert!(!node.has_sent(1, |body| body == Body::Contested));
+    deliver_message(node, &[2], create_observation(b"more"));
     assert!(node.has_sent(1, |body| body == Body::Contested));
+}
+
+#[test]
+fn one_differing_observation_contests_a_slot_that_has_no_quorum_in_the_next_period() {
+    for (equal_peers, is_contested) in [(&[1][..], true), (&[1, 2], false)] {
+        let node = &mut start_observing();
+        deliver_message(node, equal_peers, create_observation(b"true"));
+        deliver_message(node, &[3], create_observation(b"else"));
+        node.advance_time(EPOCH + 2, 0);
+        assert_eq!(node.has_sent(1, |body| body == Body::Contested), is_contested, "equal_peers={equal_peers:?}");
+    }
 }
 
 #[test]

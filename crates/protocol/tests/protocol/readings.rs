@@ -77,8 +77,11 @@ fn a_dissenter_gets_the_readings_once() {
     let mut node = Node::start_voting(0);
     node.observe_slot(1);
     node.receive_message(&[1], 1, Body::Prepare(0, get_value(1, b"true")));
+    node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"else")));
+    node.apply_rules();
+    assert_eq!(get_readings_recipients(&node, 1), [], "one differing observation is no contest");
     for _ in 0..2 {
-        node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"else")));
+        node.receive_message(&[3], 1, Body::Contested);
         node.apply_rules();
         assert_eq!(get_readings_recipients(&node, 1), [3]);
     }
@@ -90,6 +93,7 @@ fn a_differing_observer_gets_the_readings_in_each_such_slot() {
     for slot in 1..=6 {
         node.observe_slot(slot);
         node.receive_message(&[3], slot, Body::Prepare(0, get_value(slot, if slot <= 4 { b"else" } else { b"true" })));
+        node.receive_message(&[3], slot, Body::Contested);
         decide_slot(&mut node, slot);
         let expected: &[usize] = if slot <= 4 { &[3] } else { &[] };
         assert_eq!(get_readings_recipients(&node, slot), expected, "slot={slot}");
@@ -105,6 +109,9 @@ fn a_peer_without_an_observation_gets_the_readings_of_a_contested_slot() {
     node.apply_rules();
     assert_eq!(get_readings_recipients(&node, 1), []);
     decide_slot(&mut node, 1);
+    node.advance_time(EPOCH + 1, 2);
+    assert_eq!(get_readings_recipients(&node, 1), [], "the observation of a correct peer may still arrive");
+    node.advance_time(EPOCH + 1, 3);
     assert_eq!(get_readings_recipients(&node, 1), [3]);
 }
 
@@ -232,6 +239,7 @@ fn each_slot_keeps_the_readings_of_its_own_observation() {
     node.apply_rules();
     node.observe_slot(2);
     node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"true")));
+    node.receive_message(&[3], 1, Body::Contested);
     node.apply_rules();
     assert!(node.has_sent(1, |body| body == Body::Readings(input)));
 }

@@ -140,3 +140,34 @@ fn statuses_of_the_largest_size_from_a_liar_delay_no_loop() {
         assert!(node.has_sent(1, |body| body == Body::Relay(ballot, [Some(status), Some(lie)])));
     }
 }
+
+/// Both slots of each loop run the same ballot, as after a decision that missed its deadline.
+#[test]
+fn a_liar_cannot_overflow_the_status_buffer_of_a_correct_peer() {
+    let count_prepares = |lie_size: usize| {
+        let (mut node, ballot, lie) = (Node::start_voting_shard(0..100, 0), EPOCH + 3, vec![1; lie_size]);
+        node.run_slots(1..=1);
+        node.observe_slot(2);
+        node.set_time(ballot, 3);
+        node.receive_frame(ballot, b"true");
+        for slot in 2..=3 {
+            let value = create_value(EPOCH + slot, b"true");
+            let bytes = encode_status(value);
+            let (status, lie) = (Status::from_bytes(&bytes), Status::from_bytes(&lie));
+            node.recorder.sent.clear();
+            node.receive_message(&[1, 2], slot, Body::Status(ballot, status));
+            node.receive_message(&[1, 2], slot, Body::Relay(ballot, [Some(status), Some(lie)]));
+            node.apply_rules();
+            node.advance_time(ballot, 5);
+            if slot == 2 {
+                // With a late join, the next slot observes at once.
+                node.receive_message(&[1, 2, 3], slot, Body::Commit(ballot, value));
+                node.apply_rules();
+            }
+        }
+        let messages = node.get_sent_messages().filter(|message| message.slot.previous_period == EPOCH + 2);
+        messages.filter(|message| matches!(message.body, Body::Prepare(1.., _))).count()
+    };
+    assert_eq!(count_prepares(30), 100, "a small lie");
+    assert_eq!(count_prepares(STATUS_SIZE_MAX), 100, "a lie of STATUS_SIZE_MAX bytes");
+}

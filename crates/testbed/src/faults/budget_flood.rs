@@ -1,13 +1,13 @@
-//! Spends the whole budget of each link to a replica on one type of well-formed input. It follows the replica's first
-//! observation of a period, so it delays the other replicas' votes. See `journal/link-budget.md`.
+//! Sends each peer a burst of one type of well-formed input. It follows the replica's first observation of a period, so it
+//! delays the other replicas' votes. See `journal/link-budget.md`.
 
 use super::extra_traffic::ExtraTraffic;
+use super::flood_size::{
+    DATAGRAM_COST, READ_COST, SAVED_COST, VERIFICATION_COST, compute_payload_cost, get_flood_cost,
+};
 use super::links::Route;
 use super::transport::decode_messages;
 use crate::scenario::{Fault, FaultKind, FloodInput};
-use quorumloop_engine::budget::{
-    DATAGRAM_COST, OVERDRAFT_MAX, READ_COST, VERIFICATION_COST, compute_payload_cost, get_input_rate,
-};
 use quorumloop_engine::{Host, Node};
 use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_wire::{
@@ -90,7 +90,7 @@ impl BudgetFlooder {
         *flooded_period = period;
         let (mut loops, target) =
             (node.cluster.shards[usize::from(shard)].loops.clone(), Target { node, slot, period });
-        let mut token_count = get_input_rate(loops.len()) + if interval_periods > 1 { OVERDRAFT_MAX } else { 0 };
+        let mut token_count = get_flood_cost(loops.len()) + if interval_periods > 1 { SAVED_COST } else { 0 };
         if matches!(input, FloodInput::TinyDatagrams | FloodInput::StaggeredCommits) {
             let is_staggered = input == FloodInput::StaggeredCommits;
             token_count /= 1 + usize::from(is_staggered);

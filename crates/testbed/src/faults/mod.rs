@@ -8,6 +8,7 @@ mod corruption;
 mod equivocation;
 mod extra_traffic;
 mod flood;
+pub mod flood_size;
 mod forgery;
 mod links;
 mod random_lies;

@@ -2,6 +2,7 @@
 
 use crate::fixture::{NO_FAULT, Run};
 use quorumloop_testbed::report::Latency;
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
 
 const COMMANDS: &str = "command = [{ values = [500, 0, 1] }, { at_ms = 2000, values = [-1000, 0, 1] }]";
 const FEEDBACK_LINK: &str = "kind = 'link', from = ['actuators'], to = ['sensors']";
@@ -35,8 +36,9 @@ fn a_flood_of_votes_takes_little_of_an_actuator_with_one_worker_for_4_shards() {
     let usual = Run::simulate(keys, NO_FAULT).expect_no_miss().report.latency_us;
     for is_signed in [false, true] {
         let fault = format!("kind = 'vote_flood', node = 'replica3', is_signed = {is_signed}");
-        let run = Run::simulate(keys, &[fault]).expect_no_miss();
-        assert!(run.count_drops("over_budget") > 4 * 50 * 50, "{run}");
+        let run = Run::simulate_with_probe(keys, &[fault]).expect_no_miss();
+        let flood = run.get_datagrams(get_replica_node(3)).filter(|(delivery, ..)| delivery.recipient == ACTUATOR_NODE);
+        assert!(flood.count() > 4 * 50 * 50 && run.count_drops("over_budget") > 0, "{run}");
         assert_eq!(run.count_drops("invalid_signature") == 0, is_signed, "{run}");
         let Latency { p50, max, .. } = run.report.latency_us;
         assert!(p50 < usual.p50 + 100 && max < usual.max + 300, "usual={usual:?}\n{run}");
@@ -50,7 +52,7 @@ fn a_flood_costs_no_deadline_if_another_replica_crashes_after_its_end() {
             let flood = format!("{flood}, node = 'replica0', duration_ms = 100");
             let crash = format!("kind = 'crash', node = 'replica1', at_ms = {}", 100 + 2 * gap_periods);
             let run = Run::simulate("duration_ms = 200", &[flood, crash]).expect_no_miss();
-            assert!(run.count_drops("over_budget") > 1000, "{run}");
+            assert!(run.report.dropped.values().sum::<u64>() > 1000, "{run}");
         }
     }
 }

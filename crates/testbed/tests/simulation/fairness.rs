@@ -1,8 +1,8 @@
-//! Link budgets: a peer that sends far more messages than the others cannot delay them.
+//! Fair queueing: a peer that sends far more messages than the others cannot delay them.
 
 use crate::fixture::*;
-use quorumloop_engine::budget::compute_payload_cost;
 use quorumloop_engine::{DropReason, Record};
+use quorumloop_testbed::faults::flood_size::compute_payload_cost;
 use quorumloop_testbed::scenario::{FloodInput, get_replica_node};
 use quorumloop_wire::{Body, NodeId};
 use std::collections::BTreeSet;
@@ -23,7 +23,8 @@ fn find_peers_over_budget(fault: &str) -> Vec<NodeId> {
 #[test]
 fn only_the_excess_of_a_liar_is_discarded() {
     let liar = "kind = 'equivocate', variant_count = 64, withholds_commits = true";
-    assert_eq!(find_peers_over_budget(liar), [get_replica_node(3)]);
+    assert_eq!(find_peers_over_budget(liar).first(), None, "idle time suffices for its input");
+    assert_eq!(find_peers_over_budget("kind = 'flood', rate_per_s = 400e3"), [get_replica_node(3)]);
 }
 
 #[test]

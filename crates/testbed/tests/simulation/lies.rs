@@ -50,7 +50,7 @@ fn equivocation_is_masked() {
 }
 
 #[test]
-fn equivocation_without_commits_contests_every_slot_and_is_masked() {
+fn equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more() {
     let run = simulate_lies(&["kind = 'equivocate', node = 'replica0', withholds_commits = true"]);
     assert_eq!(get_equivocated_loops(&run, 0), [0, 1, 2, 3]);
     let count_messages = |replica, is_match: fn(Body) -> bool| {
@@ -59,8 +59,9 @@ fn equivocation_without_commits_contests_every_slot_and_is_masked() {
     };
     assert_eq!(count_messages(0, |body| matches!(body, Body::Commit(..) | Body::Decided(_) | Body::Logged(_))), 0);
     assert_eq!(count_messages(0, |body| matches!(body, Body::CommitObserved | Body::DecidedObserved)), 0);
-    // 99 periods, 4 loops, 3 peers.
-    assert!(count_messages(1, |body| body == Body::Contested) >= 99 * 4 * 3, "{run}");
+    // 99 periods, 4 loops, 3 peers, and an observation and a commit for each.
+    assert!(count_messages(1, |body| body == Body::CommitObserved) >= 99 * 4 * 3, "{run}");
+    assert_eq!(count_messages(1, |body| !matches!(body, Body::Prepare(0, _) | Body::CommitObserved)), 0, "{run}");
 }
 
 #[test]
@@ -138,7 +139,8 @@ fn votes_that_are_aimed_at_timeouts_are_masked() {
 #[test]
 fn replayed_messages_are_dropped() {
     let run = simulate_lies(&["kind = 'replay', node = 'replica3'"]);
-    assert!(run.count_drops("out_of_range") > 1000 && run.count_drops("invalid_signature") > 0, "{run}");
+    // The liar repeats an observation and a commit in each of 100 periods, and most are for slots that are gone.
+    assert!(run.count_drops("out_of_range") > 100 * 3 && run.count_drops("invalid_signature") > 0, "{run}");
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl<'a> Process<'a> {
         self.paused_until.max(if has_input { Time::MIN } else { self.wake_at.min(signing_at) })
     }
 
-    /// The engine stops reading a `liar` that exceeds its budget.
+    /// The engine postpones the input of a `liar` that floods it.
     pub fn poll(&mut self, now: Time, clock: Clock, liar: Option<usize>) {
         self.replica.set_clock(clock, &mut self.outbox);
         let mut has_input = !self.packets.is_empty();

@@ -10,6 +10,7 @@ use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
+use std::sync::atomic::Ordering::Relaxed;
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -47,16 +48,17 @@ impl ReplicaShard {
     pub fn store_datagrams(
         &mut self,
         lane: &Lane<Self>,
-        inbox: &Inbox,
+        inbox: &mut Inbox,
         clock: Clock,
         effects: &mut VisitEffects,
         host: &mut dyn Host,
     ) {
-        for Datagram { link_index, kind, payload } in inbox.get_datagrams() {
-            let (link, is_shifted) = (&lane.links[link_index], inbox.shifted_links >> link_index & 1 == 1);
+        // The `Verifier` and the timeline have handled the other kinds.
+        let is_selected = |datagram: &Datagram| !matches!(datagram.kind, Kind::Checkpoints | Kind::Clock);
+        let shifted_links = inbox.shifted_links;
+        inbox.serve_datagrams(lane, host, is_selected, |Datagram { link_index, kind, payload, .. }, host| {
+            let (link, is_shifted) = (&lane.links[link_index], shifted_links >> link_index & 1 == 1);
             let message_count = match (kind, link.role) {
-                // The `Verifier` and the timeline have handled these.
-                (Kind::Checkpoints | Kind::Clock, _) => continue,
                 (Kind::Messages, Role::Replica(peer)) => {
                     read_payload(lane, link, payload, |reader| self.store_group(peer, reader))
                 }
@@ -68,8 +70,10 @@ impl ReplicaShard {
                 _ => read_payload(lane, link, payload, |_| Err(DropReason::Malformed)),
             };
             host.note_work(Work::Messages(message_count));
-        }
-        let throttled = lane.get_replica_links().filter(|(.., link)| clock.monotonic < link.budget.get_ready_time());
+        });
+        let throttled = lane.get_replica_links().filter(|&(index, _, link)| {
+            lane.queue.is_far_over_share(index) || clock.monotonic < link.verify_at.load(Relaxed)
+        });
         self.replica.set_throttled_peers(throttled.map(|(_, peer, _)| peer).collect());
         self.deferral_count = if inbox.has_backlog(lane) { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
     }

@@ -10,9 +10,7 @@ use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
 use super::step_timeouts::StepTimeouts;
 use super::steps::StepEstimate;
-use crate::budget::Budget;
 use crate::commands::CommandOffers;
-use crate::constants::{EARLY_ROOT_BURST, EARLY_ROOT_RATE, ROOT_BURST, ROOT_RATE};
 use crate::lane::Lane;
 use crate::{Host, Node, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, LoopSet, Priority, Replica, TimelineFollower, Timing};
@@ -44,6 +42,8 @@ pub struct ReplicaShard {
     early_outputs: OutputQueue,
     /// Visits in a row that found a backlog. While it is above 0, a visit stores input and applies no rule.
     deferral_count: u32,
+    /// The peer whose certificates were verified last.
+    certificate_sender: usize,
     commands: CommandOffers,
     /// [`Node::is_stopping`], until the replica has stopped voting.
     stop_request: Option<Arc<AtomicBool>>,
@@ -77,9 +77,10 @@ impl ReplicaShard {
             retry_cursor: 0,
             unspeculated_loops: LoopSet::EMPTY,
             wake_at: clock.monotonic,
-            outputs: OutputQueue::new(Budget::new(ROOT_RATE, settings.timing.period_ns, ROOT_BURST)),
-            early_outputs: OutputQueue::new(Budget::new(EARLY_ROOT_RATE, settings.timing.period_ns, EARLY_ROOT_BURST)),
+            outputs: OutputQueue::new(settings.timing),
+            early_outputs: OutputQueue::new(settings.timing),
             deferral_count: 0,
+            certificate_sender: 0,
             commands: CommandOffers::new(node, shard),
             stop_request: Some(node.is_stopping.clone()),
         }
@@ -136,11 +137,10 @@ impl ReplicaShard {
             false => Time::MIN,
         };
         backlog.busy_from.store(busy_from, Relaxed);
-        let has_task = |peer| self.replica.has_request(peer) || self.replica.has_unverified_certificate(peer);
-        let peer_times = lane
-            .get_replica_links()
-            .filter(|&(_, peer, _)| has_task(peer))
-            .map(|(.., link)| link.background_budget.get_ready_time());
+        let peer_times = lane.get_replica_links().flat_map(|(_, peer, link)| {
+            let verify_at = self.replica.has_unverified_certificate(peer).then(|| link.verify_at.load(Relaxed));
+            verify_at.into_iter().chain(self.replica.has_request(peer).then(|| link.reply_budget.get_ready_time()))
+        });
         let background_at = peer_times.fold(self.replica.get_signing_time(), Time::min);
         backlog.background_at.store(
             if self.has_waiting_step(false, Priority::Alternative) { Time::MIN } else { background_at },

@@ -1,14 +1,14 @@
 //! Selects what a visit takes from the shard: steps to execute, statements to sign, certificates and requests.
 
 use super::ReplicaShard;
-use crate::budget::REPLY_COST;
-use crate::constants::{REPLY_DATAGRAM_COUNT, REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
+use crate::constants::{REPLY_LOOP_COUNT, STEP_BATCH_COUNT, STEP_BATCH_SIZE_MIN};
 use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use quorumloop_protocol::{Clock, LoopSet, Priority};
 use quorumloop_wire::{BatchBuilder, Time};
+use std::sync::atomic::Ordering::Relaxed;
 
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
@@ -61,9 +61,7 @@ impl ReplicaShard {
         if clock.monotonic < self.get_flush_time() {
             return None;
         }
-        for output in
-            self.outputs.take_loops(clock.monotonic).into_iter().filter_map(|index| self.replica.find_output(index))
-        {
+        for output in self.outputs.take_loops(clock).into_iter().filter_map(|index| self.replica.find_output(index)) {
             batch.add_statement(|bytes| output.encode(bytes));
         }
         (!batch.is_empty()).then_some(self.outputs.oldest_at + clock.get_offset())
@@ -82,7 +80,7 @@ impl ReplicaShard {
         if clock.monotonic < self.get_early_flush_time() {
             return false;
         }
-        for index in self.early_outputs.take_loops(clock.monotonic) {
+        for index in self.early_outputs.take_loops(clock) {
             if let Some(output) = self.replica.take_early_output(index) {
                 batch.add_statement(|bytes| output.encode(bytes));
             }
@@ -95,35 +93,29 @@ impl ReplicaShard {
         !batch.is_empty()
     }
 
-    /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link.
+    /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link. The peers take turns.
     pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier, clock: Clock) -> Option<usize> {
-        let links = lane.get_replica_links().filter(|&(_, peer, _)| self.replica.has_unverified_certificate(peer));
-        let (link_index, peer, link) = links.min_by_key(|(.., link)| link.background_budget.get_ready_time())?;
-        (clock.monotonic >= link.background_budget.get_ready_time()).then(|| {
-            while verifier.has_room_for_certificate()
-                && let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
-            {
-                verifier.push_certificate(index, certificate);
-            }
-            link_index
-        })
+        let links = lane.get_replica_links().filter(|&(_, peer, link)| {
+            self.replica.has_unverified_certificate(peer) && clock.monotonic >= link.verify_at.load(Relaxed)
+        });
+        let (link_index, peer, _) = links.min_by_key(|&(_, peer, _)| (peer <= self.certificate_sender, peer))?;
+        self.certificate_sender = peer;
+        while let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
+            && verifier.push_certificate(&lane.shard, index, certificate)
+        {}
+        Some(link_index)
     }
 
     /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
     pub fn answer_requests(&mut self, lane: &Lane<Self>, clock: Clock, effects: &mut VisitEffects) -> bool {
         let mut has_answered = false;
-        for (_, peer, link) in
-            lane.get_replica_links().filter(|(.., link)| clock.monotonic >= link.background_budget.get_ready_time())
-        {
-            let first_count = effects.outbox.count_datagrams(peer);
-            let mut datagram_count = 0;
-            while self.replica.has_request(peer) && datagram_count < REPLY_DATAGRAM_COUNT {
+        for (_, peer, link) in lane.get_replica_links() {
+            if self.replica.has_request(peer) && clock.monotonic >= link.reply_budget.get_ready_time() {
+                let first_count = effects.outbox.count_datagrams(peer);
                 self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
-                // Finding nothing to send is work too.
-                datagram_count = (effects.outbox.count_datagrams(peer) - first_count).max(datagram_count + 1);
+                link.reply_budget.spend_tokens(effects.outbox.count_datagrams(peer) - first_count, clock.monotonic);
                 has_answered = true;
             }
-            link.background_budget.spend_tokens(REPLY_COST * datagram_count, clock.monotonic);
         }
         has_answered
     }

@@ -1,0 +1,193 @@
+//! Fair queueing among the links of one lane. It decides which input is urgent, and which waits for an idle worker.
+//!
+//! Each link has a *share* per period. A replica's share is the time that the second busiest replica has taken, because one of
+//! those two is correct, and no rule advances on the messages of one peer. A device's share is the datagrams that its loops
+//! fill. Input beyond the share is *excess*. It is served whenever the worker has nothing else to do, so it waits for no
+//! timer. `journal/fair-queueing.md` has the alternatives.
+
+use crate::constants::VISIT_DATAGRAM_COUNT;
+use crate::{LinkSet, RECEIVE_SIZE_MAX};
+use quorumloop_protocol::{LOG_LENGTH, Timing};
+use quorumloop_wire::{DATAGRAM_SIZE_MAX, Kind, Period, Time};
+use spin::mutex::SpinMutex;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+
+/// The most bytes that one visit reads from one link.
+pub const VISIT_SIZE_MAX: usize = VISIT_DATAGRAM_COUNT * DATAGRAM_SIZE_MAX + RECEIVE_SIZE_MAX;
+
+/// The most datagrams that it reads. The kernel coalesces at most 128.
+pub const VISIT_PAYLOAD_COUNT_MAX: usize = VISIT_DATAGRAM_COUNT + 128;
+
+/// Authenticated payloads that a visit has read but not served.
+#[derive(Default)]
+pub struct Postponed {
+    pub bytes: Vec<u8>,
+    /// The kind and the size of each.
+    pub payloads: Vec<(Kind, usize)>,
+}
+
+struct LinkQueue {
+    /// The datagrams per period of a device; `None` for a replica.
+    datagram_rate: Option<usize>,
+    /// In this period: the nanoseconds spent on a replica's input, or the datagrams of a device. Concurrent additions may go uncounted.
+    service: AtomicI64,
+    /// The monotonic time at which excess first waited since the link was last empty; [`Time::MAX`] if none has.
+    excess_since: AtomicI64,
+    postponed: SpinMutex<Postponed>,
+    has_postponed: AtomicBool,
+}
+
+pub struct FairQueue {
+    links: Vec<LinkQueue>,
+    replica_links: LinkSet,
+    timing: Timing,
+    period: AtomicI64,
+    /// Some link has `excess_since` or postponed payloads.
+    has_excess: AtomicBool,
+}
+
+/// Returns the index of each member of `links`.
+#[inline]
+pub fn list_links(mut links: LinkSet) -> impl Iterator<Item = usize> + Clone {
+    std::iter::from_fn(move || {
+        let index = (links != 0).then(|| links.trailing_zeros() as usize);
+        links &= links.wrapping_sub(1);
+        index
+    })
+}
+
+impl FairQueue {
+    /// `datagram_rates` has the share of each device's link, and `None` for each replica's.
+    pub fn new(timing: Timing, datagram_rates: &[Option<usize>]) -> Self {
+        let create_postponed = || Postponed {
+            bytes: Vec::with_capacity(VISIT_SIZE_MAX),
+            payloads: Vec::with_capacity(VISIT_PAYLOAD_COUNT_MAX),
+        };
+        let create_queue = |&datagram_rate: &Option<usize>| LinkQueue {
+            datagram_rate,
+            service: 0.into(),
+            excess_since: Time::MAX.into(),
+            postponed: datagram_rate.map_or_else(create_postponed, |_| Postponed::default()).into(),
+            has_postponed: false.into(),
+        };
+        let rates = datagram_rates.iter().enumerate();
+        Self {
+            links: datagram_rates.iter().map(create_queue).collect(),
+            replica_links: rates.map(|(index, rate)| LinkSet::from(rate.is_none()) << index).sum(),
+            timing,
+            period: 0.into(),
+            has_excess: false.into(),
+        }
+    }
+
+    /// For how long a worker serves excess before it looks for other work.
+    #[inline]
+    pub fn get_quantum(&self) -> Time {
+        self.timing.delay_bound_ns / 10
+    }
+
+    /// Renews the shares if `period` is new. A device also gets those of the periods in which no worker read the lane.
+    #[inline]
+    pub fn enter_period(&self, period: Period) {
+        if self.period.load(Relaxed) != period {
+            let skipped_count = (period - self.period.swap(period, Relaxed) - 1).clamp(0, LOG_LENGTH);
+            for link in &self.links {
+                link.service.store(-skipped_count * link.datagram_rate.unwrap_or(0) as i64, Relaxed);
+            }
+        }
+    }
+
+    /// Notes that `datagram_count` datagrams of a link have been read, or 0 if they were read before, and that this took `duration`.
+    #[inline]
+    pub fn add_service(&self, link_index: usize, datagram_count: usize, duration: Time) {
+        let link = &self.links[link_index];
+        let service = if link.datagram_rate.is_some() { datagram_count as i64 } else { duration };
+        link.service.store(link.service.load(Relaxed) + service, Relaxed);
+    }
+
+    /// One replica is always the first to send. The quarter of Δ by which it may lead covers its messages of a usual round.
+    #[inline]
+    fn get_share(&self, link_index: usize) -> i64 {
+        let get_replica_share = || {
+            let others = list_links(self.replica_links & !(1 << link_index));
+            others.map(|index| self.links[index].service.load(Relaxed)).fold(0, Time::max)
+                + self.timing.delay_bound_ns / 4
+        };
+        self.links[link_index].datagram_rate.map_or_else(get_replica_share, |rate| rate as i64)
+    }
+
+    #[inline]
+    pub fn is_over_share(&self, link_index: usize) -> bool {
+        self.links[link_index].service.load(Relaxed) > self.get_share(link_index)
+    }
+
+    /// True if the link has had twice its share. Correct peers send alike, so none of them gets there while another is timely.
+    #[inline]
+    pub fn is_far_over_share(&self, link_index: usize) -> bool {
+        self.links[link_index].service.load(Relaxed) > 2 * self.get_share(link_index)
+    }
+
+    /// True if the link's input is served by the datagram. A device's costs little, and is served as it is read.
+    #[inline]
+    pub fn is_replica_link(&self, link_index: usize) -> bool {
+        self.replica_links >> link_index & 1 == 1
+    }
+
+    /// Notes that input waits on a link that is over its share.
+    pub fn note_excess(&self, link_index: usize, now: Time) {
+        self.links[link_index].excess_since.fetch_min(now, Relaxed);
+        self.has_excess.store(true, Relaxed);
+    }
+
+    /// True if a whole period's idle time has not emptied the link, and it has again had twice its share. What waits there would
+    /// delay the peer's messages for dozens of periods after its repair, so it is discarded.
+    pub fn is_flooded(&self, link_index: usize, now: Time) -> bool {
+        now - self.timing.period_ns > self.links[link_index].excess_since.load(Relaxed)
+            && self.is_far_over_share(link_index)
+    }
+
+    /// Returns the links with input, given those whose socket is readable.
+    #[inline]
+    pub fn select_waiting_links(&self, mut links: LinkSet) -> LinkSet {
+        if self.has_excess.load(Relaxed) && self.has_excess.swap(false, Relaxed) {
+            for (index, link) in self.links.iter().enumerate() {
+                links |= LinkSet::from(link.has_postponed.load(Relaxed)) << index;
+                if links >> index & 1 == 0 {
+                    link.excess_since.store(Time::MAX, Relaxed);
+                } else if link.has_postponed.load(Relaxed) || link.excess_since.load(Relaxed) != Time::MAX {
+                    self.has_excess.store(true, Relaxed);
+                }
+            }
+        }
+        links
+    }
+
+    /// Returns false if there is no room, which takes two workers that read the link at once.
+    pub fn postpone_payload(&self, link_index: usize, kind: Kind, payload: &[u8]) -> bool {
+        let link = &self.links[link_index];
+        let Some(mut postponed) = link.postponed.try_lock() else { return false };
+        let Postponed { bytes, payloads } = &mut *postponed;
+        let has_room = bytes.len() + payload.len() <= bytes.capacity() && payloads.len() < payloads.capacity();
+        if has_room {
+            bytes.extend_from_slice(payload);
+            payloads.push((kind, payload.len()));
+            link.has_postponed.store(true, Relaxed);
+            self.has_excess.store(true, Relaxed);
+        }
+        has_room
+    }
+
+    /// Passes the link's postponed payloads to `consume`, and removes them. Returns false if there were none.
+    #[inline]
+    pub fn take_postponed(&self, link_index: usize, consume: impl FnOnce(&Postponed)) -> bool {
+        let link = &self.links[link_index];
+        let Some(mut postponed) = link.has_postponed.load(Relaxed).then(|| link.postponed.try_lock()).flatten() else {
+            return false;
+        };
+        consume(&postponed);
+        postponed.bytes.clear();
+        postponed.payloads.clear();
+        link.has_postponed.store(false, Relaxed);
+        true
+    }
+}
