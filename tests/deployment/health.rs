@@ -12,11 +12,11 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 const SAFE_SETPOINTS: &str = "0 0 0 100";
 
 impl Site {
-    fn start_real_node(&mut self, name: &'static str) {
+    pub(crate) fn start_real_node(&mut self, name: &'static str) {
         self.processes.insert(name, real_devices::spawn_node(self.directory.path(), name));
     }
 
-    fn signal_nodes(&self, names: &[&str], signal: Signal) {
+    pub(crate) fn signal_nodes(&self, names: &[&str], signal: Signal) {
         names.iter().for_each(|name| kill_process(Pid::from_child(&self.processes[name]), signal).unwrap());
     }
 
@@ -26,7 +26,7 @@ impl Site {
 
     /// Returns the first output that has `expected`.
     #[track_caller]
-    fn wait_for_status(&self, expected: &str) -> String {
+    pub(crate) fn wait_for_status(&self, expected: &str) -> String {
         let mut text = String::new();
         wait_until(expected, || {
             text = self.fetch_status_text();
@@ -36,7 +36,7 @@ impl Site {
     }
 
     /// The outcome, the period and the setpoints of each call to the real actuator's device.
-    fn read_outputs(&self) -> Vec<(String, i64, String)> {
+    pub(crate) fn read_outputs(&self) -> Vec<(String, i64, String)> {
         let text = fs::read_to_string(self.get_path(OUTPUTS_FILE)).unwrap_or_default();
         let parse_line = |line: &str| {
             let words: Vec<_> = line.trim_end().splitn(3, ' ').collect();
@@ -46,7 +46,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn wait_for_power(&self) {
+    pub(crate) fn wait_for_power(&self) {
         wait_until("the actuator applies power", || {
             self.read_outputs()
                 .pop()
@@ -54,7 +54,7 @@ impl Site {
         });
     }
 
-    fn dispatch_power(&self, options: &str, expected_status: i32) -> String {
+    pub(crate) fn dispatch_power(&self, options: &str, expected_status: i32) -> String {
         let values = "active_power_kw=500 reactive_power_kvar=0 mode=1";
         self.run_command(&format!("dispatch --loop 0 {options} {values}"), expected_status)
     }

@@ -48,7 +48,10 @@ fn an_incident_opens_with_its_cause_and_every_record() {
     let site = Site::copy_fixture("release-0.2.0/inverter");
     let expected = ["6 nodes", "2027-01-08 16:54:15 UTC", "loop 1 (site0/1) tripped", "0 of 630", "violations 0"];
     expect_parts(&site.run_command("check data", 0), &expected);
-    expect_parts(&site.run_command("replay data --loop 1", 0), &["210 periods", " 0 missed", " 0 differ"]);
+    expect_parts(
+        &site.run_command("replay data --loop 1", 0),
+        &["210 periods", " 0 missed", "210 steps reproduced bit for bit, 0 differ"],
+    );
     site.run_command("report data --loop 1", 0);
     expect_parts(&fs::read_to_string(site.get_path("data/report.html")).unwrap(), &["loop 1 (site0/1) tripped"]);
     site.run_command("merge data --output-directory merged", 0);
@@ -76,7 +79,10 @@ fn an_incident_opens_with_its_cause_and_every_record() {
 fn the_output_of_simulate_opens_and_an_unchanged_controller_reproduces_it() {
     let site = Site::copy_fixture("release-0.2.0/simulation");
     expect_parts(&site.run_command("check .", 0), &["6 of 60", "actuator_down 6", "violations 0"]);
-    expect_parts(&site.run_command("replay . --loop 0", 0), &["periods 20 to 22: actuator_down", " 0 differ"]);
+    expect_parts(
+        &site.run_command("replay . --loop 0", 0),
+        &["periods 20 to 22: actuator_down", "30 steps reproduced bit for bit, 0 differ"],
+    );
     let expected = [("frame", 720), ("decision", 231), ("applied", 54), ("missed", 6), ("rejoined", 2)];
     expect_record_counts(&site.export_records("."), &expected);
     assert_eq!(get_setpoints(&site.list_applications(".")[53]), [775.0, -0.007970328, 1.0, 40.04241]);

@@ -133,6 +133,8 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
     );
     let output = site.run_command("sensor sensor0 --data-directory data/replica0", 75);
     assert!(output.contains("data/replica0 is in use by another process"), "{output}");
+    // After a crash of its actuator node and all replicas, the inverter would assume a trip.
+    site.stop_node("actuator1", Signal::TERM);
     site.stop_sites();
     let setpoints = site.read_last_setpoints("");
     assert!(setpoints[&0][0] == 0.0 && setpoints[&1][0] < 0.0, "{setpoints:?}");

@@ -51,6 +51,12 @@ impl Conditions {
         Ok(Self { declared, controller_offset: description.channels.len() * crate::channel_merge::CHANNEL_STATE_SIZE })
     }
 
+    /// True if the controller declares a critical condition. After a crash, its actuator node then sends no feedback for
+    /// a loop until it has applied setpoints, because those that it held before may have shown a trip.
+    pub fn has_critical_condition(&self) -> bool {
+        self.declared.iter().any(|condition| condition.is_critical)
+    }
+
     /// Returns a mask with bit `i` set if condition `i` holds in a loop's `state`.
     #[inline]
     pub fn read_mask(&self, state: &[u8]) -> u64 {

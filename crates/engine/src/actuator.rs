@@ -282,6 +282,10 @@ impl ActuatorService {
     #[inline]
     fn push_feedback(&mut self, loop_id: LoopId, period: Period, device: &dyn ActuatorDevice, setpoints: &[f32]) {
         if !device.is_output_confirmed() {
+            if self.feedback.is_empty() {
+                // The kind of an empty datagram still tells a sensor node whether this node is simulated.
+                self.feedback.push_datagram(self.feedback_kind, &[]);
+            }
             return;
         }
         Sample::encode_in_buffer(

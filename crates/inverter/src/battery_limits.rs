@@ -2,6 +2,7 @@
 
 use quorumloop_controller::{Input, math};
 
+use crate::conditions::Cause;
 use crate::observation::find_reading;
 use crate::power::Power;
 use crate::settings::{BatterySettings, Derating};
@@ -51,10 +52,14 @@ impl BatterySettings {
     }
 
     /// Returns whether the battery reports a condition that requires a trip.
-    pub(crate) fn has_alarm(&self, input: &Input) -> bool {
+    pub(crate) fn find_alarm(&self, input: &Input) -> Option<Cause> {
         let read = |channel_index| find_reading(input, channel_index).map(f64::from);
-        read(channel::BATTERY_ALARMS).is_some_and(|alarms| alarms != 0.0)
-            || read(channel::INSULATION_RESISTANCE).is_some_and(|megohm| megohm < self.insulation_min_megohm)
-            || read(channel::HYDROGEN).is_some_and(|ppm| ppm > self.hydrogen_max_ppm)
+        if read(channel::BATTERY_ALARMS).is_some_and(|alarms| alarms != 0.0) {
+            Some(Cause::BATTERY_ALARM)
+        } else if read(channel::INSULATION_RESISTANCE).is_some_and(|megohm| megohm < self.insulation_min_megohm) {
+            Some(Cause::INSULATION)
+        } else {
+            read(channel::HYDROGEN).is_some_and(|ppm| ppm > self.hydrogen_max_ppm).then_some(Cause::HYDROGEN)
+        }
     }
 }

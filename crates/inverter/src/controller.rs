@@ -2,9 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use quorumloop_controller::{Controller, Description, Input, StoredState, math};
+use quorumloop_controller::{Condition, Controller, Description, Input, StoredState, math};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::conditions::{Cause, list_conditions};
 use crate::conversion;
 use crate::grid_support::GridSupport;
 use crate::mpc::SolverCache;
@@ -101,6 +102,10 @@ impl Controller for InverterController {
         Mode::from_value(values[setpoint::MODE]) == Mode::Trip
     }
 
+    fn get_conditions(&self) -> Vec<Condition> {
+        list_conditions(&self.settings)
+    }
+
     fn step(&self, state: &mut InverterState, input: &Input, setpoints: &mut [f32]) {
         let settings = &self.settings;
         let (command, requested_mode) = state.take_command(input);
@@ -116,6 +121,9 @@ impl Controller for InverterController {
             let is_delivering = is_granted && delivery.is_running;
             let reference = state.grid_support.step(settings, input, command, interval.observed_s, is_delivering);
             if is_granted {
+                if reference.is_command_deferred {
+                    state.protection.reported_cause = Cause::DROOP;
+                }
                 power = state.tracker.compute_setpoints(settings, &self.solvers, input, delivery.setpoints, &reference);
             }
             setpoints[setpoint::COOLING] = settings.battery.compute_cooling_percent(input) as f32;

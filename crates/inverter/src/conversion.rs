@@ -19,7 +19,8 @@ struct Version2State {
 
 pub(crate) fn convert_state(stored: &StoredState) -> Option<InverterState> {
     let mut state = match stored.version {
-        Some(VERSION) => InverterState::read_from_bytes(stored.bytes).ok()?,
+        // The fields that version 4 has added are 0 in a state of version 3, which is their initial value.
+        Some(3..=VERSION) => InverterState::read_from_bytes(stored.bytes).ok()?,
         None => {
             let old = Version2State::read_from_bytes(stored.bytes).ok()?;
             let mut state = InverterState::new(0.0);

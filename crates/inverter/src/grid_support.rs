@@ -20,6 +20,8 @@ pub(crate) struct Reference {
     pub power: Power,
     pub active_limits: Limits,
     pub reactive_limits: Limits,
+    /// The frequency response keeps the dispatch from ramping to the commanded active power.
+    pub is_command_deferred: bool,
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -75,8 +77,8 @@ impl GridSupport {
         let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.nominal_frequency_hz;
         let response = &settings.frequency_response;
         let response_target_pu = interpolate(&response.curve, deviation_hz);
+        let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
         if is_delivering {
-            let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
             self.dispatch.advance_ramps(settings, command, elapsed_s, is_frozen);
         }
 
@@ -97,7 +99,8 @@ impl GridSupport {
         self.frequency_response_pu =
             apply_response_time(self.frequency_response_pu, target_pu, elapsed_s, response.response_time_s);
         let active_pu = active_limits.clamp(base_pu + self.frequency_response_pu);
-        Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits }
+        let is_command_deferred = is_frozen && self.dispatch.power.active_pu != command.active_pu;
+        Reference { power: Power { active_pu, reactive_pu }, active_limits, reactive_limits, is_command_deferred }
     }
 }
 

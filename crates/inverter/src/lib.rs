@@ -4,6 +4,7 @@
 //! discharging; reactive power is in per unit of 2750 kVA and positive when injecting.
 
 mod battery_limits;
+mod conditions;
 mod controller;
 mod conversion;
 mod dispatch;

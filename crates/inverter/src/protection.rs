@@ -1,8 +1,9 @@
 //! Selects the operating mode: trips, momentary cessation, stale inputs and the return to service.
 
 use quorumloop_controller::{AGE_UNKNOWN, Input};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use crate::conditions::Cause;
 use crate::observation::{Interval, find_reading};
 use crate::settings::{Settings, TRIP_LIMIT_COUNT, TripCondition};
 use crate::signal::{Limits, Timer, read_extremes};
@@ -10,7 +11,7 @@ use crate::site::{Mode, NOMINAL_PHASE_VOLTAGE_V, channel, round_to_integer, setp
 
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
-struct Phase(u32);
+struct Phase(u8);
 
 impl Phase {
     /// The state is new or old, so the site may have tripped without the controller knowing.
@@ -35,24 +36,32 @@ pub(crate) enum Permission {
     Disconnected,
 }
 
-/// Stored states contain this layout; see `conversion`.
+/// Stored states contain this layout; see `conversion`. Before version 4, the 3 bytes after `phase` are 0.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Protection {
     trip_timers: [Timer; TRIP_LIMIT_COUNT],
     enter_service_timer: Timer,
     phase: Phase,
+    /// The latest cause of the trip, until the site is in service again.
+    trip_cause: Cause,
+    /// The condition that the operator is shown.
+    pub reported_cause: Cause,
+    /// 1 from the first command on. A command is saved at once, so without one no lost step has run the site.
+    has_history: u8,
 }
 
 impl Protection {
     pub fn new() -> Self {
-        Self { trip_timers: Default::default(), enter_service_timer: Timer::default(), phase: Phase::SYNCHRONIZING }
+        Self::new_zeroed()
     }
 
     /// Returns the same state for another period length, or `None` if no step can have produced it.
     pub fn convert_period(mut self, stored_period_ns: i64, period_ns: i64) -> Option<Self> {
         self.trip_timers = self.trip_timers.map(|timer| timer.convert_period(stored_period_ns, period_ns));
         self.enter_service_timer = Timer::default();
+        self.trip_cause = self.trip_cause.forget_trip_limit();
+        self.reported_cause = self.reported_cause.forget_trip_limit();
         (self.phase.0 <= Phase::RECONNECTING.0).then_some(self)
     }
 
@@ -69,11 +78,19 @@ impl Protection {
         if !interval.is_observed {
             self.enter_service_timer = Timer::default();
         }
-        if self.phase == Phase::SYNCHRONIZING || (input.is_state_lost && self.phase != Phase::TRIPPED) {
-            self.phase = readings.infer_phase(input);
+        // Steps may have run since this state was saved, and an excursion may have started in the first of them.
+        let has_lost_steps = input.is_state_lost && self.has_history != 0;
+        if has_lost_steps {
+            self.trip_timers.iter_mut().for_each(Timer::assume_start);
         }
-        if self.must_trip(settings, input, interval, &readings) || requested_mode == Some(Mode::Trip) {
-            self.phase = Phase::TRIPPED;
+        if self.phase == Phase::SYNCHRONIZING || (input.is_state_lost && self.phase != Phase::TRIPPED) {
+            (self.phase, self.trip_cause) = readings.infer_phase(input, has_lost_steps);
+        }
+        let is_trip_requested = requested_mode == Some(Mode::Trip);
+        let new_cause = self.find_trip_cause(settings, input, interval, &readings);
+        if new_cause.is_some() || is_trip_requested {
+            let earlier_cause = if self.trip_cause == Cause::NONE { Cause::OPERATOR } else { self.trip_cause };
+            (self.phase, self.trip_cause) = (Phase::TRIPPED, new_cause.unwrap_or(earlier_cause));
             self.enter_service_timer = Timer::default();
         } else if matches!(self.phase, Phase::TRIPPED | Phase::RECONNECTING) {
             let has_delay_passed = self.advance_enter_service_timer(settings, input, interval, &readings);
@@ -86,23 +103,50 @@ impl Protection {
                 Phase::RECONNECTING
             };
         }
+        self.has_history |= u8::from(requested_mode.is_some());
+        self.update_causes(requested_mode);
         self.select_mode(settings, &readings, requested_mode.unwrap_or(Mode::Standby))
+    }
+
+    /// Reports a trip, unless the site does just what the operator has requested.
+    fn update_causes(&mut self, requested_mode: Option<Mode>) {
+        self.trip_cause = match self.phase {
+            Phase::SYNCHRONIZING | Phase::IN_SERVICE => Cause::NONE,
+            _ if self.trip_cause == Cause::NONE => Cause::UNRECORDED,
+            _ => self.trip_cause,
+        };
+        let is_as_requested = match self.phase {
+            Phase::RECONNECTING => requested_mode != Some(Mode::Run),
+            _ => self.trip_cause == Cause::OPERATOR && requested_mode == Some(Mode::Trip),
+        };
+        self.reported_cause = if is_as_requested { Cause::NONE } else { self.trip_cause };
     }
 
     /// Losing a sensor during an excursion does not prevent a trip: a stale reading still counts, and a timer that has
     /// started keeps running while there is none.
-    fn must_trip(&mut self, settings: &Settings, input: &Input, interval: Interval, readings: &Readings) -> bool {
-        let mut has_limit_expired = false;
-        for (timer, limit) in self.trip_timers.iter_mut().zip(&settings.trip_limits) {
+    fn find_trip_cause(
+        &mut self,
+        settings: &Settings,
+        input: &Input,
+        interval: Interval,
+        readings: &Readings,
+    ) -> Option<Cause> {
+        let mut expired_limit = None;
+        for (index, (timer, limit)) in self.trip_timers.iter_mut().zip(&settings.trip_limits).enumerate() {
             if let Some(limit) = limit {
-                let is_met = readings.evaluate_condition(limit.condition).unwrap_or(timer.is_running());
-                has_limit_expired |= timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms);
+                let observation = readings.evaluate_condition(limit.condition);
+                let is_met = observation.unwrap_or(timer.is_running());
+                if timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms) {
+                    expired_limit = Some(observation.map_or(Cause::LOST_STATE, |_| Cause::from_trip_limit(index)));
+                }
             }
         }
-        has_limit_expired
-            || settings.battery.has_alarm(input)
-            || readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true)
-            || (self.phase == Phase::IN_SERVICE && readings.is_connected() == Some(false))
+        let is_stopped = readings.find_switch_bit(switch::EMERGENCY_STOP) == Some(true);
+        let has_opened = self.phase == Phase::IN_SERVICE && readings.is_connected() == Some(false);
+        (is_stopped.then_some(Cause::EMERGENCY_STOP))
+            .or(settings.battery.find_alarm(input))
+            .or(expired_limit)
+            .or(has_opened.then_some(Cause::OPEN_SWITCH))
     }
 
     fn advance_enter_service_timer(
@@ -158,14 +202,17 @@ impl Readings {
     }
 
     /// Finds the phase from the site itself. One sign of a trip is enough; running needs every used channel.
-    fn infer_phase(&self, input: &Input) -> Phase {
+    ///
+    /// If a lost step has tripped the site, the actuator still holds that mode. This step's setpoints replace it, so the
+    /// feedback must rule out such a trip now. A closed breaker does not, because equipment can close it when it restarts.
+    fn infer_phase(&self, input: &Input, has_lost_steps: bool) -> (Phase, Cause) {
         let applied_mode = find_reading(input, channel::FEEDBACK.start + setpoint::MODE).map(Mode::from_value);
-        if self.is_connected() == Some(false) || applied_mode == Some(Mode::Trip) {
-            Phase::TRIPPED
-        } else if self.are_recent {
-            Phase::IN_SERVICE
-        } else {
-            Phase::SYNCHRONIZING
+        match applied_mode {
+            Some(Mode::Trip) => (Phase::TRIPPED, Cause::UNRECORDED),
+            _ if self.is_connected() == Some(false) => (Phase::TRIPPED, Cause::OPEN_SWITCH),
+            None if has_lost_steps => (Phase::TRIPPED, Cause::LOST_STATE),
+            _ if self.are_recent => (Phase::IN_SERVICE, Cause::NONE),
+            _ => (Phase::SYNCHRONIZING, Cause::NONE),
         }
     }
 

@@ -112,6 +112,11 @@ impl Timer {
         i64::from(self.period_count).saturating_mul(period_ns) >= i64::from(duration_ms) * 1_000_000
     }
 
+    /// Makes the next [`Self::advance`] count all its elapsed periods, as if the condition had been seen before them.
+    pub fn assume_start(&mut self) {
+        self.period_count = self.period_count.max(1);
+    }
+
     pub fn is_running(self) -> bool {
         self.period_count != 0
     }

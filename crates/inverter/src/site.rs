@@ -14,7 +14,7 @@ pub const NOMINAL_PHASE_VOLTAGE_V: f64 = 398.4;
 pub const INVERTER_TIME_CONSTANT_S: f64 = 0.02;
 
 /// Increased whenever a change alters any output or state bit.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 /// Channel indexes.
 pub mod channel {

@@ -86,7 +86,7 @@ impl Tracker {
             reactive_pu: read_channel(input, channel::REACTIVE_POWER) * (1.0 / RATED_APPARENT_POWER_KVA),
         };
         let step_max = settings.output_ramp_pu_per_s * input.get_period_s();
-        let Reference { power: target, active_limits, reactive_limits } = *reference;
+        let Reference { power: target, active_limits, reactive_limits, .. } = *reference;
 
         let active_pu = match settings.tracking {
             Tracking::Predictive => solvers.solve_first_input(

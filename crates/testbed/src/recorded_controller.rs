@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use quorumloop_controller::{
-    Controller, ControllerIdentity, Conversion, Description, Input, Program, Registration, Registry,
+    Controller, ControllerIdentity, ControllerRevision, Conversion, Description, Input, Program, Registration, Registry,
 };
 use quorumloop_engine::Cluster;
 use quorumloop_wire::LoopId;
@@ -16,6 +16,9 @@ pub enum ControllerMatch {
     /// The recording is of format version 1, whose states have another layout. Steps are re-executed if the controller
     /// takes those states, but only their setpoints are compared, and a difference proves nothing.
     Unknown,
+    /// The recording is of this earlier version of the controller, whose description is otherwise equal. Steps are
+    /// re-executed as for [`Self::Unknown`].
+    Earlier(u32),
 }
 
 impl ControllerMatch {
@@ -24,9 +27,13 @@ impl ControllerMatch {
         match self {
             Self::Same => Some(recorded.into()),
             Self::Changed => None,
-            Self::Unknown => {
+            Self::Unknown | Self::Earlier(_) => {
                 let (program, period_ns) = (&cluster.program, cluster.settings.timing.period_ns);
-                let stored_controller = &ControllerIdentity { revision: None, ..program.get_identity() };
+                let revision = match self {
+                    Self::Earlier(version) => Some(ControllerRevision { version, ..*program.get_revision() }),
+                    _ => None,
+                };
+                let stored_controller = &ControllerIdentity { revision, ..program.get_identity() };
                 let conversion =
                     Conversion { loop_id, stored_controller, stored_period_ns: period_ns, period_ns, retention: None };
                 let mut state = vec![0; program.get_state_size()];
@@ -43,6 +50,11 @@ impl ControllerMatch {
             Self::Changed => Some(format!(
                 "The controller {name:?} has changed since this recording was made, so no step is re-executed and no \
                  held setpoint is checked; those count as unverified. {rest}."
+            )),
+            Self::Earlier(version) => Some(format!(
+                "The controller {name:?} has changed since its version {version} made this recording. Steps are \
+                 re-executed only as far as it converts their states and gives their setpoints; the others count as \
+                 unverified. {rest}."
             )),
             Self::Unknown => Some(format!(
                 "quorumloop 0.1.0 made this recording. Its steps are re-executed only as far as today's {name:?} takes \
@@ -84,6 +96,12 @@ pub fn select_recorded_controller(
     let mut registration = select_named_controller(registry, &description.name)?.clone();
     if registration.program.get_fingerprint().to_be_bytes() == fingerprint {
         return Ok((registration, ControllerMatch::Same));
+    }
+    let present = registration.program.get_description();
+    if description.version < present.version
+        && *present == (Description { version: present.version, ..description.clone() })
+    {
+        return Ok((registration, ControllerMatch::Earlier(description.version)));
     }
     registration.program = Program::new(DescribedController(description.clone()))?;
     Ok((registration, ControllerMatch::Changed))

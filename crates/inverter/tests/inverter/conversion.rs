@@ -67,7 +67,7 @@ fn a_trip_timer_keeps_its_time_under_another_period() {
 #[test]
 fn a_state_of_another_version_or_controller_is_not_converted() {
     let state = read_version_2_state("running");
-    for (version, bytes) in [(Some(4), &state[..]), (Some(3), &state), (None, &state[1..]), (None, &[0x7f; 120])] {
+    for (version, bytes) in [(Some(5), &state[..]), (Some(3), &state), (None, &state[1..]), (None, &[0x7f; 120])] {
         assert!(restore_loop(version, bytes, PERIOD_NS).is_none(), "{version:?}, {} bytes", bytes.len());
     }
 }

@@ -55,7 +55,7 @@ fn compute_run_digest(name: &str) -> u64 {
 #[test]
 fn state_and_setpoints_match_the_golden_digests() {
     let digests = ["inverter", "droop", "inverter-50hz"].map(|name| format!("{:016x}", compute_run_digest(name)));
-    assert_eq!(digests, ["a87b537378d0b79d", "b9ba2f3bcb77322a", "98a81d91e3c35e23"]);
+    assert_eq!(digests, ["5b2b732a37759b8e", "0f571f6110013e26", "2701f4e9528610c4"]);
 }
 
 #[test]

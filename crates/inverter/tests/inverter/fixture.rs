@@ -162,3 +162,9 @@ pub fn assert_near(actual: impl Into<f64>, expected: impl Into<f64>, tolerance: 
     let (actual, expected) = (actual.into(), expected.into());
     assert!((actual - expected).abs() <= tolerance, "{actual} differs from {expected} by more than {tolerance}");
 }
+
+/// Returns the conditions that hold in the loop's state, separated by semicolons.
+pub fn describe_conditions(site: &ClosedLoop) -> String {
+    let conditions = site.program.get_conditions();
+    Vec::from_iter(conditions.list_conditions(conditions.read_mask(&site.state)).map(ToString::to_string)).join("; ")
+}

@@ -1,10 +1,12 @@
 //! Tests of the reference controller through its `Program`, in closed loop with the plant.
 
 mod closed_loop;
+mod conditions;
 mod conversion;
 mod determinism;
 mod faulty_readings;
 mod fixture;
+mod lost_steps;
 mod oracles;
 mod protection;
 mod random_faults;

@@ -124,11 +124,16 @@ fn after_lost_state_the_controller_waits_for_the_feedback_and_the_breaker() {
         readings[channel::SWITCH_STATUS] = f32::NAN;
         readings[channel::FEEDBACK].fill(f32::NAN);
     };
-    for replacement_state in create_replacement_states() {
+    // A state that has been in service needs the feedback in its first step; `lost_steps` tests its absence.
+    for (replacement_state, has_first_feedback) in create_replacement_states().into_iter().zip([false, true]) {
         for (mut site, expected_mode) in
             [(create_tripped_loop(), Mode::Trip), (create_settled_loop(Settings::new_ieee_1547()), Mode::Run)]
         {
             lose_state(&mut site, &replacement_state);
+            if has_first_feedback {
+                site.applied[setpoint::MODE] = Mode::Standby.to_value();
+                run_periods(&mut site, 1, |readings| readings[channel::SWITCH_STATUS] = f32::NAN);
+            }
             for _ in 0..10 {
                 run_periods(&mut site, 1, hide_status);
                 assert_eq!(site.applied, site.program.get_default_setpoints());

@@ -1,9 +1,10 @@
 //! Follows the calls to an actuator node's devices, to report their latches and to leave them safe when the node stops.
 
+use super::stop_marker::StopMarker;
 use crate::alarm::{AlarmKind, Alarms};
-use quorumloop_controller::Program;
 use quorumloop_engine::{ActuatorDevice, Cluster};
 use quorumloop_wire::{LoopId, Period};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -17,6 +18,9 @@ struct DeviceState {
     /// Of the last call.
     period: Option<Period>,
     setpoints: Vec<f32>,
+    loop_id: LoopId,
+    /// Until the first application, unless the [`StopMarker`] lists the loop. The node then sends no feedback.
+    may_have_forgotten_trip: bool,
 }
 
 /// Returns its state to [`ActuatorDevices`] when the workers drop it.
@@ -39,6 +43,7 @@ impl ObservedDevice {
 impl ActuatorDevice for ObservedDevice {
     fn apply_setpoints(&mut self, period: Period, setpoints: &[f32]) {
         self.note_call(period, setpoints).apply_setpoints(period, setpoints);
+        self.state.iter_mut().for_each(|state| state.may_have_forgotten_trip = false);
     }
 
     fn signal_miss(&mut self, period: Period, held_setpoints: &[f32]) {
@@ -46,7 +51,7 @@ impl ActuatorDevice for ObservedDevice {
     }
 
     fn is_output_confirmed(&self) -> bool {
-        self.state.as_ref().is_some_and(|state| state.device.is_output_confirmed())
+        self.state.as_ref().is_some_and(|state| !state.may_have_forgotten_trip && state.device.is_output_confirmed())
     }
 
     /// The engine asks exactly while the loop is latched, and only a reset ends that.
@@ -65,7 +70,8 @@ impl Drop for ObservedDevice {
 
 /// Drop it after the workers: it then gives every device its safe setpoints.
 pub struct ActuatorDevices {
-    program: Program,
+    cluster: Arc<Cluster>,
+    stop_marker: StopMarker,
     /// The node's first period, for a device that has had no call.
     first_period: Period,
     latches: Vec<(LoopId, Arc<AtomicBool>)>,
@@ -73,12 +79,17 @@ pub struct ActuatorDevices {
 }
 
 impl ActuatorDevices {
-    pub fn new(cluster: &Cluster, first_period: Period) -> Self {
-        Self { program: cluster.program.clone(), first_period, latches: Vec::new(), released_states: channel() }
+    pub fn new(cluster: &Arc<Cluster>, first_period: Period, data_directory: &Path) -> Self {
+        let stop_marker = StopMarker::take_from_directory(data_directory);
+        Self { cluster: cluster.clone(), stop_marker, first_period, latches: Vec::new(), released_states: channel() }
     }
 
     pub fn wrap_device(&mut self, loop_id: LoopId, device: Box<dyn ActuatorDevice>) -> Box<dyn ActuatorDevice> {
-        let state = DeviceState { device, period: None, setpoints: self.program.get_default_setpoints() };
+        let (program, name) = (&self.cluster.program, self.cluster.get_loop_name(loop_id));
+        let may_have_forgotten_trip =
+            program.get_conditions().has_critical_condition() && !self.stop_marker.has_loop(name);
+        let setpoints = program.get_default_setpoints();
+        let state = DeviceState { device, period: None, setpoints, loop_id, may_have_forgotten_trip };
         let is_latched = Arc::<AtomicBool>::default();
         self.latches.push((loop_id, is_latched.clone()));
         Box::new(ObservedDevice { state: Some(state), is_latched, released_states: self.released_states.0.clone() })
@@ -96,11 +107,14 @@ impl Drop for ActuatorDevices {
     /// Nothing runs a ramp after the exit, so a ride-through policy does not apply.
     fn drop(&mut self) {
         let mut states: Vec<_> = self.released_states.1.try_iter().collect();
-        for DeviceState { device, period, setpoints } in &mut states {
-            self.program.write_safe_setpoints(setpoints);
+        for DeviceState { device, period, setpoints, .. } in &mut states {
+            self.cluster.program.write_safe_setpoints(setpoints);
             device.signal_miss(period.map_or(self.first_period, |period| period + 1), setpoints);
         }
         tracing::info!(loop_count = states.len(), "gave the devices their safe setpoints");
+        let declared = self.cluster.program.get_default_setpoints();
+        let stopped = states.iter().filter(|state| !state.may_have_forgotten_trip && state.setpoints == declared);
+        self.stop_marker.write_loops(stopped.map(|state| self.cluster.get_loop_name(state.loop_id)));
         std::thread::sleep(FLUSH_DURATION);
     }
 }

@@ -12,6 +12,7 @@ mod peers;
 mod reload;
 mod resolver;
 mod scheduling;
+mod stop_marker;
 mod stored_state;
 mod supervisor;
 mod telemetry;
@@ -237,7 +238,8 @@ impl Daemon {
         let mut take_device = self.create_devices(create_device)?;
         let clock = self.open_node.host.read_clock();
         let cluster = &self.configuration.cluster;
-        let mut devices = ActuatorDevices::new(cluster, cluster.settings.timing.get_period(clock.now));
+        let mut devices =
+            ActuatorDevices::new(cluster, cluster.settings.timing.get_period(clock.now), &self.data_directory);
         let take_device = |loop_id| devices.wrap_device(loop_id, take_device(loop_id));
         let workers = create_actuator_workers(self.create_device_node(), clock, take_device);
         self.actuator_devices = Some(devices);

@@ -233,7 +233,7 @@ impl EpochLog {
                 ..outcome
             };
             reexecution = Reexecution::Reproduced;
-            if context.controller_match == ControllerMatch::Unknown {
+            if context.controller_match != ControllerMatch::Same {
                 reexecution =
                     if expected.output_hash == outcome.output_hash { reexecution } else { Reexecution::Skipped };
             } else if expected != outcome {

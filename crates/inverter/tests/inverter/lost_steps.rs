@@ -1,0 +1,74 @@
+//! The controller resumes from a checkpoint, and has lost the steps after it.
+
+use quorumloop_controller::ClosedLoop;
+use quorumloop_inverter::Settings;
+use quorumloop_inverter::site::{Mode, channel, switch};
+
+use crate::fixture::*;
+
+fn restore_checkpoint(site: &mut ClosedLoop, checkpoint: &[u8], outage_s: f64) {
+    (0..count_periods(site, outage_s)).for_each(|_| site.skip_period());
+    site.state.copy_from_slice(checkpoint);
+    site.context.is_state_lost = true;
+}
+
+#[test]
+fn a_trip_after_the_checkpoint_lasts_300_s_although_the_actuator_and_the_breaker_have_forgotten_it() {
+    let mut site = create_settled_loop(Settings::new_ieee_1547());
+    let checkpoint = site.state.clone();
+    run_periods(&mut site, 1, |readings| readings[channel::BATTERY_ALARMS] = 1.0);
+    restore_checkpoint(&mut site, &checkpoint, 2.0);
+    let close_breaker = |readings: &mut [f32]| {
+        readings[channel::SWITCH_STATUS] = (switch::BREAKER_CLOSED | switch::CONTACTOR_CLOSED) as f32;
+    };
+    run_periods(&mut site, 1, |readings| {
+        close_breaker(readings);
+        readings[channel::FEEDBACK].fill(f32::NAN);
+    });
+    assert_eq!(describe_conditions(&site), "tripped: state was lost, and no feedback ruled out a trip");
+    run_seconds(&mut site, 299.9, close_breaker);
+    assert_eq!(get_mode(&site), Mode::Trip);
+    run_seconds(&mut site, 0.2, close_breaker);
+    assert_eq!(get_mode(&site), Mode::Run);
+}
+
+#[test]
+fn an_excursion_that_started_after_the_checkpoint_trips_no_later_than_its_limit() {
+    // The controller must assume that the excursion started at the checkpoint.
+    for (voltage_pu, frequency_hz, limit_s) in [(0.8, 60.0, 21.0), (1.15, 60.0, 13.0), (1.0, 58.0, 300.0)] {
+        let (mut site, excursion) =
+            (create_settled_loop(Settings::new_ieee_1547()), impose_grid(voltage_pu, frequency_hz));
+        let checkpoint = site.state.clone();
+        run_seconds(&mut site, 9.0, excursion);
+        restore_checkpoint(&mut site, &checkpoint, 2.8);
+        run_seconds(&mut site, limit_s - 11.81, excursion);
+        assert_ne!(get_mode(&site), Mode::Trip);
+        run_seconds(&mut site, 0.01, excursion);
+        assert_eq!(get_mode(&site), Mode::Trip);
+    }
+}
+
+#[test]
+fn a_normal_reading_ends_the_assumed_excursion_and_a_missing_one_does_not() {
+    for (frequency_hz, expected_mode) in [(60.0, Mode::Run), (f32::NAN, Mode::Trip)] {
+        let mut site = create_settled_loop(Settings::new_ieee_1547());
+        let checkpoint = site.state.clone();
+        restore_checkpoint(&mut site, &checkpoint, 400.0);
+        run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = frequency_hz);
+        run_seconds(&mut site, 1.0, impose_grid(0.8, 60.0));
+        assert_eq!(get_mode(&site), expected_mode);
+    }
+}
+
+#[test]
+fn a_site_that_has_had_no_command_assumes_no_trip() {
+    let mut site = create_deployed_loop("inverter");
+    for _ in 0..2 {
+        run_seconds(&mut site, 1.0, |readings| readings.fill(f32::NAN));
+        let checkpoint = site.state.clone();
+        restore_checkpoint(&mut site, &checkpoint, 1.0);
+    }
+    set_command(&mut site, 500.0, Mode::Run);
+    run_seconds(&mut site, 1.0, |_| {});
+    assert_eq!(get_mode(&site), Mode::Run);
+}
