@@ -53,9 +53,24 @@ impl CommandHistory {
         newest.map(|newest| newest.command.get_order(program))
     }
 
-    /// True if `command` can take effect without evicting a command to which the loop would return.
-    pub fn has_room_for(&self, command: &Command) -> bool {
-        !self.0.is_full() || self.find_obsolete_index(command, command.activation_period).is_some()
+    /// True if `command` can take effect in `period` without evicting a command to which the loop would return.
+    pub fn has_room_for(&self, command: &Command, period: i64) -> bool {
+        self.find_free_index(command, period).is_some()
+    }
+
+    /// True if each of `commands`, in this order, has room at its activation.
+    pub fn has_room_for_all(mut self, commands: &[Command]) -> bool {
+        commands.iter().all(|command| {
+            let Some(index) = self.find_free_index(command, command.activation_period) else { return false };
+            self.0.pop_at(index);
+            self.0.insert(0, AcceptedCommand { command: command.clone(), effect_period: command.activation_period });
+            true
+        })
+    }
+
+    /// Returns the index of the record that `next` can use: an empty one, or else that of an obsolete command.
+    fn find_free_index(&self, next: &Command, period: i64) -> Option<usize> {
+        if self.0.is_full() { self.find_obsolete_index(next, period) } else { Some(COMMAND_HISTORY_LENGTH - 1) }
     }
 
     /// Returns the index of the oldest command that is never in force again once `next` takes effect in `period`.
@@ -106,9 +121,8 @@ fn decode_record(record: &[u8]) -> Option<AcceptedCommand> {
     Some(AcceptedCommand { command: Command::decode(frame)?, effect_period: effect_period.get() })
 }
 
-/// Adds the command in `frame` to `state`, if it is valid, due in `period` and ordered after the newest one.
-///
-/// If every stored command can be in force again, the oldest is evicted, so the loop later has no command instead of it.
+/// Adds the command in `frame` to `state`, if it is valid, due in `period`, ordered after the newest one, and evicts no
+/// command that can be in force again.
 #[cold]
 pub(crate) fn accept_command(frame: &[u8], period: i64, program: &Program, state: &mut [u8]) {
     let fields = &program.get_description().command_fields;
@@ -118,11 +132,10 @@ pub(crate) fn accept_command(frame: &[u8], period: i64, program: &Program, state
         && command.get_entry_periods().contains(&period)
         && command.validate(fields).is_ok()
         && Some(command.get_order(program)) > history.find_last_order(program, period)
+        && let Some(free_index) = history.find_free_index(&command, period)
     {
         let record_size = get_record_size(fields.len());
-        let last_index = state.len() / record_size - 1;
-        let obsolete_index = history.find_obsolete_index(&command, period).filter(|_| history.0.len() > last_index);
-        state.copy_within(..obsolete_index.unwrap_or(last_index) * record_size, record_size);
+        state.copy_within(..free_index * record_size, record_size);
         let (effect_period, stored_frame) = state[..record_size].split_at_mut(size_of::<I64>());
         effect_period.copy_from_slice(&period.to_le_bytes());
         stored_frame.copy_from_slice(frame);

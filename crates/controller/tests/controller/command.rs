@@ -128,7 +128,7 @@ fn a_fallback_replaces_the_earlier_command() {
 }
 
 #[test]
-fn nesting_beyond_the_history_ends_in_no_command_instead_of_another_one() {
+fn a_command_that_would_evict_one_to_which_the_loop_returns_is_ignored() {
     let outputs = execute_steps([
         create_timed_step(0..i64::MAX, 1.0),
         create_timed_step(1..90, 2.0),
@@ -140,7 +140,7 @@ fn nesting_beyond_the_history_ends_in_no_command_instead_of_another_one() {
         (80, None),
         (90, None),
     ]);
-    assert_eq!(outputs[4..], [5.0, 4.0, 3.0, 2.0, -1.0]);
+    assert_eq!(outputs[4..], [4.0, 4.0, 3.0, 2.0, 1.0]);
 }
 
 #[test]

@@ -44,8 +44,8 @@ pub enum CommandRefusal {
     #[error("{PENDING_COMMAND_COUNT_MAX} commands are pending, which is the limit for a loop")]
     TooManyPending,
     #[error(
-        "nested too deeply: the loop would have to return to {COMMAND_HISTORY_LENGTH} earlier commands; give this one a \
-         fallback or no expiry"
+        "nested too deeply: with the pending commands, the loop would have to return to {COMMAND_HISTORY_LENGTH} earlier \
+         ones; give this one a fallback or no expiry"
     )]
     TooDeeplyNested,
 }
@@ -118,7 +118,15 @@ impl CommandMailbox {
         status.drop_finished_commands(program, period);
         self.check_command(&status, command, period)?;
         let search = status.pending.binary_search_by_key(&command.get_order(program), |other| other.get_order(program));
-        status.pending.insert(search.err().ok_or(CommandRefusal::Ambiguous)?, command.clone());
+        let mut pending = status.pending.clone();
+        let position = search.err().ok_or(CommandRefusal::Ambiguous)?;
+        pending.insert(position, command.clone());
+        // A command that never ends makes all earlier ones obsolete, so it has room and leaves room for later ones.
+        let is_permanent = command.expiry_period == Period::MAX || command.fallback.is_some();
+        if !is_permanent && !status.certified.clone().has_room_for_all(&pending) {
+            return Err(CommandRefusal::TooDeeplyNested);
+        }
+        status.pending = pending;
         drop(status);
         shard.note_change(index);
         Ok(())
@@ -144,8 +152,6 @@ impl CommandMailbox {
             Err(CommandRefusal::Overtaken)
         } else if command.clone().remove_latch_expiry(program) {
             Err(CommandRefusal::ExpiringLatch)
-        } else if !status.certified.has_room_for(command) {
-            Err(CommandRefusal::TooDeeplyNested)
         } else if status.pending.len() >= get_pending_limit(program, command) {
             Err(CommandRefusal::TooManyPending)
         } else {

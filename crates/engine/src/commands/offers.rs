@@ -72,8 +72,12 @@ impl CommandOffers {
                 continue;
             }
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
-            let last_order = program.get_command_history(replica.get_state(index)).find_last_order(program, period);
-            let next = pending.iter().find(|command| Some(command.get_order(program)) > last_order);
+            let history = program.get_command_history(replica.get_state(index));
+            let last_order = history.find_last_order(program, period);
+            // One without room, which a race between clients can leave here, must not hold back those after it.
+            let next = pending
+                .iter()
+                .find(|command| Some(command.get_order(program)) > last_order && history.has_room_for(command, period));
             if let Some(command) = next.filter(|command| period >= command.activation_period) {
                 let frame = Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] };
                 effects.record_command(frame);

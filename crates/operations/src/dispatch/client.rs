@@ -104,12 +104,8 @@ impl Session {
             if now >= resubmit_at {
                 resubmit_at = now + RESUBMIT_INTERVAL;
             }
-            let store_refusal = |view: &mut ReplicaView, refusal| match refusal {
-                None => view.has_accepted = true,
-                refusal => view.refusal = refusal,
-            };
             let store_progress = |view: &mut ReplicaView, progress| view.progress = view.progress.max(progress);
-            let is_answered = self.exchange_batches(node_id, &submissions, SubmitRequest, store_refusal)
+            let is_answered = self.exchange_batches(node_id, &submissions, SubmitRequest, ReplicaView::store_answer)
                 && self.exchange_batches(node_id, &polls, ProgressRequest, store_progress);
             if submissions.is_empty() && polls.is_empty() {
                 std::thread::sleep(IDLE_INTERVAL);
@@ -147,8 +143,8 @@ impl Session {
             let (mut items, mut trackers) = (response.into_iter().flatten(), self.lock_trackers());
             for &(index, replica) in batch {
                 let view = &mut trackers[index].views[replica];
-                (view.failure, view.is_busy) = (failure.clone(), is_busy);
                 items.next().into_iter().for_each(|item| store(view, item));
+                (view.failure, view.is_busy) = (failure.clone(), is_busy);
             }
             self.has_news.notify_one();
         }

@@ -77,6 +77,9 @@ pub(super) struct Refusal {
     pub reason: String,
     /// The command arrived after its activation, and has no other defect.
     pub is_late: bool,
+    /// The repetition of a command that has taken effect is refused too. This tells the two cases apart.
+    #[serde(default)]
+    pub progress: Progress,
 }
 
 /// The response has the progress of each command.

@@ -66,6 +66,18 @@ impl ReplicaView {
         self.has_accepted || self.refusal.is_some()
     }
 
+    /// Stores the answer to a submission. If the previous one has failed, the replica may have accepted that, and
+    /// refuses this one only as its repetition.
+    pub fn store_answer(&mut self, refusal: Option<Refusal>) {
+        match refusal {
+            None => self.has_accepted = true,
+            Some(Refusal { progress, .. }) if self.failure.is_some() && progress != Progress::Absent => {
+                (self.has_accepted, self.progress) = (true, self.progress.max(progress));
+            }
+            refusal => self.refusal = refusal,
+        }
+    }
+
     fn describe_state(&self) -> Option<String> {
         let state = match (self.progress, &self.failure, &self.refusal) {
             (Progress::Saved(_), ..) => return None,
@@ -156,7 +168,13 @@ impl Tracker {
         if !is_accepted && is_complete && self.count_views(|view| view.refusal.is_some()) >= QUORUM_SIZE {
             return Some(Outcome::Refused { replies: list_replies(&self.views) });
         }
-        if (is_complete && self.is_late()) || (!is_accepted && now >= self.accept_deadline) {
+        if !is_accepted {
+            // An acceptance whose response is delayed leaves time to ask for the progress.
+            self.effect_deadline = self.effect_deadline.max(now + REQUEST_TIMEOUT);
+        }
+        // A replica that has not answered may have accepted the command, and the offers of two can make it take effect.
+        let may_take_effect = self.count_views(|view| view.has_accepted || view.refusal.is_none()) >= WEAK_QUORUM_SIZE;
+        if (is_complete && self.is_late() && !may_take_effect) || (!is_accepted && now >= self.accept_deadline) {
             return Some(Outcome::Unconfirmed { replies: list_replies(&self.views) });
         }
         // A busy replica may have more to report.
@@ -195,11 +213,28 @@ mod tests {
     fn a_command_is_late_only_if_a_correct_replica_says_so() {
         let mut tracker = create_tracker([Absent; 4], Instant::now());
         for (late_count, is_late) in [(1, false), (2, false), (3, true)] {
-            let refusal = Some(Refusal { reason: "late".into(), is_late: true });
+            let refusal = Some(Refusal { reason: "late".into(), is_late: true, progress: Absent });
             tracker.views[late_count] = ReplicaView { refusal, ..ReplicaView::default() };
             tracker.update_result(Instant::now());
             assert_eq!(tracker.result.as_ref().map(|result| result.is_late), is_late.then_some(true));
         }
+    }
+
+    #[test]
+    fn a_command_that_two_silent_replicas_may_have_accepted_is_not_late_and_can_succeed() {
+        let now = Instant::now();
+        let mut tracker = create_tracker([Absent; 4], now);
+        let create_refusal = |progress| Some(Refusal { reason: "late".into(), is_late: true, progress });
+        tracker.views[..2].fill(ReplicaView { refusal: create_refusal(Absent), ..ReplicaView::default() });
+        tracker.views[2..].fill(ReplicaView { failure: Some("timeout".into()), ..ReplicaView::default() });
+        let later = now + Duration::from_secs(5);
+        assert_eq!(tracker.find_outcome(later), None);
+        for index in [2, 3] {
+            tracker.views[index].store_answer(create_refusal(Saved(7)));
+            assert_eq!(tracker.find_outcome(later), None);
+        }
+        tracker.views[0].progress = Saved(7);
+        assert_eq!(tracker.find_outcome(later), Some(Outcome::InEffect { period: 7 }));
     }
 
     #[test]

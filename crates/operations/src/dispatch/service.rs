@@ -77,7 +77,8 @@ impl Service {
         let find_refusal = |(signed, command): (&SignedCommand, Result<Command>)| {
             let error = command.and_then(|command| self.submit_command(signed.loop_id, &command)).err()?;
             tracing::debug!("refused a command for loop {}: {error:#}", signed.loop_id);
-            Some(Refusal { reason: format!("{error:#}"), is_late: error.is::<LateCommand>() })
+            let progress = self.find_progress(signed).unwrap_or_default();
+            Some(Refusal { reason: format!("{error:#}"), is_late: error.is::<LateCommand>(), progress })
         };
         Ok(commands.iter().zip(verified).map(find_refusal).collect())
     }
