@@ -123,6 +123,8 @@ pub struct VoteCounts {
     pub absent_loop_count: usize,
     pub matching_loop_count: usize,
     pub contradicting_loop_count: usize,
+    /// The share of the recent periods in which a vote was absent or late, if that has happened repeatedly.
+    pub late_percent: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod inputs;
 mod loop_values;
 mod lost_state;
 mod peers;
+mod punctuality;
 mod votes;
 
 pub use deadlines::RECENT_DURATION_S;
@@ -19,6 +20,7 @@ use inputs::StaleInputs;
 use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
+use punctuality::Punctuality;
 use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
 use quorumloop_wire::{
     DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root, ShardId, SignedBatch, Time,
@@ -39,6 +41,7 @@ struct ShardState {
     links: BTreeMap<NodeId, LinkState>,
     /// Empty unless the node is the actuator.
     loops: Vec<LoopVotes>,
+    punctuality: Punctuality,
     /// By loop: the last period for which this replica signed setpoints.
     signed_periods: Vec<Period>,
     /// By replica index: the last root of surplus votes whose signature was valid.
@@ -72,6 +75,7 @@ impl Observer {
                 LoopVotes::default();
                 if shard.devices[0].actuator == node.get_id() { shard.loops.len() } else { 0 }
             ],
+            punctuality: Punctuality::default(),
             signed_periods: vec![0; shard.loops.len()],
             verified_roots: [None; _],
         };
@@ -134,10 +138,12 @@ impl Observer {
             Record::SurplusVotes { replica, payload }
                 if state.verify_votes(&self.node, replica, payload, &mut self.tree) =>
             {
+                state.punctuality.note_witness_period(timing.get_period(clock.now));
                 state.note_votes(replica, payload, timing.get_period(clock.now))
             }
             Record::Applied { loop_id, epoch, period, delay, setpoints, .. } => {
                 let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
+                state.punctuality.note_last_application(votes, clock.monotonic);
                 votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
                 let latency = clock.now + delay - timing.get_tick(period);
                 self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
@@ -174,6 +180,7 @@ impl Observer {
                     votes.count_absent_periods(replica) > timeout / timing.period_ns
                 }),
                 matching_loop_count: count_loops(&|votes| is_within(votes.voters[replica].matched_period, timeout)),
+                late_percent: state.punctuality.find_late_percent(replica, clock.monotonic),
                 contradicting_loop_count: count_loops(&|votes| {
                     is_within(votes.voters[replica].contradicted_period, CONTRADICTION_TIMEOUT)
                 }),

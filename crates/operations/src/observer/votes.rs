@@ -19,6 +19,8 @@ impl Vote {
 pub struct VoterHistory {
     /// The last period for which the replica signed the applied value before the deadline.
     pub matched_period: Period,
+    /// The value of `matched_period` before its last change.
+    previous_matched_period: Period,
     /// The last period for which it signed another value.
     pub contradicted_period: Period,
     /// Votes that came before the application, by the parity of their period.
@@ -29,9 +31,14 @@ impl VoterHistory {
     fn compare_vote(&mut self, vote: Vote, applied: Vote, is_timely: bool) {
         if vote.value != applied.value {
             self.contradicted_period = vote.period;
-        } else if is_timely {
-            self.matched_period = vote.period;
+        } else if is_timely && self.matched_period != vote.period {
+            self.previous_matched_period = std::mem::replace(&mut self.matched_period, vote.period);
         }
+    }
+
+    /// `period` must be one of the last two with an agreed value.
+    pub fn has_matched(&self, period: Period) -> bool {
+        [self.matched_period, self.previous_matched_period].contains(&period)
     }
 }
 

@@ -40,6 +40,15 @@ impl Stop<'_> {
         if !self.reports.claims_to_vote(self.shard, node_id) {
             return Some(format!("{name} does not confirm that it votes"));
         }
+        let votes = self
+            .reports
+            .get_witnesses(self.shard)
+            .filter_map(|device| self.reports.find_votes(self.shard, device, replica));
+        if let Some(late_percent) = votes.filter_map(|votes| votes.late_percent).max() {
+            return Some(format!(
+                "{name} is not reliably on time: it was late in {late_percent} % of the recent periods"
+            ));
+        }
         // The text of an unknown alarm would be the faulty node's own.
         let alarms =
             self.reports.0[usize::from(node_id)]?.alarms.iter().filter(|alarm| alarm.get_scope() == Scope::Node);
