@@ -4,6 +4,8 @@
 mod commands;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
+#[path = "deployment/dispatch_races.rs"]
+mod dispatch_races;
 #[path = "deployment/failed_replicas.rs"]
 mod failed_replicas;
 #[path = "deployment/failing_steps.rs"]
@@ -22,8 +24,12 @@ mod real_devices;
 mod shared_shard;
 #[path = "deployment/stored_state.rs"]
 mod stored_state;
+#[path = "deployment/throttled_replica.rs"]
+mod throttled_replica;
 #[path = "deployment/timeline.rs"]
 mod timeline;
+#[path = "deployment/trips.rs"]
+mod trips;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -1,0 +1,111 @@
+//! Trips and protection timers of the inverter across lost state, and the conditions that it reports.
+
+use crate::real_devices::{OUTPUTS_FILE, READINGS_FILE};
+use crate::{NODE_NAMES, Site, wait_until};
+use quorumloop_inverter::site::channel::{BATTERY_ALARMS, FREQUENCY, PHASE_VOLTAGES};
+use rustix::process::Signal;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const REPLICA_NAMES: &[&str] = NODE_NAMES.split_at(2).1;
+
+impl Site {
+    /// The sensor node's plant starts with a closed breaker.
+    fn start_devices(&mut self) {
+        _ = fs::remove_file(self.get_path(OUTPUTS_FILE));
+        NODE_NAMES[..2].iter().for_each(|name| self.start_real_node(name));
+        wait_until("the devices run", || {
+            self.read_outputs().len() > 5 && self.fetch_node_status("sensor0")["version"].is_string()
+        });
+    }
+
+    fn start_at_power() -> Self {
+        let mut site = Self::new(1);
+        site.start_devices();
+        REPLICA_NAMES.iter().for_each(|name| site.start_node(name));
+        site.run_command("status --wait-s 60", 0);
+        site.dispatch_power("--delay-ms 250", 0);
+        site.wait_for_power();
+        site
+    }
+
+    fn impose_reading(&self, channel_index: usize, reading: f32) {
+        fs::write(self.get_path("readings.new"), format!("{channel_index} {reading}")).unwrap();
+        fs::rename(self.get_path("readings.new"), self.get_path(READINGS_FILE)).unwrap();
+    }
+
+    fn read_checkpoint_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
+        let paths = REPLICA_NAMES.iter().map(|name| self.get_path(&format!("data/{name}/checkpoints")));
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// Kills the replicas as if they had written nothing since `files`.
+    fn roll_back_replicas(&mut self, files: &[(PathBuf, Vec<u8>)]) {
+        REPLICA_NAMES.iter().for_each(|name| self.stop_node(name, Signal::KILL));
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+
+    /// Starts the replicas, and returns the modes of their first 25 applications.
+    fn restart_replicas(&mut self) -> Vec<String> {
+        wait_until("a miss", || self.read_outputs().pop().is_some_and(|output| output.0 == "missed"));
+        let (output_count, mut modes) = (self.read_outputs().len(), Vec::new());
+        REPLICA_NAMES.iter().for_each(|name| self.start_node(name));
+        wait_until("25 applications", || {
+            let applications =
+                self.read_outputs().into_iter().skip(output_count).filter(|output| output.0 == "applied");
+            modes = applications.map(|output| output.2.split(' ').nth(2).unwrap().to_owned()).take(25).collect();
+            modes.len() == 25
+        });
+        modes
+    }
+}
+
+#[test]
+fn a_trip_is_reported_and_outlasts_a_crash_of_all_nodes_before_any_has_saved_it() {
+    let mut site = Site::start_at_power();
+    let files = site.read_checkpoint_files();
+    site.impose_reading(BATTERY_ALARMS, 1.0);
+    let status = site.wait_for_status("controller fault on loop 0: tripped: battery alarm");
+    assert!(status.contains("Degraded") && status.contains("mode=1"), "{status}");
+    let sample = r#"site="site0",condition="tripped",cause="battery alarm",severity="critical"} 1"#;
+    wait_until("the metric", || site.scrape_metrics(1).contains(sample));
+    site.impose_reading(BATTERY_ALARMS, 0.0);
+
+    site.roll_back_replicas(&files);
+    // The second restart of the devices is orderly, and must not hide the first.
+    for signal in [Signal::KILL, Signal::TERM] {
+        NODE_NAMES[..2].iter().for_each(|name| site.stop_node(name, signal));
+        site.start_devices();
+    }
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
+    site.wait_for_status("tripped: state was lost, and no feedback ruled out a trip");
+}
+
+#[test]
+fn an_undervoltage_timer_counts_the_time_since_the_checkpoint() {
+    let mut site = Site::start_at_power();
+    let files = site.read_checkpoint_files();
+    site.roll_back_replicas(&files);
+    site.impose_reading(PHASE_VOLTAGES.start, 160.0);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(site.restart_replicas(), ["3"; 25]);
+    site.wait_for_status("tripped: voltage below 0.5 pu for 2 s");
+}
+
+#[test]
+fn the_power_returns_after_an_orderly_restart_of_all_nodes_and_a_deferred_stop_is_reported() {
+    let mut site = Site::start_at_power();
+    NODE_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.start_devices();
+    assert_eq!(site.restart_replicas().last().unwrap(), "1");
+    site.wait_for_power();
+
+    site.impose_reading(FREQUENCY, 60.05);
+    site.run_command("dispatch --loop 0 active_power_kw=0 reactive_power_kvar=0 mode=1", 0);
+    let status = site.wait_for_status("controller warning on loop 0: command deferred: droop holds");
+    assert!(status.contains("Degraded"), "{status}");
+    wait_until("the metric", || site.scrape_metrics(1).contains(r#"condition="command deferred""#));
+    site.impose_reading(FREQUENCY, 60.0);
+    site.run_command("status --wait-s 60", 0);
+}
