@@ -211,7 +211,7 @@ A replica that merely lies in some loops stays within the budget.
 ## The converted core
 
 **Most targets are missed.** The core is much more robust beside a liar, but it is neither a quarter of the work nor smaller.
-[docs/performance.md](../docs/performance.md#this-version-against-010) has each run.
+[docs/performance.md](release-figures.md#version-020-against-010) has each run.
 
 | | Target | Result |
 |---|---|---|

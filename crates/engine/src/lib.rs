@@ -1,9 +1,4 @@
-//! Runs the many loops of one node: routing, batching, budgets and step scheduling. It does no I/O and starts no
-//! thread. A driver creates the node's [`Worker`]s and polls each with a [`Host`], in real or in virtual time.
-//!
-//! No work depends on one worker. Each has its usual shards, for the cache, but takes over any shard whose usual
-//! worker's lease has expired, and repeats work that another has held for too long. A shard's lock covers only
-//! protocol transitions, never a step, a signature or a system call.
+#![doc = include_str!("../README.md")]
 
 mod actuator;
 mod budget;

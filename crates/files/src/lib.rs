@@ -1,4 +1,4 @@
-//! The file formats that deployed nodes and the testbed share, so that neither depends on the other.
+#![doc = include_str!("../README.md")]
 
 pub mod compression;
 pub mod entry;

@@ -1,4 +1,4 @@
-//! The recording file: a header, then checksummed chunks of compressed entries. `docs/recordings.md` has the layout.
+//! The recording file: a header, then checksummed chunks of compressed entries. `README.md` has the layout.
 
 use crate::compression::{CHUNK_SIZE_MAX, Compressor, Decompressor};
 use crate::entry::{Entry, ProcessChange, Usage};

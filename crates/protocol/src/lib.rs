@@ -1,8 +1,4 @@
-//! Agreement, eager execution, rejoin and actuator voting, as pure state machines.
-//!
-//! Nothing here reads a clock, does I/O, runs a control step or checks a signature: the caller passes time and
-//! authenticated input in, and takes messages and jobs out. Memory is allocated at construction only.
-//! Rule letters (D, K, O, C, S, R, V, N) refer to `docs/protocol.md`.
+#![doc = include_str!("../README.md")]
 
 mod actuator;
 mod agreement;

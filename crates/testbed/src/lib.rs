@@ -1,4 +1,4 @@
-//! Runs a scenario with faults, on real processes or in virtual time, and checks the promises against the recording.
+#![doc = include_str!("../README.md")]
 
 mod assembly;
 pub mod benchmark;

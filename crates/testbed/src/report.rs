@@ -1,4 +1,4 @@
-//! The result of a run, as `report.json` and as a summary. `docs/recordings.md` defines each key.
+//! The result of a run, as `report.json` and as a summary. `README.md` defines each key.
 
 use crate::scenario::Scenario;
 use crate::timed_load::TimedLoad;

@@ -1,4 +1,4 @@
-//! Lossless compression of entries, to about a tenth of their size. `docs/recordings.md` has the layout of a chunk, and
+//! Lossless compression of entries, to about a tenth of their size. `README.md` has the layout of a chunk, and
 //! `journal/compression.md` the alternatives.
 //!
 //! The model predicts each field. The bit length of the difference goes to a column, which Zstandard compresses. Its lower

@@ -1,4 +1,4 @@
-//! The table under "A contested period" in `docs/protocol.md`, as each correct replica sees it.
+//! The table under "A contested period" in the crate's `README.md`, as each correct replica sees it.
 
 use crate::fixture::{EPOCH, Node, create_input, create_value, encode_status};
 use quorumloop_wire::{Body, Period, Status, get_relayed_origins};

@@ -1,4 +1,4 @@
-//! Checks a stream of entries against the five promises, in bounded memory. `docs/recordings.md` states each check.
+//! Checks a stream of entries against the five promises, in bounded memory. `README.md` states each check.
 //!
 //! Shards are independent. Within one, safety is checked as each record arrives, and deadlines some seconds later,
 //! once the records that may explain a miss have arrived too.

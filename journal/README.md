@@ -1,0 +1,83 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry
+describes the code at the time of writing, and later entries replace some of them. The [manual](../README.md#manual) describes the present.
+
+## Agreement
+
+- [shard-core](shard-core.md): a replica runs one state machine per shard, with votes as bit masks.
+- [fast-path](fast-path.md): a period without a conflict skips the bookkeeping that it does not need.
+- [readings-or-digests](readings-or-digests.md): the first round names frames by digest, and readings follow only on a conflict.
+- [short-votes](short-votes.md): a vote may refer to its sender's observation instead of repeating it.
+- [early-votes](early-votes.md): the actuator can count commits itself, which saves a hop and is off by default.
+- [recovery-ballots](recovery-ballots.md): a recovery ballot starts as soon as ballot 0 cannot succeed.
+- [late-decisions](late-decisions.md): a budget of late joins stops a liar from keeping one replica out of every period.
+- [epoch-change](epoch-change.md): a new epoch with three signers replaces the degraded mode.
+- [expiring-evidence](expiring-evidence.md): whatever a peer leaves behind expires, so successive liars do not add up.
+- [mechanisms](mechanisms.md): a heuristic stays only if switching it off costs deadlines.
+
+## Time and devices
+
+- [timeline](timeline.md): periods count on a timeline that no clock step takes back.
+- [several-devices](several-devices.md): sites with their own keys can share a shard.
+- [device-nodes](device-nodes.md): sensors get a delay, and the actuator skips votes that it does not need.
+- [device-throughput](device-throughput.md): what sensor and actuator nodes cost at thousands of loops.
+- [foreign-devices](foreign-devices.md): Python nodes test the wire format from outside.
+
+## Load and scheduling
+
+- [baseline](baseline.md): how figures are taken, and the first version that worked.
+- [workers](workers.md): a shard has a usual worker, and others take over only after a stall.
+- [polling](polling.md): workers poll if each has a core, and sleep otherwise.
+- [launcher-priority](launcher-priority.md): the launcher's sleeping workers get real-time priority.
+- [slow-hosts](slow-hosts.md): misses on a slow host came from late frames and early takeovers.
+- [overload](overload.md): why an overload outlasted its cause.
+- [liar](liar.md): why a liar cost more than a crash.
+- [wasted-work](wasted-work.md): retransmissions and a liar's excess are cut before they cost work.
+- [excess-input](excess-input.md): authentic input must also be recent and worth its cost.
+- [link-budget](link-budget.md): budgets per link bounded what a faulty replica can make a correct one do.
+- [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
+- [hashing](hashing.md): how short messages are hashed and authenticated.
+- [system-calls](system-calls.md): what a send and a receive cost.
+- [empty-slices](empty-slices.md): empty slices are not passed to the C library.
+- [startup](startup.md): what a replica does before it votes, and what it defers.
+- [scale-out](scale-out.md): 10,000 loops on separate machines.
+- [release-figures](release-figures.md): the measurements of versions 0.1.0 and 0.2.0, and of the peers.
+
+## Controllers and equipment
+
+- [c-interface](c-interface.md): a C controller exports one function that returns its description.
+- [failing-steps](failing-steps.md): which failures of a step may become state, and how version 0.2.0 ended a step.
+- [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
+- [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.
+- [inverter-transitions](inverter-transitions.md): the inverter stands by without a command, and distrusts implausible readings.
+- [sunspec](sunspec.md): a gateway on its own thread connects Modbus equipment by configuration.
+- [traces](traces.md): the trace importer refuses what is ambiguous.
+- [trace-channels](trace-channels.md): a trace can feed any controller, and can be a COMTRADE record.
+- [trace-selection](trace-selection.md): columns are selected only by exact names, and COMTRADE data must match its configuration.
+
+## Operations
+
+- [deployment](deployment.md): a replica is judged by the actuator and its peers, over a TCP management port.
+- [host-failures](host-failures.md): a node starts although the network, DNS or clock is not ready.
+- [health-alarms](health-alarms.md): failures that were silent raise alarms.
+- [dispatch](dispatch.md): an operator's command is an agreed input for which no period waits.
+- [durable-commands](durable-commands.md): a command is confirmed once three replicas have saved it.
+- [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
+- [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
+- [compression](compression.md): recordings are compressed by predicting each field.
+- [replay](replay.md): `replay` and the HTML report reuse the checker.
+
+## Checking
+
+- [checker](checker.md): the checker streams, and judges deadlines only once the evidence has arrived.
+- [checker-throughput](checker-throughput.md): checking 2,000 loops while they run.
+- [tool-scaling](tool-scaling.md): how the offline commands scale.
+- [verdict](verdict.md): the verdict names every miss, and the checker's allowances are listed.
+- [unreplicated](unreplicated.md): the unreplicated baseline is outside the production replica.
+- [swarm](swarm.md): seeded schedules check the protocol's state machines.
+- [swarm-shards](swarm-shards.md): the swarm runs several loops per shard.
+- [campaign](campaign.md): generated scenarios check the full stack.
+- [audit](audit.md): independent audits of the promises.
+- [design-review](design-review.md): a review of the layering and the vocabulary.
+- [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
