@@ -5,7 +5,7 @@ use zerocopy::little_endian::F32;
 
 use crate::{Plant, Program, StepContext, StepError};
 
-/// Runs a program against a plant in virtual time.
+/// Runs a program against a plant in virtual time, on the calling thread.
 ///
 /// [`run_period`](Self::run_period) is [`sample_plant`](Self::sample_plant), [`execute_step`](Self::execute_step) and
 /// [`finish_period`](Self::finish_period). A test can call those itself and change the public fields in between.
@@ -38,7 +38,7 @@ impl ClosedLoop {
             readings: vec![0.0; program.get_description().channels.len()],
             applied: program.get_default_setpoints(),
             command: None,
-            program,
+            program: program.with_isolation(false),
         }
     }
 

@@ -17,13 +17,15 @@ mod controller;
 mod conversion;
 mod description;
 mod failed_steps;
-mod guard;
 mod input;
+mod isolation;
 pub mod math;
+mod panics;
 mod plant;
 mod program;
 mod registry;
 mod ride_through;
+mod step;
 mod trial;
 
 pub use c_library::LibraryError;
@@ -38,9 +40,10 @@ pub use description::{
     COMMAND_FIELD_COUNT_MAX, Channel, CommandField, Description, DescriptionError, SETPOINT_COUNT_MAX,
     SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX, STATE_SIZE_MAX, Setpoint, Source, UNLIMITED_RANGE,
 };
-pub use guard::with_step_timeout;
 pub use input::{AGE_UNKNOWN, Input};
+pub use isolation::StepRunner;
 pub use plant::{GridTrace, NoisePlant, Plant, PlantSettings, TRACE_EVENT_KIND, Trace};
 pub use program::{Program, StepContext, StepError};
 pub use registry::{Registration, Registry, RegistryError};
 pub use ride_through::{HeldSetpoints, RideThrough, RideThroughError, RideThroughSettings};
+pub use step::{Step, StepLimits, Suspension};

@@ -68,6 +68,10 @@ pub struct Registry {
     registrations: BTreeMap<String, Registration>,
 }
 
+fn copy_names(names: &[&str]) -> Vec<String> {
+    names.iter().map(|&name| name.to_owned()).collect()
+}
+
 impl Registry {
     /// Adds `controller` under the name in its description. `create_plant` is called once per loop.
     pub fn register<P: Plant + 'static>(
@@ -76,8 +80,18 @@ impl Registry {
         create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
         event_kinds: &[&str],
     ) -> Result<(), RegistryError> {
-        let event_kinds = event_kinds.iter().map(|&kind| kind.to_owned()).collect();
-        self.insert(Registration::new(Program::new(controller)?, create_plant, event_kinds))
+        self.insert(Registration::new(Program::new(controller)?, create_plant, copy_names(event_kinds)))
+    }
+
+    /// Like [`register`](Self::register), but nodes execute the steps on their workers. See [`Program::with_isolation`].
+    pub fn register_trusted<P: Plant + 'static>(
+        &mut self,
+        controller: impl Controller,
+        create_plant: impl Fn(&PlantSettings) -> P + Send + Sync + 'static,
+        event_kinds: &[&str],
+    ) -> Result<(), RegistryError> {
+        let program = Program::new(controller)?.with_isolation(false);
+        self.insert(Registration::new(program, create_plant, copy_names(event_kinds)))
     }
 
     /// Adds `registration`, for example one from [`Registration::load_library`], under the name in its description.

@@ -157,6 +157,10 @@ impl ActuatorService {
             }
         });
         let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
+        if is_due {
+            let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
+            node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
+        }
         if is_due || !self.verified.is_empty() {
             for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
                 if is_due || state.actuator.has_quorum() {

@@ -124,6 +124,10 @@ impl Cluster {
         Self { step_timeout, ..self }
     }
 
+    pub fn get_step_timeout(&self) -> Time {
+        self.step_timeout.unwrap_or(crate::constants::STEP_TIMEOUT_PERIODS * self.settings.timing.period_ns)
+    }
+
     #[must_use]
     pub fn with_ride_through(self, ride_through: Option<RideThrough>) -> Self {
         Self { ride_through, ..self }

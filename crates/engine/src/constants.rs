@@ -41,13 +41,10 @@ pub const SHORT_STEP_DURATION: Time = 1_200;
 /// A step that takes longer runs alone, and only on a worker that has nothing urgent to do. It would delay a round of
 /// agreement by more than a batch does.
 pub const SLOW_STEP_DURATION: Time = 30_000;
-/// With the time to detect it, the first timeout blocks a worker for at most 5.5 periods.
+/// The default processor time of a step. One that needs more is of no use, and only delays the recovery of its loop.
 pub const STEP_TIMEOUT_PERIODS: Period = 4;
-/// A loop keeps the short timeout for this long after its last timeout. At the default period, it so blocks a worker for
-/// [`STEP_TIMEOUT_PERIODS`] at most once per minute.
-pub const STEP_RESTRICTION_PERIODS: Period = 30_000;
-/// One reading often reaches many loops. So all have the short timeout for this long after a loop's first timeout.
-pub const TIMEOUT_BURST_PERIODS: Period = 4;
+/// After a crash or a timeout, a quick loop executes only decided values for this long: a minute at the default period.
+pub const UNSPECULATED_PERIODS: Period = 30_000;
 
 // Catching up
 

@@ -1,9 +1,8 @@
 //! The boundary between the engine and whatever drives it.
 
-use quorumloop_controller::{Program, StepContext, StepError, with_step_timeout};
+use quorumloop_controller::{Program, Step, StepLimits};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
-use std::time::Duration;
 
 /// The most bytes that one [`Host::receive_datagrams`] returns.
 pub const RECEIVE_SIZE_MAX: usize = 65536;
@@ -44,25 +43,6 @@ impl Reception {
     }
 }
 
-/// The arguments of one control step.
-pub struct Step<'a> {
-    pub program: &'a Program,
-    pub context: StepContext,
-    pub frames: &'a [&'a [u8]],
-    pub state: &'a mut [u8],
-    pub setpoints: &'a mut [f32],
-    /// In real time.
-    pub timeout: Time,
-}
-
-impl Step<'_> {
-    pub fn execute(&mut self) -> Result<(), StepError> {
-        with_step_timeout(Duration::from_nanos(self.timeout as u64), || {
-            self.program.execute_step(&self.context, self.frames, self.state, self.setpoints)
-        })
-    }
-}
-
 /// Computation that a worker has just done.
 #[derive(Clone, Copy, Debug)]
 pub enum Work {
@@ -72,8 +52,8 @@ pub enum Work {
     Hashes(usize),
     Sign,
     Verify,
-    /// A step has run for this long without a result.
-    TimedOutStep(Time),
+    /// A suspended step has run for this much virtual time.
+    TimeSlice(Time),
 }
 
 /// One worker's clock, network and storage. No method may block.
@@ -99,8 +79,9 @@ pub trait Host {
     /// The queued certificates hold a new operator command, so they must be written now.
     fn request_save(&mut self) {}
 
-    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
-        step.execute()
+    /// Finishes or suspends each of `steps`. By default none is suspended, and the call lasts as long as they do.
+    fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        program.finish_steps(limits.timeout, steps);
     }
 
     /// There is work that this worker will not reach soon.

@@ -31,7 +31,7 @@ pub use certificates::{CertificateOpener, EarlierLayouts, OpenError};
 pub use cluster::{Cluster, ClusterError, Node};
 pub use commands::{CommandMailbox, CommandRefusal, CommandStatus};
 pub use constants::WITNESS_PERIODS;
-pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Step, Work, Worker};
+pub use host::{Host, LinkSet, Poll, RECEIVE_SIZE_MAX, Reception, Work, Worker};
 pub use layout::{Layout, LoopName, Sites};
 pub use placement::{
     DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, Role, Shard, place_devices, place_loops,
@@ -42,7 +42,7 @@ pub use quorumloop_protocol::{
     allocate_vector,
 };
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};
-pub use replica::create_replica_workers;
+pub use replica::{classify_step_error, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;
 pub use timeline::PublishedTimeline;

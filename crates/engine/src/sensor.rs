@@ -153,6 +153,9 @@ impl SensorShard {
     }
 
     fn sample_loops(&mut self, node: &Node, period: Period) {
+        let loops = self.loops.iter().zip(self.applied.chunks_exact(self.sampling_plan.setpoint_count));
+        let silent_loops = loops.filter(|(state, _)| !state.feedback_age.has_recent_report(period));
+        node.cluster.program.prepare_safe_setpoints(silent_loops.map(|(_, applied)| applied));
         let applied = self.applied.chunks_exact_mut(self.sampling_plan.setpoint_count);
         let channels = self.channels.chunks_exact_mut(self.sampling_plan.channel_count);
         for ((state, applied), channels) in self.loops.iter_mut().zip(applied).zip(channels) {

@@ -37,9 +37,8 @@ pub fn register_controllers(registry: &mut Registry) {
             let settings = Settings { tracking, ..profile.clone() };
             let controller = InverterController::new(format!("{name}{suffix}"), settings);
             let create_plant = move |settings: &PlantSettings| InverterPlant::new(settings, grid);
-            if let Err(error) =
-                registry.register(controller, create_plant, &[&EVENT_KINDS[..], &[TRACE_EVENT_KIND]].concat())
-            {
+            let event_kinds = [&EVENT_KINDS[..], &[TRACE_EVENT_KIND]].concat();
+            if let Err(error) = registry.register_trusted(controller, create_plant, &event_kinds) {
                 panic!("{error}");
             }
         }

@@ -2,7 +2,8 @@
 
 use crate::{CheckpointStore, Network, RecordRings};
 use crossbeam_utils::CachePadded;
-use quorumloop_engine::{Clock, Host, LinkSet, Node, Reception};
+use quorumloop_controller::{Program, Step, StepLimits, StepRunner};
+use quorumloop_engine::{Clock, Host, LinkSet, Node, Reception, Shard};
 use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use rustix::time::{ClockId, clock_gettime};
@@ -49,6 +50,8 @@ struct Resources {
     rings: RecordRings,
     store: CheckpointStore,
     sleepers: Vec<CachePadded<Sleeper>>,
+    /// By worker; empty unless the node is a replica.
+    step_runners: Vec<StepRunner>,
 }
 
 #[derive(Clone)]
@@ -70,11 +73,15 @@ impl SystemHost {
             Ok(Sleeper { is_sleeping: false.into(), wake_event }.into())
         };
         let sleepers = (0..node.worker_count).map(create_sleeper).collect::<io::Result<_>>()?;
-        let replicated = node.get_shards().filter(|shard| shard.replicas.contains(&node.get_id()));
+        let is_replicated = |shard: &Shard| shard.replicas.contains(&node.get_id());
+        let replicated = node.get_shards().filter(|shard| is_replicated(shard));
         let size_max = Certificate::get_size_max(node.cluster.settings.state_size);
         let store = CheckpointStore::new(replicated.flat_map(|shard| shard.loops.clone()), size_max);
+        let runner_count = if node.get_shards().any(is_replicated) { node.worker_count } else { 0 };
+        let step_runners =
+            (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect::<io::Result<_>>()?;
         let polled_links = vec![0; node.get_shards().count()];
-        let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers });
+        let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers, step_runners });
         Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links, is_throttled: false })
     }
 
@@ -96,6 +103,12 @@ impl SystemHost {
 
     pub fn get_store(&self) -> &CheckpointStore {
         &self.resources.store
+    }
+
+    /// See [`StepRunner::continue_initialization`].
+    pub(crate) fn continue_initialization(&self, time_slice: Time) -> bool {
+        let runner = self.resources.step_runners.get(self.worker_index);
+        runner.is_some_and(|runner| runner.continue_initialization(time_slice))
     }
 
     fn get_sleeper(&self) -> &Sleeper {
@@ -193,6 +206,10 @@ impl Host for SystemHost {
 
     fn request_save(&mut self) {
         self.resources.store.request_save();
+    }
+
+    fn execute_steps(&mut self, _: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        self.resources.step_runners[self.worker_index].execute_steps(limits, steps);
     }
 
     fn wake_workers(&mut self) {

@@ -22,7 +22,7 @@ const WAKE_MARGIN: Time = 150_000;
 const IDLE_PAUSE_COUNT: usize = 50;
 /// Polls in a row of one worker, before the next of its thread has a turn.
 const TURN_POLL_COUNT: usize = 4;
-/// Bounds the time to notice a stop request.
+/// Bounds the time to notice a stop request, or a step that has timed out.
 const SLEEP_DURATION_MAX: Time = 50_000_000;
 const FIFO_PRIORITY: i32 = 10;
 
@@ -183,6 +183,7 @@ fn run_workers(
     let mut sleep = create_sleep(&sleeping_hosts);
     let mut duty_limit =
         has_real_time_policy().then(|| DutyLimit::new(timing.period_ns, hosts[0].read_clock().monotonic));
+    let mut initialization_at = Time::MIN;
     while !is_stopping.load(Relaxed) {
         let (mut wake_at, mut is_busy) = (Time::MAX, false);
         for (worker, host) in workers.iter_mut().zip(&mut hosts) {
@@ -199,12 +200,20 @@ fn run_workers(
         if is_busy {
             continue;
         }
+        let clock = hosts[0].read_clock();
+        if clock.monotonic >= initialization_at {
+            // A quarter of the idle time at most, so that the kernel does not throttle a real-time worker.
+            let time_slice = timing.delay_bound_ns / 2;
+            let slice_count = hosts.iter().filter(|host| host.continue_initialization(time_slice)).count() as Time;
+            initialization_at =
+                clock.monotonic + if slice_count > 0 { 4 * slice_count * time_slice } else { SLEEP_DURATION_MAX };
+            continue;
+        }
         if polling == Polling::Busy {
             (0..IDLE_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
             continue;
         }
-        let clock = hosts[0].read_clock();
-        let mut duration = wake_at.saturating_sub(clock.monotonic).min(SLEEP_DURATION_MAX);
+        let mut duration = wake_at.min(initialization_at).saturating_sub(clock.monotonic);
         if polling == Polling::Hybrid {
             let phase = clock.now.rem_euclid(timing.period_ns);
             duration = if phase < timing.get_hop_time(0, 3) {

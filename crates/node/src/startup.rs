@@ -58,6 +58,7 @@ pub fn raise_descriptor_limit() {
 impl OpenNode {
     pub fn open(settings: NodeSettings, rings: RecordRings) -> Result<Self, StartupError> {
         let NodeSettings { cluster, node_id, secret_key, worker_count, addresses, data_directory, .. } = settings;
+        cluster.program.start_zygote()?;
         reserve_whole_heaps();
         raise_descriptor_limit();
         let nonce_seed = u128::from_le_bytes(draw_random_bytes()?);

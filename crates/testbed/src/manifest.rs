@@ -261,7 +261,8 @@ impl Setup {
             loop_count == Some(scenario.loop_count as LoopId),
             "{FILE_NAME}: the shards do not hold the loops in order"
         );
-        let program = &registration.program;
+        let program =
+            &registration.program.with_isolation(scenario.isolate_steps || registration.program.is_isolated());
         let cluster = Cluster::new(
             manifest.cluster_id,
             if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() },

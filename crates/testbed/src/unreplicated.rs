@@ -1,13 +1,13 @@
 //! The baseline without replication: one node executes each step on the frames that it has received, and signs the
 //! setpoints. It has the engine's links, scheduling and records, so a comparison shows what agreement costs.
 
-use quorumloop_controller::{COMMAND_SOURCE, StepContext, StepError};
+use quorumloop_controller::{COMMAND_SOURCE, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::service::{
     Budget, ClockOutbox, Datagram, Lane, Service, WorkerContext, create_workers, follow_timeline, send_outputs,
 };
 use quorumloop_engine::{
     BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, SHARD_SIZE_MAX, Shard,
-    Step, StepFailure, Timing, Work, Worker, hash_state, truncate_digest,
+    Timing, Work, Worker, classify_step_error, hash_state, truncate_digest,
 };
 use quorumloop_protocol::{FollowerKind, TimelineFollower};
 use quorumloop_wire::{
@@ -18,9 +18,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Signed batches per period. Outputs that are ready within that fraction of a period share a signature.
 const BATCH_RATE: usize = 8;
-
-/// The step timeout unless the scenario sets one.
-const TIMEOUT_PERIODS: Period = 4;
 
 #[derive(Default)]
 struct Input {
@@ -70,25 +67,21 @@ impl Loop {
         let is_state_lost = self.slot == 0;
         let previous_period = if is_state_lost { 0 } else { previous_period };
         self.slot += 1;
-        host.execute_step(&mut Step {
-            program: &cluster.program,
-            context: StepContext { loop_id: self.id, period, previous_period, period_ns, is_state_lost },
-            frames: &self.inputs[period as usize % 2].frames.each_ref().map(Vec::as_slice),
-            state: &mut self.state,
-            setpoints: &mut self.setpoints,
-            timeout: cluster.step_timeout.unwrap_or(TIMEOUT_PERIODS * period_ns),
-        })
+        let context = StepContext { loop_id: self.id, period, previous_period, period_ns, is_state_lost };
+        let frames = self.inputs[period as usize % 2].frames.each_ref().map(Vec::as_slice);
+        let step = &mut Step::new(context, frames, &mut self.state, &mut self.setpoints);
+        let limits = StepLimits { time_slice: period_ns, timeout: cluster.get_step_timeout(), needs_durations: false };
+        host.execute_steps(&cluster.program, &limits, std::slice::from_mut(step));
+        while let Some(suspension) = step.suspension.take() {
+            host.note_work(Work::TimeSlice(suspension.resume_step(step, limits.time_slice)));
+        }
+        step.result.clone()
     }
 
     /// Returns true if the loop has restarted from its initial state.
     #[cold]
     fn handle_error(&mut self, node: &Node, error: &StepError, block: &mut BlockWriter) -> bool {
-        let failure = match error {
-            StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
-            StepError::Panic { .. } => StepFailure::Panic,
-            StepError::Crash { .. } => StepFailure::Crash,
-            StepError::Timeout => StepFailure::Timeout,
-        };
+        let failure = classify_step_error(error);
         let cause = error.to_string();
         let cause = &cause.as_bytes()[..cause.len().min(u8::MAX.into())];
         block.push_record(&Record::StepFailed { loop_id: self.id, period: self.period, failure, cause });

@@ -14,8 +14,6 @@ const ENDIAN: NativeEndian = NativeEndian;
 /// The C and C++ run-time libraries. Any other dependency would be neither hashed, sealed nor bound to the pinned math.
 const SYSTEM_LIBRARIES: [&str; 9] =
     ["ld-linux", "libc.", "libdl.", "libgcc_s.", "libm.", "libmvec.", "libpthread.", "librt.", "libstdc++."];
-/// These would end the process, and with it every loop.
-const EXIT_FUNCTIONS: [&str; 4] = ["exit", "_exit", "_Exit", "quick_exit"];
 const INDIRECT_RELOCATION: u32 =
     if cfg!(target_arch = "x86_64") { elf::R_X86_64_IRELATIVE } else { elf::R_AARCH64_IRELATIVE };
 const DISPATCH_REASON: &str = "it selects code by processor model (an ifunc), so hosts can compute different results; \
@@ -67,13 +65,13 @@ fn bind_symbol(
     name: &str,
     system_math: &SystemMath,
 ) -> Result<Sym64<NativeEndian>, String> {
-    let replacement = find_pinned_function(name).or(EXIT_FUNCTIONS.contains(&name).then_some(libc::abort as *const ()));
+    let replacement = find_pinned_function(name);
     if !symbol.is_undefined(ENDIAN) {
         if symbol.st_type() == elf::STT_GNU_IFUNC {
             return Err(DISPATCH_REASON.to_owned());
         }
-        // The library's own `sin` would otherwise yield to that of the process.
-        if system_math.has_function(name) {
+        // The library's own `step` or `sin` would otherwise yield to that of the process. A weak symbol is meant to.
+        if symbol.st_bind() == elf::STB_GLOBAL || system_math.has_function(name) {
             symbol.st_other = elf::STV_PROTECTED;
         }
     } else if let Some(address) = replacement {

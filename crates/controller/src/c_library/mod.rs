@@ -1,6 +1,6 @@
 //! Loads a controller from a shared library that implements `include/quorumloop.h`.
 //!
-//! The library runs in the replica's process, so it is trusted like the replica's own code. It is never unloaded, which
+//! The library is loaded into the node's process, so its initializers are trusted like the node's own code. It is never unloaded, which
 //! keeps its function pointers valid. The file is read once, and what runs is a sealed copy of the bytes that were hashed.
 
 #![expect(unsafe_code, reason = "this is the C boundary")]

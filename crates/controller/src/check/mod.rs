@@ -7,14 +7,14 @@ mod recording;
 mod report;
 
 use std::sync::Barrier;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fastrand::Rng;
-use recording::{RecordedStep, Recording, StepOutput, record_steps};
+use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, Trial};
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::{Program, Registration, StepError, with_step_timeout};
+use crate::{Program, Registration, StepError};
 
 const TIMING_PASS_COUNT: usize = 5;
 /// Added to the budget, it gives the time after which a step counts as one that never returns.
@@ -39,6 +39,12 @@ pub struct CheckSettings {
     pub seed: u64,
 }
 
+impl CheckSettings {
+    fn get_timeout(&self) -> i64 {
+        (self.step_budget + TIMEOUT_MARGIN).as_nanos() as i64
+    }
+}
+
 impl Default for CheckSettings {
     fn default() -> Self {
         Self {
@@ -55,15 +61,12 @@ impl Default for CheckSettings {
 /// Reports nondeterminism, hidden global state, failed steps, setpoints that never changed, and the step time against
 /// its budget.
 pub fn check_controller(registration: &Registration, settings: &CheckSettings) -> CheckReport {
-    with_step_timeout(settings.step_budget + TIMEOUT_MARGIN, || run_trials(registration, settings))
-}
-
-fn run_trials(registration: &Registration, settings: &CheckSettings) -> CheckReport {
+    let program = &registration.program.with_isolation(true);
     let Recording { mut steps, have_setpoints_changed } = record_steps(registration, settings);
     let failure = find_step_failure(&steps);
     let constant_setpoints = (failure.is_none() && !have_setpoints_changed).then_some(Finding::ConstantSetpoints);
-    steps.retain(|step| !matches!(step.outcome, Err(StepError::Timeout)));
-    let replay = Replay { program: &registration.program, steps: &steps };
+    steps.retain(|step| !matches!(step.outcome, Err(StepError::Timeout | StepError::Crash { .. })));
+    let replay = Replay { program, steps: &steps, timeout: settings.get_timeout() };
     let mut findings: Vec<_> = [
         failure,
         constant_setpoints,
@@ -104,16 +107,21 @@ fn find_step_failure(steps: &[RecordedStep]) -> Option<Finding> {
 struct Replay<'a> {
     program: &'a Program,
     steps: &'a [RecordedStep],
+    timeout: i64,
 }
 
 impl Replay<'_> {
+    fn execute_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
+        input.execute_timed(self.program, self.timeout).0
+    }
+
     /// Finds global state even where it has not changed a result. The plant, which may have some, does not run here.
     fn compare_global_variables(&self) -> Option<Finding> {
-        let expected = self.program.hash_global_variables()?;
+        let expected = self.program.hash_global_variables();
         let mut groups = self.steps.chunks(self.steps.len().div_ceil(VARIABLE_COMPARISON_COUNT).max(1));
         let changes_variables = |steps: &[RecordedStep]| {
-            steps.iter().for_each(|step| _ = step.input.execute(self.program));
-            self.program.hash_global_variables() != Some(expected)
+            steps.iter().for_each(|step| _ = self.execute_step(&step.input));
+            self.program.hash_global_variables() != expected
         };
         groups.any(changes_variables).then_some(Finding::GlobalVariableWritten)
     }
@@ -129,7 +137,7 @@ impl Replay<'_> {
 
     fn compare_repetitions(&self) -> Option<Finding> {
         self.steps.iter().find_map(|step| {
-            let [first, second] = [(); 2].map(|()| step.input.execute(self.program));
+            let [first, second] = [(); 2].map(|()| self.execute_step(&step.input));
             Some(create_mismatch(Trial::Repetition, step, self.describe_difference(&first, &second)?))
         })
     }
@@ -141,9 +149,9 @@ impl Replay<'_> {
             let mut candidate = step.input.clone();
             let source_index = generator.usize(..candidate.frames.len());
             candidate.frames[source_index].clear();
-            _ = candidate.execute(self.program);
+            _ = self.execute_step(&candidate);
             candidate.frames.clone_from(&self.steps[generator.usize(..self.steps.len())].input.frames);
-            _ = candidate.execute(self.program);
+            _ = self.execute_step(&candidate);
             self.compare_with_recording(Trial::DiscardedCandidates, step)
         })
     }
@@ -160,9 +168,7 @@ impl Replay<'_> {
             let spawn_thread = |thread_index| {
                 scope.spawn(move || {
                     barrier.wait();
-                    with_step_timeout(settings.step_budget + TIMEOUT_MARGIN, || {
-                        self.compare_in_random_order(Trial::Threads, settings.seed ^ thread_index as u64)
-                    })
+                    self.compare_in_random_order(Trial::Threads, settings.seed ^ thread_index as u64)
                 })
             };
             let threads: Vec<_> = (0..settings.thread_count).map(spawn_thread).collect();
@@ -175,17 +181,11 @@ impl Replay<'_> {
         self.steps.iter().find_map(|step| self.compare_with_recording(Trial::Delay, step))
     }
 
-    #[expect(clippy::disallowed_methods, reason = "this clock times steps and is no input of one")]
     fn measure_sorted_step_times(&self) -> Vec<Duration> {
         let mut step_times = vec![Duration::MAX; self.steps.len()];
         for _ in 0..TIMING_PASS_COUNT {
             for (step, step_time) in self.steps.iter().zip(&mut step_times) {
-                _ = step.input.execute_wrapped(self.program, |call| {
-                    let start = Instant::now();
-                    let result = call();
-                    *step_time = start.elapsed().min(*step_time);
-                    result
-                });
+                *step_time = step.input.execute_timed(self.program, self.timeout).1.min(*step_time);
             }
         }
         step_times.sort_unstable();
@@ -193,7 +193,7 @@ impl Replay<'_> {
     }
 
     fn compare_with_recording(&self, trial: Trial, step: &RecordedStep) -> Option<Finding> {
-        let difference = self.describe_difference(&step.outcome, &step.input.execute(self.program))?;
+        let difference = self.describe_difference(&step.outcome, &self.execute_step(&step.input))?;
         Some(create_mismatch(trial, step, difference))
     }
 

@@ -1,9 +1,13 @@
 //! Records the steps that the check replays.
 
+use std::time::Duration;
+
 use fastrand::Rng;
+use zerocopy::IntoBytes;
 
 use super::CheckSettings;
-use crate::{ClosedLoop, PlantSettings, Program, Registration, StepContext, StepError, math};
+use crate::isolation::Function;
+use crate::{COMMAND_SOURCE, ClosedLoop, PlantSettings, Program, Registration, Step, StepContext, StepError, math};
 
 const LOOP_COUNT: u32 = 4;
 const SEARCH_LOOP_COUNT: u32 = 4;
@@ -30,23 +34,15 @@ pub struct RecordedStep {
 }
 
 impl StepInput {
-    /// Executes the step. `wrap_call` runs its argument, which is the step without the copies around it.
-    pub fn execute_wrapped(
-        &self,
-        program: &Program,
-        wrap_call: impl FnOnce(&mut dyn FnMut() -> Result<(), StepError>) -> Result<(), StepError>,
-    ) -> Result<StepOutput, StepError> {
-        let frames: Vec<&[u8]> = self.frames.iter().map(Vec::as_slice).collect();
+    /// Executes the step in a step process. Also returns its duration.
+    pub fn execute_timed(&self, program: &Program, timeout: i64) -> (Result<StepOutput, StepError>, Duration) {
+        let mut frames = std::array::from_fn(|index| self.frames.get(index).map_or(&[][..], Vec::as_slice));
+        frames[COMMAND_SOURCE] = self.command.as_deref().unwrap_or_default().as_bytes();
         let (mut state, mut setpoints) = (self.state.clone(), program.get_default_setpoints());
-        let command = self.command.as_deref();
-        wrap_call(&mut || {
-            program.execute_step_with_command(&self.context, &frames, command, &mut state, &mut setpoints)
-        })?;
-        Ok(StepOutput { state, setpoints })
-    }
-
-    pub fn execute(&self, program: &Program) -> Result<StepOutput, StepError> {
-        self.execute_wrapped(program, |call| call())
+        let mut steps = [Step::new(self.context, frames, &mut state, &mut setpoints)];
+        program.with_isolation(true).finish_calls(Function::StepWithCommand, timeout, &mut steps);
+        let [Step { result, duration, .. }] = steps;
+        (result.map(|()| StepOutput { state, setpoints }), Duration::from_nanos(duration.unwrap_or(0) as u64))
     }
 }
 
@@ -82,7 +78,7 @@ pub fn record_steps(registration: &Registration, settings: &CheckSettings) -> Re
                 inject_input_fault(&mut closed_loop, &mut generator);
             }
             let previous_setpoints = closed_loop.applied.clone();
-            let step = record_step(&mut closed_loop);
+            let step = record_step(&mut closed_loop, settings);
             // The first steps may only initialize the state.
             have_setpoints_changed |= !has_input_faults && period >= 2 && closed_loop.applied != previous_setpoints;
             let has_failed = step.outcome.is_err();
@@ -132,17 +128,17 @@ fn inject_input_fault(closed_loop: &mut ClosedLoop, generator: &mut Rng) {
     }
 }
 
-fn record_step(closed_loop: &mut ClosedLoop) -> RecordedStep {
+fn record_step(closed_loop: &mut ClosedLoop, settings: &CheckSettings) -> RecordedStep {
     let input = StepInput {
         context: closed_loop.context,
         frames: closed_loop.encode_frames(),
         command: closed_loop.command.clone(),
         state: closed_loop.state.clone(),
     };
-    let outcome = closed_loop.execute_step().map(|setpoints| {
-        closed_loop.applied.clone_from(&setpoints);
+    let outcome = input.execute_timed(&closed_loop.program, settings.get_timeout()).0.inspect(|output| {
+        (closed_loop.state, closed_loop.applied) = (output.state.clone(), output.setpoints.clone());
+        (closed_loop.context.previous_period, closed_loop.context.is_state_lost) = (input.context.period, false);
         closed_loop.finish_period();
-        StepOutput { state: closed_loop.state.clone(), setpoints }
     });
     RecordedStep { input, outcome }
 }

@@ -16,7 +16,7 @@ pub enum Trial {
     DiscardedCandidates,
     /// All loops' steps in random order.
     RandomOrder,
-    /// All steps on several threads at once.
+    /// All steps in several step processes at once.
     Threads,
     /// All steps after a delay, which exposes a clock with a resolution of one second.
     Delay,
@@ -80,7 +80,7 @@ impl Trial {
             Self::Repetition => "nondeterminism when a step is repeated (a clock, random numbers or a global variable)",
             Self::DiscardedCandidates => "a discarded candidate changes the result (hidden global state, or a clock)",
             Self::RandomOrder => "the order of steps changes the result (hidden global state, or a clock)",
-            Self::Threads => "other threads change the result (hidden global or thread-local state, or a clock)",
+            Self::Threads => "other processes give another result (hidden global state, a pointer, or a clock)",
             Self::Delay => "a delay changes the result (a clock, or hidden global state)",
         }
     }
@@ -100,9 +100,8 @@ impl fmt::Display for Finding {
                 };
                 write!(formatter, "{kind}: loop {loop_id}, period {period}: {error}")
             }
-            Self::GlobalVariableWritten => formatter.write_str(
-                "a step writes a global or static variable, which all loops and threads share; move it into the state",
-            ),
+            Self::GlobalVariableWritten => formatter
+                .write_str("a step writes a global or static variable, which all loops share; move it into the state"),
             Self::ConstantSetpoints => formatter.write_str(
                 "the setpoints never changed, so the check has not reached the control law; supply a plant with \
                  realistic readings, or increase --period-count",
@@ -124,7 +123,7 @@ impl fmt::Display for CheckReport {
         if findings.is_empty() {
             return writeln!(
                 formatter,
-                "PASS: every step gave the same finite result in every order and on every thread"
+                "PASS: every step gave the same finite result in every order and in every process"
             );
         }
         findings.iter().try_for_each(|finding| writeln!(formatter, "FAIL: {finding}"))

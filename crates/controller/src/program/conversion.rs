@@ -47,14 +47,14 @@ pub(super) fn describe_revision(description: &Description, fingerprint: u64) -> 
 impl Program {
     /// Returns the name and the revision that stored files record.
     pub fn get_identity(&self) -> ControllerIdentity {
-        ControllerIdentity { name: self.0.description.name.clone(), revision: Some(*self.get_revision()) }
+        ControllerIdentity { name: self.parts.description.name.clone(), revision: Some(*self.get_revision()) }
     }
 
     /// True if a trial run gives other results with the first of each pair of `loop_ids` than with the second.
     pub fn depends_on_loop_numbers(&self, loop_ids: &[[u32; 2]]) -> bool {
         let compute_digest = |side: usize| {
             let loop_ids = loop_ids.iter().map(|pair| pair[side]);
-            compute_digest_of_loops(&*self.0.controller, &self.0.description, &self.0.safe_values, loop_ids)
+            compute_digest_of_loops(&*self.parts.controller, &self.parts.description, &self.parts.safe_values, loop_ids)
         };
         !loop_ids.is_empty() && compute_digest(0) != compute_digest(1)
     }
@@ -85,13 +85,13 @@ impl Program {
         if shape.command_field_hash != revision.command_field_hash {
             return Err(ConversionError::CommandFields);
         }
-        let commands = &mut state[self.0.get_command_range()];
+        let commands = &mut state[self.parts.get_command_range()];
         match stored_revision {
             Some(_) => commands.copy_from_slice(parts.commands),
             None => import_version_1_state(parts.commands, commands),
         }
         convert_periods(commands, |period| conversion.convert_period(period));
-        Ok(validate_state(commands, &self.0.description.command_fields)?)
+        Ok(validate_state(commands, &self.parts.description.command_fields)?)
     }
 
     fn convert_controller_state(
@@ -101,13 +101,13 @@ impl Program {
         state: &mut [u8],
     ) -> Result<(), ConversionError> {
         let Conversion { loop_id, stored_controller, stored_period_ns, period_ns, retention } = *conversion;
-        let has_same_name = stored_controller.name == self.0.description.name;
+        let has_same_name = stored_controller.name == self.parts.description.name;
         let is_unchanged =
             |revision| has_same_name && stored_period_ns == period_ns && revision == *self.get_revision();
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
             let version = stored_controller.revision.map(|revision| revision.version);
             let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
-            if catch_unwind(AssertUnwindSafe(|| self.0.controller.convert_state(stored, state))).unwrap_or(false) {
+            if catch_unwind(AssertUnwindSafe(|| self.parts.controller.convert_state(stored, state))).unwrap_or(false) {
                 return Ok(());
             }
         }

@@ -3,10 +3,12 @@
 #![expect(unsafe_code, reason = "this is a system-call boundary")]
 
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
+
+use crate::isolation::detach_from_parent;
+use crate::panics::{catch_panic, silence_panics};
 
 /// Per item, in seconds: the longest period, in processor time, and a limit for code that blocks. Neither depends on
 /// the machine's load in practice.
@@ -45,24 +47,9 @@ pub fn compute_last_item(items: impl Iterator<Item = u64>) -> u64 {
 
 #[expect(clippy::disallowed_methods, reason = "the clock only schedules the timers")]
 fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
-    // SAFETY: these calls change only the child, which uses none of the inherited descriptors and handlers.
-    unsafe {
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigprocmask(libc::SIG_SETMASK, &signals, null_mut());
-        for signal in
-            [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT, libc::SIGPROF, libc::SIGALRM]
-        {
-            libc::signal(signal, libc::SIG_DFL);
-        }
-        // No core dump, no panic message, and no lock or socket that outlives its owner.
-        libc::prctl(libc::PR_SET_DUMPABLE, 0);
-        libc::syscall(libc::SYS_close_range, 0, libc::c_uint::MAX, 0);
-        libc::close(libc::STDERR_FILENO);
-    }
-    crate::guard::ARE_PANICS_SILENT.store(true, SeqCst);
+    detach_from_parent(0, None);
     restart_timeouts();
-    _ = catch_unwind(AssertUnwindSafe(|| {
+    let run_items = || {
         let mut restarted_at = Instant::now();
         for item in items {
             last_item.store(item, SeqCst);
@@ -71,7 +58,8 @@ fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
                 restart_timeouts();
             }
         }
-    }));
+    };
+    _ = silence_panics(|| catch_panic(run_items));
     // SAFETY: `_exit` runs no destructor and flushes no buffer of the parent's.
     unsafe { libc::_exit(0) }
 }

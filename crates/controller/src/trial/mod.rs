@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{F32, U16};
 
+use child_process::compute_last_item;
+
 use crate::program::ErasedController;
 use crate::{CommandField, Description, Input};
 
@@ -60,7 +62,7 @@ impl Random {
 struct Trial<'a> {
     controller: &'a dyn ErasedController,
     description: &'a Description,
-    typical_readings: &'a [f32],
+    typical_readings: Vec<f32>,
     random: Random,
     state: Vec<u8>,
     safe_values: &'a [f32],
@@ -158,7 +160,7 @@ pub(crate) fn compute_trial_digest(
     let step_count = controller.get_trial_settings().step_count;
     // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
     let steps = (0..step_count).map(|index| (index, (index / EPISODE_LENGTH / 2).saturating_sub(27)));
-    if step_count == 0 { 0 } else { run_trial(controller, description, safe_values, steps) }
+    if step_count == 0 { 0 } else { compute_last_item(iterate_digests(controller, description, safe_values, steps)) }
 }
 
 /// Returns a digest of the first steps of the trial run, as each of `loop_ids` in turn.
@@ -170,17 +172,26 @@ pub(crate) fn compute_digest_of_loops(
 ) -> u64 {
     let step_count = controller.get_trial_settings().step_count.clamp(1, STEP_COUNT_PER_LOOP_MAX);
     let steps = loop_ids.flat_map(|loop_id| (0..step_count).map(move |index| (index, loop_id)));
-    run_trial(controller, description, safe_values, steps)
+    compute_last_item(iterate_digests(controller, description, safe_values, steps))
+}
+
+/// Executes the first steps of the trial run in this process, one for each item.
+pub(crate) fn iterate_first_steps<'a>(
+    controller: &'a dyn ErasedController,
+    description: &'a Description,
+    safe_values: &'a [f32],
+) -> impl Iterator {
+    iterate_digests(controller, description, safe_values, (0..STEP_COUNT_PER_LOOP_MAX).map(|index| (index, 0)))
 }
 
 /// Each of `steps` is an index in the sequence of inputs, and a loop's number.
-fn run_trial(
-    controller: &dyn ErasedController,
-    description: &Description,
-    safe_values: &[f32],
+fn iterate_digests<'a>(
+    controller: &'a dyn ErasedController,
+    description: &'a Description,
+    safe_values: &'a [f32],
     steps: impl Iterator<Item = (u32, u32)>,
-) -> u64 {
-    let typical_readings = &controller.get_trial_settings().typical_readings;
+) -> impl Iterator<Item = u64> {
+    let typical_readings = controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
         controller,
         description,
@@ -195,7 +206,7 @@ fn run_trial(
         period: 900_000_000_000,
         digest: 0,
     };
-    child_process::compute_last_item(steps.map(|(index, loop_id)| {
+    steps.map(move |(index, loop_id)| {
         let (episode, step) = (index / EPISODE_LENGTH, index % EPISODE_LENGTH);
         if step == 0 {
             trial.start_episode(episode, loop_id);
@@ -203,5 +214,5 @@ fn run_trial(
         trial.draw_readings(episode, step);
         trial.execute_step(episode, step, loop_id);
         trial.digest
-    }))
+    })
 }

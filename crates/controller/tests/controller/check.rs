@@ -1,6 +1,5 @@
 //! The controller check passes a pure controller and finds each planted defect.
 
-use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -81,12 +80,11 @@ fn a_cache_keyed_by_period_fails_only_when_the_order_changes() {
 }
 
 #[test]
-fn a_thread_local_value_fails_on_other_threads() {
-    thread_local!(static GAIN: Cell<f32> = const { Cell::new(0.0) });
-    GAIN.set(1.0);
-    let report = check_step(|_, _, setpoints| setpoints[1] = GAIN.get(), &create_short_settings());
-    assert_eq!(get_failed_trials(&report), [Trial::Threads]);
-    assert!(report.to_string().contains("setpoint \"x\" was 1.0, then 0.0"), "{report}");
+fn a_value_that_depends_on_the_process_fails_in_concurrent_processes() {
+    let step = |_: &mut u64, _: &Input, setpoints: &mut [f32]| setpoints[1] = std::process::id() as f32;
+    let report = check_step(step, &create_short_settings());
+    assert_eq!(get_failed_trials(&report)[0], Trial::Threads);
+    assert!(report.to_string().contains("setpoint \"x\" was "), "{report}");
 }
 
 #[test]

@@ -6,7 +6,6 @@ mod check;
 mod command;
 mod conditions;
 mod conversion;
-mod guard;
 mod optional_items;
 mod program;
 mod ride_through;

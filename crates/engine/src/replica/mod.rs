@@ -7,7 +7,6 @@ mod outbox;
 mod output_queue;
 mod shard;
 mod signatures;
-mod step_timeouts;
 mod steps;
 
 use crate::lane::{InputClaim, Lane};
@@ -24,8 +23,8 @@ use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
 use std::sync::Arc;
-use step_timeouts::StepTimeouts;
 use steps::StepBatch;
+pub use steps::classify_step_error;
 
 /// Why a worker visits a lane, which decides the work that it takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,9 +62,7 @@ pub fn create_replica_workers<'a>(
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
-    let timeouts = Arc::new(StepTimeouts::new(node.cluster.settings.timing.period_ns, node.cluster.step_timeout));
-    let create_state =
-        |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, timeouts.clone(), clock);
+    let create_state = |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, clock);
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         let replica = &mut state.replica;
@@ -92,7 +89,7 @@ pub fn create_replica_workers<'a>(
         backlogs: backlogs.clone(),
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         clock_outbox: ClockOutbox::new(),
-        steps: StepBatch::new(&node.cluster.settings, timeouts.clone()),
+        steps: StepBatch::new(&node.cluster.settings),
         verifier: Verifier::new(&node.cluster.settings, node.get_shard_size_max()),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
@@ -183,7 +180,7 @@ impl ReplicaService {
                 sender.send_buffer(node, lane, &mut self.signed, clock.now, host, is_replica);
             }
             Task::VerifyCertificates(link_index) => self.verifier.verify_certificates(node, lane, link_index, host),
-            Task::ExecuteSteps => self.steps.execute_steps(node, host),
+            Task::ExecuteSteps => self.steps.execute_steps(node, lane_index, host),
         }
         self.unfinished_lane = Some(lane_index);
     }
@@ -282,7 +279,14 @@ impl Service for ReplicaService {
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
-        let (lane_index, purpose) = self.find_background_work(context, now)?;
+        let (lane_index, purpose) = match self.find_background_work(context, now) {
+            Err(wake_at) if self.steps.has_suspended_steps() => {
+                self.unfinished_lane =
+                    self.steps.resume_step(&context.pool.node, now, host).map_err(|time| time.min(wake_at))?;
+                return Ok(());
+            }
+            result => result?,
+        };
         let lane = &context.pool.lanes[lane_index];
         if self.claim_input(&context.pool.node, lane, now) {
             // Timers may expire during any visit, and the rules require that all pending input is read first.

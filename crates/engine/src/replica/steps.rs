@@ -1,37 +1,50 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
+//!
+//! A step that outlasts its time slice is suspended. Its worker keeps it, and resumes it in idle time until it has
+//! finished or timed out, so neither a slow step nor a hung one holds up other loops.
 
-use super::step_timeouts::StepTimeouts;
-use crate::constants::{SHORT_STEP_DURATION, SLOW_STEP_DURATION, STEP_BATCH_DURATION, STEP_BATCH_SIZE_MAX};
-use crate::{Host, Node, Step};
-use quorumloop_controller::{StepContext, StepError};
+use crate::constants::{
+    SHORT_STEP_DURATION, SLOW_STEP_DURATION, STEP_BATCH_DURATION, STEP_BATCH_SIZE_MAX, UNSPECULATED_PERIODS,
+};
+use crate::{Host, Node, Work};
+use arrayvec::ArrayVec;
+use quorumloop_controller::{Step, StepContext, StepError, StepLimits, Suspension};
 use quorumloop_protocol::{Settings, StepFailure, StepJob};
-use quorumloop_wire::Time;
-use std::sync::Arc;
+use quorumloop_wire::{Period, Time};
+use std::sync::{Arc, Weak};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The lower of a loop's last two step durations, which ignores a single preemption.
 #[derive(Clone, Copy, Default)]
 pub struct StepEstimate {
     pub duration: Time,
     last_duration: Option<Time>,
-    /// The last step timed out.
-    has_timed_out: bool,
-    /// The monotonic time until which the loop has the short timeout.
-    restricted_until: Time,
+    /// The last step crashed or timed out.
+    was_aborted: bool,
+    /// The monotonic time until which the loop executes only decided values.
+    unspeculated_until: Time,
+    /// The period and a hash of the arguments of the last step that timed out. If a rejoin replays it, it fails at once.
+    /// Replicas would otherwise keep rejoining from those that are still busy with it, and never start a new epoch.
+    timed_out_step: Option<(Period, u64)>,
 }
 
 impl StepEstimate {
     #[inline]
-    pub fn add_result(&mut self, step: &ClaimedStep) {
-        self.has_timed_out = step.job.failure == Some(StepFailure::Timeout);
-        self.restricted_until = self.restricted_until.max(step.estimate.restricted_until);
-        if let Some(duration) = step.duration {
-            self.duration = self.last_duration.replace(duration).map_or(duration, |last| last.min(duration));
+    pub fn add_result(&mut self, step: &mut ClaimedStep, now: Time, period_ns: Time) {
+        if step.job.failure == Some(StepFailure::Timeout) {
+            self.timed_out_step = Some((step.job.period, hash_arguments(&mut step.job)));
+        }
+        self.was_aborted = step.job.failure.is_some_and(StepFailure::is_abort);
+        if self.was_aborted {
+            self.unspeculated_until = now + UNSPECULATED_PERIODS * period_ns;
+        } else {
+            self.duration = self.last_duration.replace(step.duration).unwrap_or(step.duration).min(step.duration);
         }
     }
 
-    /// An undecided value may have caused the loop's timeout, and a quick step gains little from running early.
+    /// An undecided value may have aborted the loop's step, and a quick step gains little from running early.
     pub fn allows_speculation(&self, now: Time) -> bool {
-        now >= self.restricted_until || self.duration > SLOW_STEP_DURATION
+        now >= self.unspeculated_until || self.duration > SLOW_STEP_DURATION
     }
 
     /// Reading the clock would add a tenth to such a step.
@@ -40,49 +53,114 @@ impl StepEstimate {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.duration > SLOW_STEP_DURATION || self.has_timed_out
+        self.duration > SLOW_STEP_DURATION || self.was_aborted
     }
+}
+
+#[cold]
+fn hash_arguments(job: &mut StepJob) -> u64 {
+    let (input, state, _) = job.get_arguments();
+    input.frames.iter().fold(xxh3_64(state), |hash, frame| xxh3_64_with_seed(frame, hash))
 }
 
 pub struct ClaimedStep {
     pub loop_index: usize,
     pub job: StepJob,
     pub error: Option<StepError>,
-    estimate: StepEstimate,
-    /// Measured when the job is executed, unless a timeout is part of the measurement.
-    duration: Option<Time>,
+    duration: Time,
+    /// The loop's step before this one was aborted, so this one will probably be too.
+    is_retry: bool,
+    suspension: Option<Box<dyn Suspension>>,
+    /// See [`Self::find_suspension_token`].
+    token: Option<Arc<()>>,
+}
+
+impl ClaimedStep {
+    fn new(job: StepJob) -> Self {
+        Self { loop_index: 0, job, error: None, duration: 0, is_retry: false, suspension: None, token: None }
+    }
+
+    /// If the step is suspended, returns a reference that is dead once it has ended or has been dropped.
+    #[inline]
+    pub fn find_suspension_token(&mut self) -> Option<Weak<()>> {
+        self.suspension.is_some().then(|| Arc::downgrade(self.token.insert(Arc::new(()))))
+    }
+
+    #[inline]
+    fn store_outcome(&mut self, (result, duration, suspension): Outcome, estimated_duration: Time) {
+        (self.duration, self.suspension) = (duration.unwrap_or(estimated_duration), suspension);
+        if let Err(error) = result {
+            (self.job.failure, self.error) = (Some(classify_step_error(&error)), Some(error));
+        }
+    }
+}
+
+/// What a [`Step`] holds besides its borrowed arguments.
+type Outcome = (Result<(), StepError>, Option<Time>, Option<Box<dyn Suspension>>);
+
+#[inline]
+fn take_outcome(step: Step) -> Outcome {
+    (step.result, step.duration, step.suspension)
+}
+
+#[inline]
+fn create_step<'a>(job: &'a mut StepJob, node: &Node) -> Step<'a> {
+    let (StepJob { loop_id, period, previous_period, is_state_lost, .. }, timing) =
+        (&*job, node.cluster.settings.timing);
+    let context = StepContext {
+        loop_id: *loop_id,
+        period: *period,
+        previous_period: *previous_period,
+        period_ns: timing.period_ns,
+        is_state_lost: *is_state_lost,
+    };
+    let (input, state, setpoints) = job.get_arguments();
+    Step::new(context, input.frames, state, setpoints)
+}
+
+struct SuspendedStep {
+    lane_index: usize,
+    slice_count: u32,
+    step: ClaimedStep,
 }
 
 pub struct StepBatch {
-    timeouts: Arc<StepTimeouts>,
     steps: Vec<ClaimedStep>,
     step_count: usize,
+    /// The lane of the steps, once they have been executed.
+    lane_index: usize,
     expected_duration: Time,
     is_slow: bool,
     /// Some step may not be short, so each is timed.
     needs_timing: bool,
+    suspended_steps: Vec<SuspendedStep>,
+    /// The monotonic time before which no retry is resumed. Retries so take half of the idle time at most, and a loop
+    /// that keeps hanging cannot make the kernel throttle a real-time worker.
+    retry_at: Time,
 }
 
 impl StepBatch {
-    pub fn new(settings: &Settings, timeouts: Arc<StepTimeouts>) -> Self {
-        let steps = (0..STEP_BATCH_SIZE_MAX).map(|_| ClaimedStep {
-            loop_index: 0,
-            job: StepJob::new(settings),
-            error: None,
-            estimate: StepEstimate::default(),
-            duration: None,
-        });
+    pub fn new(settings: &Settings) -> Self {
         Self {
-            timeouts,
-            steps: steps.collect(),
+            steps: (0..STEP_BATCH_SIZE_MAX).map(|_| ClaimedStep::new(StepJob::new(settings))).collect(),
             step_count: 0,
+            lane_index: 0,
             expected_duration: 0,
             is_slow: false,
             needs_timing: false,
+            suspended_steps: Vec::new(),
+            retry_at: Time::MIN,
         }
     }
 
+    /// Keeps the suspended steps.
     pub fn clear(&mut self) {
+        for step in &mut self.steps[..self.step_count] {
+            if step.suspension.is_some() {
+                let step = std::mem::replace(step, ClaimedStep::new(step.job.clone()));
+                self.suspended_steps.push(SuspendedStep { lane_index: self.lane_index, slice_count: 0, step });
+            }
+        }
         (self.step_count, self.expected_duration, self.is_slow, self.needs_timing) = Default::default();
     }
 
@@ -111,13 +189,15 @@ impl StepBatch {
     pub fn add_step(&mut self, loop_index: usize, estimate: StepEstimate, claim: impl FnOnce(&mut StepJob) -> bool) {
         let step = &mut self.steps[self.step_count];
         if claim(&mut step.job) {
-            (step.loop_index, step.estimate) = (loop_index, estimate);
+            (step.loop_index, step.is_retry) = (loop_index, estimate.was_aborted);
+            if let Some((period, hash)) = estimate.timed_out_step
+                && period == step.job.period
+                && hash == hash_arguments(&mut step.job)
+            {
+                step.store_outcome((Err(StepError::Timeout), None, None), 0);
+            }
             self.step_count += 1;
-            self.expected_duration += if estimate.has_timed_out {
-                self.timeouts.get_short_timeout(estimate.duration)
-            } else {
-                estimate.duration
-            };
+            self.expected_duration += estimate.duration;
             self.is_slow |= estimate.is_slow();
             self.needs_timing |= !estimate.was_short();
         }
@@ -127,39 +207,69 @@ impl StepBatch {
         &mut self.steps[..self.step_count]
     }
 
-    pub fn execute_steps(&mut self, node: &Node, host: &mut dyn Host) {
-        let (program, period_ns) = (&node.cluster.program, node.cluster.settings.timing.period_ns);
-        let group_size = if self.needs_timing { 1 } else { STEP_BATCH_SIZE_MAX };
-        let mut started_at = host.read_clock().monotonic;
-        for group in self.steps[..self.step_count].chunks_mut(group_size) {
-            let mut has_timed_out = false;
-            for ClaimedStep { job, error, estimate, .. } in &mut *group {
-                let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
-                let (input, state, setpoints) = job.get_arguments();
-                let context = StepContext { loop_id, period: input.period, previous_period, period_ns, is_state_lost };
-                let timeout = self.timeouts.get_timeout(estimate.duration, estimate.restricted_until, started_at);
-                let mut step = Step { program, context, frames: &input.frames, state, setpoints, timeout };
-                if let Err(cause) = host.execute_step(&mut step) {
-                    if cause == StepError::Timeout {
-                        let now = host.read_clock().monotonic;
-                        estimate.restricted_until = self.timeouts.note_timeout(estimate.restricted_until, now);
-                        has_timed_out = true;
-                    }
-                    (job.failure, *error) = (Some(classify_error(&cause)), Some(cause));
-                }
-            }
-            let ended_at = host.read_clock().monotonic;
-            let total = ended_at - std::mem::replace(&mut started_at, ended_at);
-            // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
-            let mean = total / group.len() as Time;
-            let duration = (!has_timed_out).then_some(if mean <= SHORT_STEP_DURATION { mean } else { total });
-            group.iter_mut().for_each(|step| step.duration = duration);
+    /// Passes all steps, which are from `lane_index`, to `host` in one call.
+    pub fn execute_steps(&mut self, node: &Node, lane_index: usize, host: &mut dyn Host) {
+        self.lane_index = lane_index;
+        let (timing, claimed_steps) = (node.cluster.settings.timing, &mut self.steps[..self.step_count]);
+        // A step that takes a whole period has no deadline to meet.
+        let allowance = if self.expected_duration < timing.period_ns { 2 * self.expected_duration } else { 0 };
+        let limits = StepLimits {
+            time_slice: (timing.delay_bound_ns / 2 + allowance).min(timing.period_ns / 2),
+            timeout: node.cluster.get_step_timeout(),
+            needs_durations: self.needs_timing,
+        };
+        let is_pending = |step: &&mut ClaimedStep| step.job.failure.is_none();
+        let mut steps = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
+        steps.extend(claimed_steps.iter_mut().filter(is_pending).map(|step| create_step(&mut step.job, node)));
+        let started_at = host.read_clock().monotonic;
+        host.execute_steps(&node.cluster.program, &limits, &mut steps);
+        let total = host.read_clock().monotonic - started_at;
+        // If the mean is not short, any one of the steps may have taken all the time. The next sample tells which.
+        let duration =
+            Some(total / steps.len().max(1) as Time).filter(|&mean| mean <= SHORT_STEP_DURATION).unwrap_or(total);
+        let mut outcomes = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
+        outcomes.extend(steps.drain(..).map(take_outcome));
+        drop(steps);
+        claimed_steps
+            .iter_mut()
+            .filter(is_pending)
+            .zip(outcomes.drain(..))
+            .for_each(|(step, outcome)| step.store_outcome(outcome, duration));
+    }
+
+    /// Gives a time slice to the suspended step that has had the fewest, so that one which is only a little slow does not
+    /// wait behind hung ones. If that ends it, it becomes the batch, which must be empty, and the result is its lane.
+    /// The error is the time at which there will be a step to resume.
+    #[cold]
+    pub fn resume_step(&mut self, node: &Node, now: Time, host: &mut dyn Host) -> Result<Option<usize>, Time> {
+        let steps = self.suspended_steps.iter_mut().enumerate();
+        let ready = steps.filter(|(_, suspended)| !suspended.step.is_retry || now >= self.retry_at);
+        let (index, SuspendedStep { slice_count, step: claimed, .. }) =
+            ready.min_by_key(|(_, suspended)| suspended.slice_count).ok_or(self.retry_at)?;
+        let (time_slice, suspension) = (node.cluster.settings.timing.delay_bound_ns / 2, claimed.suspension.take());
+        let mut step = create_step(&mut claimed.job, node);
+        host.note_work(Work::TimeSlice(suspension.expect("the step is suspended").resume_step(&mut step, time_slice)));
+        let outcome = take_outcome(step);
+        claimed.store_outcome(outcome, 0);
+        *slice_count += 1;
+        if claimed.is_retry {
+            self.retry_at = host.read_clock().monotonic + time_slice;
         }
+        if claimed.suspension.is_some() {
+            return Ok(None);
+        }
+        let SuspendedStep { lane_index, step, .. } = self.suspended_steps.remove(index);
+        (self.steps[0], self.step_count) = (ClaimedStep { token: None, ..step }, 1);
+        Ok(Some(lane_index))
+    }
+
+    pub fn has_suspended_steps(&self) -> bool {
+        !self.suspended_steps.is_empty()
     }
 }
 
 #[cold]
-fn classify_error(error: &StepError) -> StepFailure {
+pub fn classify_step_error(error: &StepError) -> StepFailure {
     match error {
         StepError::NonFiniteSetpoint { .. } => StepFailure::NonFiniteSetpoint,
         StepError::Panic { .. } => StepFailure::Panic,

@@ -1,7 +1,7 @@
 //! Six nodes on one thread, with a host whose own allocations are not counted.
 
 use allocation_counter::{AllocationInfo, measure, opt_out};
-use quorumloop_controller::{Plant, PlantSettings, Registration, Registry, StepError};
+use quorumloop_controller::{Plant, PlantSettings, Program, Registration, Registry, Step, StepError, StepLimits};
 use quorumloop_engine::*;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, Period, SecretKey, ShardId, Time};
 use std::collections::{HashMap, VecDeque};
@@ -120,15 +120,15 @@ impl Host for TestHost<'_> {
         }
     }
 
-    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
-        if self.faults.has_non_finite_setpoints {
-            return Err(StepError::NonFiniteSetpoint { index: 0, value: f32::NAN });
-        }
-        step.execute()?;
-        step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));
-        match self.faults.failing == Some(self.node_id) {
-            true => Err(StepError::Crash { signal: "SIGSEGV" }),
-            false => Ok(()),
+    fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        program.finish_steps(limits.timeout, steps);
+        for step in steps {
+            step.state[0] ^= u8::from(self.faults.corrupted == Some(self.node_id));
+            if self.faults.has_non_finite_setpoints {
+                step.result = Err(StepError::NonFiniteSetpoint { index: 0, value: f32::NAN });
+            } else if self.faults.failing == Some(self.node_id) {
+                step.result = Err(StepError::Crash { signal: "SIGSEGV" });
+            }
         }
     }
 }

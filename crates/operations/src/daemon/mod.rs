@@ -104,6 +104,8 @@ impl Daemon {
         let configuration = Arc::new(Configuration::read_file(&options.configuration_path, registry)?);
         let node = configuration.get_node_by_name(&options.name)?.clone();
         ensure!(node.kind == kind, "{} is not a node of the kind {kind}: use the command `{}`", node.name, node.kind);
+        // Before the key is read and threads start, so that step processes get neither the key nor a held lock.
+        configuration.cluster.program.start_zygote().map_err(classify_system_error)?;
         let key_path = options.key_path.clone().unwrap_or(get_key_path(&configuration.get_directory(), &node.name));
         let secret_key = &read_key_file(&key_path, &node.name, &node.public_key)?;
         let memory_lock = lock_memory();

@@ -20,7 +20,7 @@ mod vote_flood;
 
 pub use links::{DelayQueue, Delayed};
 
-use crate::orchestration::{Origin, get_scenario_time};
+use crate::orchestration::Origin;
 use crate::scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
 use budget_flood::BudgetFlooder;
 use claims::ClaimStore;
@@ -28,8 +28,8 @@ use collusion::Colluder;
 use corruption::Corrupter;
 use extra_traffic::ExtraTraffic;
 use links::Route;
-use quorumloop_controller::StepError;
-use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Step, Work, Worker};
+use quorumloop_controller::{Program, Step, StepLimits};
+use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use replay::Replayer;
 use std::collections::HashMap;
@@ -139,16 +139,6 @@ impl Injector {
         let mut state = self.create_state(0);
         state.update_active_faults(host.read_clock().monotonic);
         action(&mut FaultyHost { host, state: &mut state })
-    }
-
-    fn spend_extra_step_time(&self, loop_id: LoopId, host: &mut dyn Host) {
-        // Reading the clock costs a noticeable part of a quick step.
-        if !self.scenario.loads.iter().any(|load| load.loops.contains(loop_id)) {
-            return;
-        }
-        let now = host.read_clock().monotonic;
-        let end = now + self.scenario.get_extra_step_time(loop_id, get_scenario_time((self.origin)(), now));
-        while host.read_clock().monotonic < end {}
     }
 
     fn create_state(self: &Arc<Self>, worker_index: usize) -> WorkerState {
@@ -330,20 +320,8 @@ impl Host for FaultyHost<'_> {
         self.host.save_certificate(loop_id, certificate)
     }
 
-    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
-        let (state, loop_id) = (&*self.state, step.context.loop_id);
-        state.inject_step_failure(step, self.host)?;
-        let result = self.host.execute_step(step);
-        if !state.injector.is_simulated {
-            state.injector.spend_extra_step_time(loop_id, self.host);
-        }
-        for fault in state.active.0.iter().filter(|fault| fault.loops.contains(loop_id)) {
-            if let FaultKind::CorruptState { interval_periods } = fault.kind {
-                let start = state.origin + fault.interval.start + self.host.read_clock().get_offset();
-                state.injector.corrupter.corrupt_state(step, start, interval_periods);
-            }
-        }
-        result
+    fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        self.state.execute_steps(program, limits, steps, self.host);
     }
 
     fn request_save(&mut self) {

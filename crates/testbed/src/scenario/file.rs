@@ -49,6 +49,7 @@ struct ScenarioTable {
     #[serde(rename = "short_votes")]
     _short_votes: bool,
     step_timeout_us: Option<i64>,
+    isolate_steps: bool,
     receive_offload: bool,
     replica_node_count: usize,
     device_count: usize,
@@ -84,6 +85,7 @@ impl Default for ScenarioTable {
             early_votes: false,
             _short_votes: false,
             step_timeout_us: None,
+            isolate_steps: false,
             receive_offload: true,
             replica_node_count: 4,
             device_count: 1,
@@ -223,6 +225,7 @@ impl Scenario {
             early_votes: table.early_votes,
             step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
                 .map(|value| value * 1000),
+            isolate_steps: table.isolate_steps,
             receive_offload: table.receive_offload,
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
             device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,

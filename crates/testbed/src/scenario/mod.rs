@@ -43,6 +43,10 @@ pub struct Scenario {
     pub candidate_limit: usize,
     pub early_votes: bool,
     pub step_timeout: Option<Time>,
+    /// Executes a built-in controller in step processes too, like a user's. That contains a crash or a hang, and is off
+    /// because the hand-overs add over a tenth to the main job's work. Turn it on to measure what a user's controller
+    /// pays; see `journal/failing-steps.md`.
+    pub isolate_steps: bool,
     /// In the simulator, the datagrams of one send arrive together and take one read.
     pub receive_offload: bool,
     pub replica_node_count: usize,

@@ -1,10 +1,11 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
 use super::{CLOCK_OFFSET, Delivery, Transmission};
+use crate::faults::step_failure::DelayedResult;
 use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
-use quorumloop_controller::{StepContext, StepError};
-use quorumloop_engine::{Clock, Host, LinkSet, Reception, Step, Work};
+use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
+use quorumloop_engine::{Clock, Host, LinkSet, Reception, Work};
 use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
@@ -55,7 +56,7 @@ pub struct Effects {
     /// Only for a probe.
     pub delivery: Option<Delivery>,
     pub blocks: Vec<(ShardId, Vec<u8>)>,
-    /// Each step, with its interval from time 0.
+    /// Each step, with the interval of its first time slice from time 0.
     pub steps: Vec<(StepContext, Range<Time>)>,
     pub wakes_workers: bool,
     pub save_requested_at: Option<Time>,
@@ -117,17 +118,19 @@ impl Host for VirtualHost<'_> {
         true
     }
 
-    fn execute_step(&mut self, step: &mut Step) -> Result<(), StepError> {
-        let (context, started_at) = (step.context, get_scenario_time(self.origin, self.now));
-        let duration = STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at);
-        self.effects.steps.push((context, started_at..started_at + duration));
-        self.now += duration;
-        let timeout = std::mem::replace(&mut step.timeout, REAL_STEP_TIMEOUT);
-        let result = step.execute();
-        if result == Err(StepError::Timeout) {
-            self.note_work(Work::TimedOutStep(timeout));
+    fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        program.finish_steps(REAL_STEP_TIMEOUT.max(limits.timeout), steps);
+        for step in steps {
+            let (context, started_at) = (step.context, get_scenario_time(self.origin, self.now));
+            let result = std::mem::replace(&mut step.result, Ok(()));
+            let duration = match result {
+                Err(StepError::Timeout) => limits.timeout,
+                _ => STEP_COST + self.scenario.get_extra_step_time(context.loop_id, started_at),
+            };
+            let time = DelayedResult { result, duration, is_virtual: true }.start_delay(step, limits.time_slice);
+            self.effects.steps.push((context, started_at..started_at + time));
+            self.now += time;
         }
-        result
     }
 
     fn request_save(&mut self) {
@@ -144,8 +147,7 @@ impl Host for VirtualHost<'_> {
             Work::Hashes(count) => HASH_COST * count as Time,
             Work::Sign => SIGN_COST,
             Work::Verify => VERIFY_COST,
-            // The latest time at which the timeout is detected.
-            Work::TimedOutStep(timeout) => timeout * 11 / 8,
+            Work::TimeSlice(time) => time,
         };
     }
 }

@@ -64,11 +64,12 @@ fn a_failure_on_one_replica_costs_no_deadline_and_is_repaired() {
 }
 
 #[test]
-fn steps_that_crash_or_never_return_cost_the_other_loops_at_most_10_periods() {
-    for (failure, failing_loops, keys, miss_count_max) in [
-        ("crash", &[2, 3, 9][..], "loop_count = 12; worker_count = 1", 0),
-        ("timeout", &[2], "loop_count = 6; worker_count = 3", 10),
-        ("timeout", &[0, 2, 3, 5, 7, 9], "loop_count = 12; worker_count = 1; shard_count = 3", 10),
+fn steps_that_crash_or_never_return_cost_the_other_loops_nothing() {
+    for (failure, failing_loops, keys) in [
+        ("crash", &[2, 3, 9][..], "loop_count = 12; worker_count = 1"),
+        ("timeout", &[2], "loop_count = 6; worker_count = 3"),
+        ("timeout", &[2], "loop_count = 130"),
+        ("timeout", &[0, 2, 3, 5, 7, 9], "loop_count = 12; worker_count = 1; shard_count = 3"),
     ] {
         let fault = format!(
             "kind = 'fail_step', failure = '{failure}', loops = {failing_loops:?}, at_ms = 20, duration_ms = 500"
@@ -83,20 +84,25 @@ fn steps_that_crash_or_never_return_cost_the_other_loops_at_most_10_periods() {
                     "{run}"
                 );
             } else {
-                // The retries cost nothing.
-                let is_limited = missed.len() <= miss_count_max && missed.iter().all(|&period| period < 25);
-                assert!(is_limited, "loop {loop_id} missed {missed:?}\n{run}");
+                assert!(missed.is_empty(), "loop {loop_id} missed {missed:?}\n{run}");
             }
         }
     }
 }
 
 #[test]
-fn a_step_that_never_returns_costs_129_other_loops_at_most_10_periods() {
-    let fault = "kind = 'fail_step', failure = 'timeout', loops = [2], at_ms = 10";
-    let run = Run::simulate("duration_ms = 80; loop_count = 130", &[fault]);
-    let common_misses = run.report.missed_periods.iter().filter(|missed| missed.loop_count > 1);
-    assert!(common_misses.count() <= 10 && list_missed_periods(&run, 2) == Vec::from_iter(5..40), "{run}");
+fn a_step_of_3_ms_costs_the_other_loops_of_its_shard_nothing() {
+    for (keys, miss_count_max) in
+        [("seed = 1", 101), ("seed = 2; receive_offload = false", 101), ("worker_count = 1", 102)]
+    {
+        let load = "load = [{ loops = [7], extra_step_us = 3000, at_ms = 100, duration_ms = 200 }]";
+        let run = Run::simulate(
+            &format!("controller = 'inverter'; duration_ms = 400; loop_count = 200; {keys}; {load}"),
+            &[""; 0],
+        );
+        let missed = list_missed_periods(&run, 7);
+        assert!(run.report.missed_count == missed.len() as u64 && missed.len() <= miss_count_max, "{missed:?}\n{run}");
+    }
 }
 
 /// A step near its timeout can finish on some replicas only.

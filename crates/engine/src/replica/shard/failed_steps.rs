@@ -1,11 +1,11 @@
-//! Records failed steps, and holds back the steps of loops that have timed out.
+//! Records failed steps, and holds back the steps of loops that have a suspended one.
 
 use super::ReplicaShard;
 use crate::Record;
 use crate::constants::CAUSE_SIZE_MAX;
 use crate::replica::effects::VisitEffects;
 use crate::replica::steps::ClaimedStep;
-use quorumloop_protocol::{Clock, Priority, StepFailure};
+use quorumloop_protocol::LoopSet;
 use quorumloop_wire::LoopId;
 use std::io::{Cursor, Write};
 
@@ -19,20 +19,15 @@ impl ReplicaShard {
         _ = write!(cause, "{error}");
         let cause = &cause.get_ref()[..cause.position() as usize];
         effects.push_record(&Record::StepFailed { loop_id, period, failure, cause });
-        if failure == StepFailure::Timeout {
-            self.held_loops.add_member(step.loop_index);
-        }
     }
 
-    /// Lets the next held loop that has a decided step execute it, if the node allows a retry.
     #[cold]
-    pub(super) fn release_held_loop(&mut self, clock: Clock) {
-        let loops = self.held_loops & self.replica.get_waiting_loops(Priority::Decided);
-        if let Some(index) = loops.rotate_members(self.retry_cursor).next()
-            && self.timeouts.try_start_retry(self.estimates[index].duration, clock.monotonic)
-        {
-            self.held_loops.set_member(index, false);
-            self.retry_cursor = index + 1;
+    pub(super) fn update_suspended_loops(&mut self) {
+        self.suspensions.retain(|(_, token)| token.strong_count() > 0);
+        (self.suspended_loops, self.held_loops) = (LoopSet::EMPTY, LoopSet::EMPTY);
+        for &(index, _) in &self.suspensions {
+            self.held_loops.set_member(index, self.suspended_loops.contains(index));
+            self.suspended_loops.add_member(index);
         }
     }
 }

@@ -23,8 +23,12 @@ impl ReplicaShard {
     ) {
         for step in steps.get_steps() {
             let index = step.loop_index;
+            if let Some(token) = step.find_suspension_token() {
+                self.suspensions.push((index, token));
+                continue;
+            }
             let estimate = &mut self.estimates[index];
-            estimate.add_result(step);
+            estimate.add_result(step, clock.monotonic, self.timing.period_ns);
             self.quick_step_loops.set_member(index, !estimate.is_slow());
             self.unspeculated_loops.set_member(index, !estimate.allows_speculation(clock.monotonic));
             // Alternatives of a quick step save no deadline, and delay the rounds of a recovery ballot.

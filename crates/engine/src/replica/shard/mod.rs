@@ -8,15 +8,14 @@ mod timeline;
 use super::backlog::Backlog;
 use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
-use super::step_timeouts::StepTimeouts;
 use super::steps::StepEstimate;
 use crate::commands::CommandOffers;
 use crate::lane::Lane;
 use crate::{Host, Node, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, LoopSet, Priority, Replica, TimelineFollower, Timing};
 use quorumloop_wire::{LoopId, Time};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 pub struct ReplicaShard {
     pub replica: Replica,
@@ -29,11 +28,12 @@ pub struct ReplicaShard {
     fence_guard: FenceGuard,
     estimates: Vec<StepEstimate>,
     quick_step_loops: LoopSet,
-    timeouts: Arc<StepTimeouts>,
-    /// Their last step timed out, so the next waits until the node allows a retry.
+    /// The loop of each suspended step, with its token.
+    suspensions: Vec<(usize, Weak<()>)>,
+    /// They have a suspended step, so they execute only decided values.
+    suspended_loops: LoopSet,
+    /// They have two, so they execute nothing. That bounds the processes which a hanging loop takes.
     held_loops: LoopSet,
-    /// The loop after the last one that was released.
-    retry_cursor: usize,
     /// They execute only decided values.
     unspeculated_loops: LoopSet,
     /// The monotonic time of the replica's next timer.
@@ -51,13 +51,7 @@ pub struct ReplicaShard {
 
 impl ReplicaShard {
     /// `initial_states` is in loop order.
-    pub fn new(
-        node: &Node,
-        shard: &Shard,
-        initial_states: &[Vec<u8>],
-        timeouts: Arc<StepTimeouts>,
-        clock: Clock,
-    ) -> Self {
+    pub fn new(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> Self {
         let settings = &node.cluster.settings;
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
         let write_state =
@@ -72,9 +66,9 @@ impl ReplicaShard {
             fence_guard: FenceGuard::new(settings, clock),
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             quick_step_loops: (0..shard.loops.len()).collect(),
-            timeouts,
+            suspensions: Vec::new(),
+            suspended_loops: LoopSet::EMPTY,
             held_loops: LoopSet::EMPTY,
-            retry_cursor: 0,
             unspeculated_loops: LoopSet::EMPTY,
             wake_at: clock.monotonic,
             outputs: OutputQueue::new(settings.timing),
@@ -113,8 +107,8 @@ impl ReplicaShard {
             effects.record_certificate(self.first_loop_id + index as LoopId, bytes);
             self.commands.save_certificate(index, bytes, host)
         });
-        if !self.held_loops.is_empty() {
-            self.release_held_loop(clock);
+        if !self.suspensions.is_empty() {
+            self.update_suspended_loops();
         }
         self.outputs.set_loops(self.outputs.get_loops() | effects.outputs, clock.monotonic);
         self.early_outputs.set_loops(self.replica.get_early_output_loops(), clock.monotonic);

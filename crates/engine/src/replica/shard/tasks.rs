@@ -14,7 +14,7 @@ impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
     #[inline]
     fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
-        let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops;
+        let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops - self.suspended_loops;
         let loops = (speculating | self.replica.get_waiting_loops(Priority::Decided)) - self.held_loops;
         if is_slow { loops - self.quick_step_loops } else { loops & self.quick_step_loops }
     }

@@ -1,0 +1,156 @@
+//! The caller's side of one step process.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
+
+use super::Function;
+use super::child::FAULT_SIGNALS;
+use super::exchange::{Exchange, read_results, write_arguments};
+use super::zygote::create_socket_pair;
+use crate::{Program, Step, StepError};
+
+/// A process that has been requested, and may not exist yet.
+pub struct Spare {
+    socket: OwnedFd,
+    file: OwnedFd,
+}
+
+/// Dropping it kills the process.
+pub struct Process {
+    socket: OwnedFd,
+    pid: Pid,
+    pidfd: OwnedFd,
+    exchange: Exchange,
+    /// The thread whose cores and priority the process has.
+    caller: Option<libc::pthread_t>,
+}
+
+fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
+    let timeout = Timespec { tv_sec: timeout / 1_000_000_000, tv_nsec: timeout % 1_000_000_000 };
+    retry_on_intr(|| poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&timeout))) != Ok(0)
+}
+
+impl Spare {
+    pub fn request(program: &Program) -> io::Result<Self> {
+        let ((socket, child_socket), file) = (create_socket_pair()?, Exchange::create_file()?);
+        program.request_process(child_socket.as_fd(), file.as_fd())?;
+        Ok(Self { socket, file })
+    }
+
+    /// Returns true once the process has started, or has failed to.
+    pub fn wait_for_start(&self, timeout: i64) -> bool {
+        wait_for_message(&self.socket, timeout)
+    }
+
+    /// Fails unless the process has started.
+    pub fn into_process(self) -> io::Result<Process> {
+        let (Self { socket, file }, mut pid) = (self, [0; 4]);
+        recv(&socket, &mut pid, RecvFlags::DONTWAIT)?;
+        let pid = Pid::from_raw(i32::from_ne_bytes(pid)).ok_or_else(|| io::Error::other("the zygote cannot fork"))?;
+        let pidfd = pidfd_open(pid, PidfdFlags::empty())?;
+        // The id of a process that has ended may be another's by now. Its socket would be closed.
+        if wait_for_message(&socket, 0) {
+            return Err(io::Error::other("the step process has ended"));
+        }
+        Ok(Process { socket, pid, pidfd, exchange: Exchange::map_file(file.as_fd())?, caller: None })
+    }
+}
+
+impl Process {
+    /// Hands over as many of `steps` as fit, and returns their number. The process stops itself after `stop_delay`.
+    pub fn start_batch(&mut self, function: Function, steps: &[Step], stop_delay: i64) -> usize {
+        self.copy_scheduling();
+        // SAFETY: the process waits for the byte below.
+        let step_count = write_arguments(unsafe { self.exchange.get_slots() }, steps);
+        let control = self.exchange.get_control();
+        control.function.store(function as u8, Relaxed);
+        control.step_count.store(step_count, Relaxed);
+        control.step_index.store(0, Relaxed);
+        control.stop_delay.store(stop_delay, Relaxed);
+        // If the process has ended, the wait reports that.
+        _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
+        step_count
+    }
+
+    /// Returns `None` if the batch is still running after `timeout`.
+    pub fn wait_for_batch(&self, timeout: i64) -> Option<Result<(), StepError>> {
+        let mut answer = [u8::MAX];
+        wait_for_message(&self.socket, timeout).then(|| _ = recv(&self.socket, &mut answer, RecvFlags::DONTWAIT))?;
+        let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
+        Some(match answer {
+            [0] => Ok(()),
+            _ => Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") }),
+        })
+    }
+
+    /// Copies the results of `steps`, whose first slot is at `offset`. The batch must have finished.
+    pub fn read_results(&mut self, offset: usize, steps: &mut [Step]) {
+        // SAFETY: the process has answered, and waits for the next batch.
+        read_results(&unsafe { self.exchange.get_slots() }[offset..], steps);
+    }
+
+    /// Returns the index in the batch of the step that is running. A misbehaving step can make it any number.
+    pub fn get_step_index(&self) -> usize {
+        self.exchange.get_control().step_index.load(Relaxed)
+    }
+
+    /// Makes the step at `step_index` the last of the batch, unless a later one has started.
+    pub fn truncate_batch(&self, step_index: usize) {
+        self.exchange.get_control().step_count.store(step_index + 1, Relaxed);
+    }
+
+    pub fn stop_running(&self) {
+        _ = pidfd_send_signal(&self.pidfd, Signal::STOP);
+    }
+
+    /// The process stops itself again after `stop_delay`.
+    pub fn continue_running(&self, stop_delay: i64) {
+        self.exchange.get_control().stop_delay.store(stop_delay, Relaxed);
+        _ = pidfd_send_signal(&self.pidfd, Signal::CONT);
+    }
+
+    /// Returns 0 if the process has ended.
+    pub fn read_processor_time(&self) -> i64 {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: both pointers are valid during the calls.
+        unsafe {
+            if libc::clock_getcpuclockid(self.pid.as_raw_pid(), &mut clock) == 0 {
+                libc::clock_gettime(clock, &mut time);
+            }
+        }
+        time.tv_sec * 1_000_000_000 + time.tv_nsec
+    }
+
+    /// Gives the process the calling thread's cores and policy. A real-time priority is one lower, so that the thread
+    /// preempts it. A failure costs only time.
+    fn copy_scheduling(&mut self) {
+        // SAFETY: the call has no precondition.
+        let caller = Some(unsafe { libc::pthread_self() });
+        // The id of a process that has ended may be another's.
+        if std::mem::replace(&mut self.caller, caller) == caller || wait_for_message(&self.socket, 0) {
+            return;
+        }
+        _ = sched_getaffinity(None).and_then(|cores| sched_setaffinity(Some(self.pid), &cores));
+        let mut parameters = libc::sched_param { sched_priority: 0 };
+        // SAFETY: `parameters` outlives the calls, and 0 names the calling thread.
+        unsafe {
+            libc::sched_getparam(0, &mut parameters);
+            parameters.sched_priority = (parameters.sched_priority - 1).max(0);
+            let policy = if parameters.sched_priority > 0 { libc::SCHED_FIFO } else { libc::SCHED_OTHER };
+            libc::sched_setscheduler(self.pid.as_raw_pid(), policy, &parameters);
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
+    }
+}

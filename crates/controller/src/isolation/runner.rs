@@ -1,0 +1,295 @@
+//! Executes batches on a pool of step processes, and suspends the steps that take too long.
+//!
+//! Results are taken only from a process that has finished its batch. If a step crashes or is suspended, the other steps
+//! of its batch are executed again from the caller's copies.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use super::exchange::get_slot_size;
+use super::process::{Process, Spare};
+use super::{Function, INITIALIZATION_TIMEOUT, lock_mutex, read_monotonic_time};
+use crate::panics::silence_panics;
+use crate::{Program, Step, StepError, StepLimits, Suspension};
+
+/// Unused processes per pool. Up to this many failures at once wait for no fork.
+const SPARE_COUNT: usize = 3;
+/// Used processes that a pool keeps. Each step that is suspended at the same time needs one.
+const IDLE_COUNT_MAX: usize = 16;
+/// Waits, of half a time slice each, for a step that uses no processor time. It may be blocked or only preempted.
+const WAIT_COUNT_MAX: usize = 8;
+/// A step also times out after its caller has waited this much longer than twice the timeout, since one that is blocked
+/// uses no processor time. A pause of the whole node counts as a single wait.
+const BLOCKED_STEP_MARGIN: i64 = 100_000_000;
+const START_ERROR: StepError = StepError::Crash { signal: "an error in starting its process" };
+
+pub type SharedPool = Arc<Mutex<Pool>>;
+
+#[derive(Default)]
+pub struct Pool {
+    /// The last one is used next. It has the warmest cache, and the tables that steps have computed.
+    idle: Vec<Process>,
+    /// The oldest first.
+    spares: VecDeque<Spare>,
+    /// A step that has timed out, and goes on in case it computes a table for later steps.
+    initializing: Option<Execution>,
+}
+
+impl Pool {
+    fn request_spares(&mut self, program: &Program) -> io::Result<()> {
+        while self.spares.len() < SPARE_COUNT {
+            self.spares.push_back(Spare::request(program)?);
+        }
+        Ok(())
+    }
+
+    /// Returns a process that has executed nothing, or `None` if none has started within `timeout`.
+    #[cold]
+    fn take_spare(&mut self, program: &Program, timeout: i64) -> io::Result<Option<Process>> {
+        let mut result = Ok(None);
+        // The spares may have been killed, so the last attempt is a new one.
+        for _ in 0..=SPARE_COUNT {
+            let spare = self.spares.pop_front().map_or_else(|| Spare::request(program), Ok)?;
+            if !spare.wait_for_start(timeout) {
+                self.spares.push_front(spare);
+                return Ok(None);
+            }
+            result = spare.into_process().map(Some);
+            if result.is_ok() {
+                _ = self.request_spares(program);
+                break;
+            }
+        }
+        result
+    }
+
+    fn return_process(&mut self, process: Process) {
+        if self.idle.len() == IDLE_COUNT_MAX {
+            self.idle.remove(0);
+        }
+        self.idle.push(process);
+    }
+}
+
+/// A step in a stopped process.
+struct Execution {
+    process: Process,
+    /// Of its slot.
+    index: usize,
+    offset: usize,
+    /// The last reading of the process's clock.
+    sampled_time: i64,
+    run_time: i64,
+    waited_time: i64,
+}
+
+impl Execution {
+    fn new(process: Process, index: usize, offset: usize, run_time: i64) -> Self {
+        Self { sampled_time: process.read_processor_time(), process, index, offset, run_time, waited_time: 0 }
+    }
+
+    /// Returns `None` if the step has not ended within `time_slice`.
+    fn run_slice(&mut self, time_slice: i64) -> Option<Result<(), StepError>> {
+        self.process.continue_running(time_slice);
+        let result = self.process.wait_for_batch(time_slice);
+        if result.is_none() {
+            self.process.stop_running();
+        }
+        let time = self.process.read_processor_time();
+        self.waited_time += time_slice;
+        // A hypervisor's pause can count as processor time, so that is limited by the waits.
+        self.run_time += (time - std::mem::replace(&mut self.sampled_time, time)).max(0);
+        self.run_time = self.run_time.min(2 * self.waited_time);
+        result
+    }
+
+    fn has_timed_out(&self, timeout: i64) -> bool {
+        self.run_time >= timeout || self.waited_time >= 2 * timeout + BLOCKED_STEP_MARGIN
+    }
+}
+
+struct SuspendedStep {
+    program: Program,
+    pool: SharedPool,
+    function: Function,
+    timeout: i64,
+    /// `None` if the step must start again, in an unused process.
+    execution: Option<Execution>,
+    /// Its process has executed nothing else. A crash in any other may be due to an earlier step's leak or damage.
+    is_alone: bool,
+}
+
+impl SuspendedStep {
+    /// Returns false if the step is still suspended.
+    fn run_slice(&mut self, step: &mut Step, time_slice: i64) -> Result<bool, StepError> {
+        let mut execution = match self.execution.take() {
+            Some(execution) => execution,
+            None => {
+                let spare = lock_mutex(&self.pool).take_spare(&self.program, time_slice).map_err(|_| START_ERROR)?;
+                let Some(mut process) = spare else { return Ok(false) };
+                process.start_batch(self.function, std::slice::from_ref(step), time_slice);
+                self.is_alone = true;
+                Execution::new(process, 0, 0, 0)
+            }
+        };
+        match execution.run_slice(time_slice) {
+            Some(Ok(())) => {
+                execution.process.read_results(execution.offset, std::slice::from_mut(step));
+                step.duration = Some(execution.run_time);
+                lock_mutex(&self.pool).return_process(execution.process);
+                return Ok(true);
+            }
+            Some(Err(error)) if self.is_alone => return Err(error),
+            Some(Err(_)) => {}
+            None if !execution.has_timed_out(self.timeout) => self.execution = Some(execution),
+            // The step returned just as it was suspended, and the next one of its batch hangs.
+            None if !self.is_alone && execution.process.get_step_index() != execution.index => {}
+            None => {
+                lock_mutex(&self.pool).initializing.get_or_insert(execution);
+                return Err(StepError::Timeout);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Suspension for SuspendedStep {
+    fn resume_step(mut self: Box<Self>, step: &mut Step, time_slice: i64) -> i64 {
+        match self.run_slice(step, time_slice) {
+            Ok(true) => {}
+            Ok(false) => step.suspension = Some(self),
+            Err(error) => step.result = Err(error),
+        }
+        0
+    }
+}
+
+/// Waits until the batch has ended, or else until one step has used about `time_slice`. Returns `None` in that case.
+#[inline]
+fn wait_for_steps(process: &Process, step_count: usize, time_slice: i64) -> Option<Result<(), StepError>> {
+    let (mut step_index, mut started_at, mut wait_count) = (None, 0, 0);
+    loop {
+        if let Some(result) = process.wait_for_batch(time_slice / 2) {
+            return Some(result);
+        }
+        let (index, time) = (Some(process.get_step_index().min(step_count - 1)), process.read_processor_time());
+        if index > step_index {
+            (step_index, started_at, wait_count) = (index, time, 0);
+        }
+        wait_count += 1;
+        if time - started_at >= time_slice / 4 || wait_count == WAIT_COUNT_MAX {
+            return None;
+        }
+        process.continue_running(time_slice / 2);
+    }
+}
+
+pub fn execute_batch(
+    program: &Program,
+    pool: &SharedPool,
+    function: Function,
+    limits: &StepLimits,
+    steps: &mut [Step],
+) {
+    let (mut locked_pool, mut start, mut end) = (lock_mutex(pool), 0, steps.len());
+    while start < steps.len() {
+        if start == end {
+            // The steps before a suspended one have been executed again.
+            start += usize::from(steps[start].suspension.is_some());
+            end = steps[start..].iter().position(|step| step.suspension.is_some()).map_or(steps.len(), |n| start + n);
+            continue;
+        }
+        let batch = &mut steps[start..end];
+        let process = locked_pool.idle.pop();
+        let Some(mut process) = process.or_else(|| locked_pool.take_spare(program, INITIALIZATION_TIMEOUT).ok()?)
+        else {
+            batch.iter_mut().for_each(|step| step.result = Err(START_ERROR));
+            start = end;
+            continue;
+        };
+        let step_count = process.start_batch(function, batch, limits.time_slice / 2);
+        let result = wait_for_steps(&process, step_count, limits.time_slice);
+        if result == Some(Ok(())) {
+            process.read_results(0, &mut batch[..step_count]);
+            locked_pool.return_process(process);
+            start += step_count;
+            continue;
+        }
+        process.stop_running();
+        let index = process.get_step_index().min(step_count - 1);
+        process.truncate_batch(index);
+        let offset = batch[..index].iter().map(get_slot_size).sum();
+        let execution = result.is_none().then(|| Execution {
+            waited_time: limits.time_slice,
+            ..Execution::new(process, index, offset, limits.time_slice)
+        });
+        let (program, pool, timeout) = (program.clone(), pool.clone(), limits.timeout);
+        batch[index].suspension =
+            Some(Box::new(SuspendedStep { program, pool, function, timeout, execution, is_alone: false }));
+        end = start + index;
+    }
+}
+
+/// Executes the steps of one worker: in step processes if the program is [isolated](Program::is_isolated), and
+/// otherwise on the calling thread. Clones share the processes.
+#[derive(Clone)]
+pub struct StepRunner {
+    program: Program,
+    pool: SharedPool,
+}
+
+impl StepRunner {
+    /// Starts the step processes, and fails if that is impossible.
+    pub fn new(program: &Program) -> io::Result<Self> {
+        let mut pool = Pool::default();
+        if program.is_isolated() {
+            let process = pool.take_spare(program, 10 * INITIALIZATION_TIMEOUT)?;
+            pool.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
+        }
+        Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })
+    }
+
+    /// Finishes or suspends each of `steps`.
+    #[inline]
+    pub fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
+        if self.program.is_isolated() {
+            return execute_batch(&self.program, &self.pool, Function::Step, limits, steps);
+        }
+        silence_panics(|| {
+            for step in steps {
+                let started_at = limits.needs_durations.then(read_monotonic_time);
+                Function::Step.call_directly(&self.program, step);
+                step.duration = started_at.map(|started_at| read_monotonic_time() - started_at);
+            }
+        });
+    }
+
+    /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
+    /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
+    pub fn continue_initialization(&self, time_slice: i64) -> bool {
+        let mut pool = lock_mutex(&self.pool);
+        let Some(mut execution) = pool.initializing.take() else { return false };
+        match execution.run_slice(time_slice) {
+            Some(Ok(())) => pool.return_process(execution.process),
+            None if !execution.has_timed_out(INITIALIZATION_TIMEOUT) => pool.initializing = Some(execution),
+            Some(Err(_)) | None => {}
+        }
+        true
+    }
+}
+
+/// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
+pub fn finish_batch(program: &Program, function: Function, timeout: i64, steps: &mut [Step]) {
+    let pools = &program.get_isolation().pools;
+    let pool = lock_mutex(pools).pop().unwrap_or_default();
+    let limits = StepLimits { time_slice: timeout / 16, timeout, needs_durations: true };
+    execute_batch(program, &pool, function, &limits, steps);
+    for step in steps {
+        while let Some(suspension) = step.suspension.take() {
+            suspension.resume_step(step, limits.time_slice);
+        }
+    }
+    lock_mutex(&pool).initializing = None;
+    lock_mutex(pools).push(pool);
+}

@@ -1,0 +1,213 @@
+//! The process that forks step processes. It has one thread and a small heap, so a fork is quick and inherits no lock,
+//! and the node's own pages never become copy-on-write.
+
+use std::cell::Cell;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::ptr::null_mut;
+
+use rustix::io::retry_on_intr;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, SocketFlags, SocketType, recv, recvmsg, send, sendmsg, socketpair,
+};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, setrlimit, waitpid};
+
+use super::{INITIALIZATION_TIMEOUT, child, lock_mutex, read_monotonic_time};
+use crate::Program;
+use crate::panics::{silence_panics, wrap_panic_hook};
+
+const STACK_SIZE: usize = 2 << 20;
+/// C code can skip a guard page with one large array, so this much on both sides of the stack is inaccessible.
+const STACK_GUARD_SIZE: usize = 1 << 30;
+/// What a step process may allocate. A leak ends there, before it can exhaust the host's memory.
+const ALLOCATION_SIZE_MAX: u64 = 512 << 20;
+/// The warm-up starts no further step after this time, because a restarting replica waits for it.
+const WARM_UP_DURATION: i64 = 2_000_000;
+
+pub struct Zygote {
+    pid: Pid,
+    /// The zygote exits when this is closed, and its step processes are killed when it exits.
+    socket: OwnedFd,
+}
+
+pub fn create_socket_pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
+}
+
+impl Program {
+    /// Forks the process from which step processes are made, unless it exists or the controller is not isolated. The
+    /// first use does that too, but a lock that another thread holds at that moment stays held in every step process.
+    pub fn start_zygote(&self) -> io::Result<()> {
+        // A node may have set its own hook since the program was created.
+        wrap_panic_hook();
+        let mut zygote = lock_mutex(&self.get_isolation().zygote);
+        if self.is_isolated() && zygote.is_none() {
+            *zygote = Some(Zygote::start(self)?);
+        }
+        Ok(())
+    }
+
+    /// Asks for a step process with these descriptors, without waiting for it. Replaces a zygote that was killed.
+    pub(super) fn request_process(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
+        let mut zygote = lock_mutex(&self.get_isolation().zygote);
+        match zygote.as_ref().map(|zygote| zygote.send_request([socket, file])) {
+            None | Some(Err(rustix::io::Errno::PIPE | rustix::io::Errno::CONNRESET)) => {
+                Ok(zygote.insert(Zygote::start(self)?).send_request([socket, file])?)
+            }
+            Some(result) => Ok(result?),
+        }
+    }
+}
+
+impl Zygote {
+    /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits it.
+    fn start(program: &Program) -> io::Result<Self> {
+        Self::fork_process(program, true).or_else(|_| Self::fork_process(program, false))
+    }
+
+    fn fork_process(program: &Program, warms_up: bool) -> io::Result<Self> {
+        let (socket, child_socket) = create_socket_pair()?;
+        // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
+        let pid = match unsafe { libc::fork() } {
+            -1 => return Err(io::Error::last_os_error()),
+            0 => {
+                let program = program.clone();
+                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&program, child_socket, warms_up))))
+            }
+            pid => Pid::from_raw(pid).expect("the id is positive"),
+        };
+        drop(child_socket);
+        let zygote = Self { pid, socket };
+        match retry_on_intr(|| recv(&zygote.socket, &mut [0], RecvFlags::empty()))?.1 {
+            0 => Err(io::Error::other("the process that forks step processes ended during its start")),
+            _ => Ok(zygote),
+        }
+    }
+
+    fn send_request(&self, descriptors: [BorrowedFd; 2]) -> rustix::io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT).map(drop)
+    }
+}
+
+impl Drop for Zygote {
+    fn drop(&mut self) {
+        _ = kill_process(self.pid, Signal::KILL);
+        _ = retry_on_intr(|| waitpid(Some(self.pid), WaitOptions::empty()));
+    }
+}
+
+/// Makes a forked process independent of its parent's signal handlers, and closes the descriptors from `first_closed`
+/// on but `kept`, so that no lock or socket outlives its owner.
+pub(crate) fn detach_from_parent(first_closed: i32, kept: Option<BorrowedFd>) {
+    // SAFETY: these calls change only the child, which uses none of the closed descriptors and replaced handlers.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigprocmask(libc::SIG_SETMASK, &signals, null_mut());
+        for signal in child::FAULT_SIGNALS.map(|(signal, _)| signal).into_iter().chain([libc::SIGPROF, libc::SIGALRM]) {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        // A core dump would take many periods.
+        libc::prctl(libc::PR_SET_DUMPABLE, 0);
+        let kept = kept.map_or(first_closed - 1, |kept| kept.as_raw_fd());
+        (first_closed..kept).for_each(|descriptor| _ = libc::close(descriptor));
+        libc::syscall(libc::SYS_close_range, kept + 1, libc::c_uint::MAX, 0);
+    }
+}
+
+/// Gives steps the same stack, whichever thread has forked. The process exits when `function` ends.
+fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
+    type Function = Box<dyn FnOnce() -> io::Result<()>>;
+    thread_local!(static FUNCTION: Cell<Option<Function>> = const { Cell::new(None) });
+    extern "C" fn call_function() {
+        _ = FUNCTION.take().map(|function| function());
+        // SAFETY: `_exit` runs no destructor and flushes no buffer of the parent's.
+        unsafe { libc::_exit(0) }
+    }
+    FUNCTION.set(Some(function));
+    // SAFETY: the stack is a new mapping that is never removed, and the current stack is never returned to.
+    unsafe {
+        let size = STACK_SIZE + 2 * STACK_GUARD_SIZE;
+        if let Ok(start) = mmap_anonymous(null_mut(), size, ProtFlags::empty(), MapFlags::PRIVATE | MapFlags::NORESERVE)
+            && mprotect(start.add(STACK_GUARD_SIZE), STACK_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
+        {
+            let mut context: libc::ucontext_t = std::mem::zeroed();
+            libc::getcontext(&mut context);
+            context.uc_stack = libc::stack_t { ss_sp: start.add(STACK_GUARD_SIZE), ss_flags: 0, ss_size: STACK_SIZE };
+            libc::makecontext(&mut context, call_function, 0);
+            libc::setcontext(&context);
+        }
+        libc::_exit(1)
+    }
+}
+
+fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<()> {
+    detach_from_parent(libc::STDERR_FILENO + 1, Some(socket.as_fd()));
+    // A terminal's or a service manager's signals are for the node, which needs its steps until it has stopped.
+    _ = rustix::process::setpgid(None, None);
+    for signal in [libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGTTOU, libc::SIGCHLD] {
+        // SAFETY: this installs no handler. Ignoring `SIGCHLD` makes the kernel reap the step processes.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+    _ = rustix::thread::set_name(c"step-zygote");
+    if warms_up {
+        warm_up_controller(program)?;
+    }
+    limit_allocations();
+    send(&socket, &[0], SendFlags::NOSIGNAL)?;
+    let zygote_pid = getpid();
+    while let Some([step_socket, file]) = receive_request(&socket) {
+        // SAFETY: this process has one thread. If the call fails, the requester sees its socket closed.
+        if unsafe { libc::fork() } == 0 {
+            drop(socket);
+            return child::run_step_process(program, zygote_pid, step_socket, file);
+        }
+    }
+    Ok(())
+}
+
+/// Executes steps, so that all step processes inherit what the controller computes on first use.
+fn warm_up_controller(program: &Program) -> io::Result<()> {
+    let set_timers = |timeout_s| {
+        // A step that blocks uses no processor time.
+        for (timer, tv_sec) in [(libc::ITIMER_PROF, timeout_s), (libc::ITIMER_REAL, 2 * timeout_s)] {
+            let [it_interval, it_value] = [0, tv_sec].map(|tv_sec| libc::timeval { tv_sec, tv_usec: 0 });
+            // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
+            unsafe { libc::setitimer(timer, &libc::itimerval { it_interval, it_value }, null_mut()) };
+        }
+    };
+    set_timers(INITIALIZATION_TIMEOUT / 1_000_000_000);
+    let ends_at = read_monotonic_time() + WARM_UP_DURATION;
+    program.iterate_trial_steps().take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    set_timers(0);
+    match std::fs::read_dir("/proc/self/task").map_or(1, Iterator::count) {
+        1 => Ok(()),
+        _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),
+    }
+}
+
+fn limit_allocations() {
+    let read_data_size = || {
+        let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(5)?.parse().ok()?;
+        Some(page_count * rustix::param::page_size() as u64)
+    };
+    if let Some(limit) = read_data_size().map(|size| size + ALLOCATION_SIZE_MAX) {
+        // It fails only if the limit is already lower.
+        _ = setrlimit(Resource::Data, Rlimit { current: Some(limit), maximum: Some(limit) });
+    }
+}
+
+/// Returns `None` once the node has closed the socket.
+fn receive_request(socket: &OwnedFd) -> Option<[OwnedFd; 2]> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    retry_on_intr(|| recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())).ok()?;
+    let RecvAncillaryMessage::ScmRights(mut descriptors) = control.drain().next()? else { return None };
+    Some([descriptors.next()?, descriptors.next()?])
+}
