@@ -31,6 +31,17 @@ pub mod operations {
     };
 
     /// Signs operator commands, sends them to the replicas and awaits their outcome.
+    ///
+    /// The operator's Ed25519 key signs this message. Numbers are little-endian, and values are `f32`.
+    ///
+    /// ```text
+    /// frame   = u64 sequence + i64 activation period + i64 expiry period + u8 has fallback + values + fallback values
+    /// message = "quorumloop command 2" + cluster id + u32 loop + u64 binding + frame
+    /// ```
+    ///
+    /// Without a fallback, its values are zeros. The binding comes from `Cluster::get_loop_binding`, and is a hash of
+    /// the loop's name, the controller and the period. A sequence number counts only up to the activation time of its
+    /// command in microseconds, so none can lock out a command with the default number.
     pub mod dispatch {
         pub use quorumloop_operations::dispatch::{
             DispatchResult, LoopClocks, Outcome, SignedCommand, dispatch_command, dispatch_commands, read_period,

@@ -44,7 +44,7 @@ impl From<DecodeError> for StorageError {
     }
 }
 
-/// The contents of a replica's checkpoint file. `docs/stored-state.md` has the format.
+/// The contents of a replica's checkpoint file. The crate's README has the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CheckpointFile {
     /// First the writer's layout, then each earlier one under which a certificate may have been signed. A file of
