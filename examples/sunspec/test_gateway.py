@@ -3,14 +3,11 @@
 import asyncio
 import csv
 import json
-import os
 import re
 import shutil
 import subprocess
-import threading
-import time
 import urllib.request
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,41 +15,23 @@ from typing import Any, NamedTuple
 import pytest
 from pymodbus.constants import ExcCodes
 
+from deployment import (
+    FIRST_PORT,
+    HOST,
+    ROOT_DIRECTORY,
+    TIMEOUT_S,
+    Deployment,
+    call_between_requests,
+    run_coroutine,
+    wait_until,
+)
 from server import INITIAL_VALUES, Equipment, create_model
 
-EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
-ROOT_DIRECTORY = EXAMPLE_DIRECTORY.parents[1]
-QUORUMLOOP = Path(os.environ.get("CARGO_TARGET_DIR", ROOT_DIRECTORY / "target")).resolve() / "debug/quorumloop"
-# A loopback address of its own keeps the default ports free of other tests.
-HOST = "127.{}.{}.{}".format(*(os.getpid() | 64 << 16).to_bytes(3, "big"))
-FIRST_PORT, ACTUATOR_METRICS_PORT = 5020, 7901
-NODE_NAMES = ["replica0", "replica1", "replica2", "replica3", "sensor0", "actuator0"]
+ACTUATOR_METRICS_PORT = 7901
 MODEL_IDS = [701, 703, 704, 802, 803]
-TIMEOUT_S = 60
 COMMAND = ["active_power_kw=100", "reactive_power_kvar=-50", "mode=1"]
 # The controller may lead its reference by 20 kW.
 POWER_MAX_W = 120_000
-
-EVENT_LOOP = asyncio.new_event_loop()
-threading.Thread(target=EVENT_LOOP.run_forever, daemon=True).start()
-
-
-def run_coroutine(coroutine: Coroutine[Any, Any, Any]) -> Any:
-    return asyncio.run_coroutine_threadsafe(coroutine, EVENT_LOOP).result(TIMEOUT_S)
-
-
-def call_between_requests(function: Callable[..., Any], *arguments: Any) -> Any:
-    async def call_function() -> Any:
-        return function(*arguments)
-
-    return run_coroutine(call_function())
-
-
-def wait_until(is_met: Callable[[], object], describe_state: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
-    while not is_met():
-        assert time.monotonic() < deadline, describe_state()
-        time.sleep(0.05)
 
 
 class ObservedEquipment(Equipment):
@@ -61,14 +40,11 @@ class ObservedEquipment(Equipment):
     def __init__(self, port: int, **options: Any) -> None:
         super().__init__(**options)
         self.port, self.powers_w = port, list[float]()
-        self.reactive_powers_var = list[float]()
-        # The index in powers_w of the write that follows each refused one.
-        self.refusal_indexes = list[int]()
         self.repair_faults()
         self.start_serving()
 
     def repair_faults(self) -> None:
-        self.refused_point = self.ignored_point = self.frozen_point = ""
+        self.refused_point = self.frozen_point = ""
         self.is_silent, self.delay_s = False, 0.0
         for name in ["701.Hz", "704.WSetRvrtTms"]:
             self.set_value(name, INITIAL_VALUES[int(name[:3])][name[4:]])
@@ -93,19 +69,12 @@ class ObservedEquipment(Equipment):
         self.set_value(name, 0)
         self.frozen_point = name
 
-    def ignore_writes(self, name: str) -> None:
-        self.set_value(name, 0)
-        self.ignored_point = name
-
     def write_point(self, name: str, data: bytes) -> ExcCodes | None:
         if name == self.refused_point and any(data):
-            self.refusal_indexes.append(len(self.powers_w))
-            return ExcCodes.ILLEGAL_VALUE
-        if name != self.ignored_point or not any(data):
-            super().write_point(name, data)
+            return ExcCodes.DEVICE_FAILURE
+        super().write_point(name, data)
         self.advance_time()
         self.powers_w.append(self.get_value("701.W"))
-        self.reactive_powers_var.append(self.get_value("701.Var"))
         return None
 
     async def handle_request(
@@ -126,58 +95,6 @@ class ObservedEquipment(Equipment):
 
     def wait_for_command(self) -> None:
         self.wait_for_state("100 kW, -50 kvar, connected, revert timer running")
-
-
-class Deployment:
-    """Follows docs/sunspec.md."""
-
-    def __init__(
-        self, directory: Path, period_ms: int, loop_count: int, settings: str = "", controller: str = "inverter"
-    ) -> None:
-        self.directory, self.processes = directory, dict[str, subprocess.Popen[bytes]]()
-        self.path = directory / "quorumloop.toml"
-        self.environment = {**os.environ, "QUORUMLOOP_CONFIG": str(self.path)}
-        hosts = ["--replicas", ",".join([HOST] * 4), "--site", f"{HOST},{HOST}"]
-        self.run_command(
-            "init", f"--period-us={period_ms}000", f"--loop-count={loop_count}", f"--controller={controller}", *hosts
-        )
-        addresses = json.dumps([f"{HOST}:{FIRST_PORT + index}" for index in range(loop_count)])
-        mapping = (EXAMPLE_DIRECTORY / "inverter.toml").read_text()
-        text = self.path.read_text() + mapping.replace('["127.0.0.1:5020"]', f"{addresses}\n{settings}")
-        self.path.write_text(re.sub(r"(?m)^(address = .*)$", r'\1\npolling = "sleep"', text))
-
-    def run_command(self, *arguments: str, expected_status: int | None = 0) -> str:
-        command: list[str | Path] = [QUORUMLOOP, *arguments]
-        result = subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, text=True, timeout=TIMEOUT_S
-        )
-        assert expected_status in [None, result.returncode], result
-        return result.stdout + result.stderr
-
-    def start_node(self, name: str) -> None:
-        self.processes[name] = subprocess.Popen([QUORUMLOOP, name[:-1], name], env=self.environment)
-
-    @contextmanager
-    def run_nodes(self) -> Iterator[None]:
-        try:
-            for name in NODE_NAMES:
-                self.start_node(name)
-            self.wait_for_health()
-            yield
-        finally:
-            for process in self.processes.values():
-                process.kill()
-                process.wait()
-
-    def wait_for_health(self) -> None:
-        self.run_command("status", f"--wait-s={TIMEOUT_S - 10}")
-
-    def list_alarms(self, loop_id: int) -> list[str]:
-        alarms = json.loads(self.run_command("status", "--json", expected_status=None))["sites"][0]["alarms"]
-        return [f"{alarm['name']}: {alarm['cause']}" for alarm in alarms if loop_id in alarm["loops"]]
-
-    def wait_for_alarm(self, loop_id: int, pattern: str) -> None:
-        wait_until(lambda: re.search(pattern, "\n".join(self.list_alarms(loop_id))), lambda: self.list_alarms(loop_id))
 
 
 @contextmanager
@@ -268,11 +185,7 @@ FAULTS = {
     "scale_factor_too_small": Fault(lambda equipment: equipment.set_scale_factor(-4), ["cannot hold 2500000 W"]),
     "write_refused": Fault(
         lambda equipment: setattr(equipment, "refused_point", "704.VarSet"),
-        ["cannot write 704.VarSet: Modbus exception 3"],
-    ),
-    "write_ignored": Fault(
-        lambda equipment: equipment.ignore_writes("704.WSet"),
-        [r"704.WSet reads 0 after \d+ was written"],
+        ["cannot write 704.VarSet: Modbus exception 4"],
     ),
     "revert_timer_not_implemented": Fault(
         lambda equipment: equipment.set_value("704.WSetRvrtTms", None), ["cannot set the revert timer"]
@@ -294,7 +207,6 @@ FAULTS = {
 
 def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(tmp_path: Path) -> None:
     deployment = Deployment(tmp_path, period_ms=100, loop_count=len(FAULTS) + 1, settings="interval_ms = 100")
-    deployment.path.write_text(deployment.path.read_text().replace("limit = 1210", "limit = 70"))
     with ExitStack() as stack:
         *faulty, healthy = all_equipment = [
             stack.enter_context(serve_equipment(FIRST_PORT + index, base_address=[40000, 0, 50000][index % 3]))
@@ -313,9 +225,6 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
                 deployment.wait_for_alarm(loop_id, pattern)
             faulty[loop_id].wait_for_state("0 kW, 0 kvar")
         healthy.wait_for_command()
-        # The gateway removes the active power at once, without waiting for the controller.
-        refusing = faulty[list(FAULTS).index("write_refused")]
-        assert refusing.powers_w[refusing.refusal_indexes[0]] == 0
 
         for equipment in faulty:
             call_between_requests(equipment.repair_faults)
@@ -327,9 +236,6 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         call_between_requests(faulty[0].set_value, "802.Evt1", 1 << 4)
         call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
-        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
-        deployment.wait_for_alarm(1, "the setpoint for 704.VarSet is .*, beyond limit = 70")
-        assert min(faulty[1].reactive_powers_var) >= -70_000
         faulty[0].wait_for_command()
     for name, equipment in zip([*FAULTS, "healthy"], all_equipment, strict=True):
         assert 0 <= min(equipment.powers_w) <= max(equipment.powers_w) <= POWER_MAX_W, name

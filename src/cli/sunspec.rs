@@ -26,8 +26,7 @@ pub fn run_check(arguments: CheckSunspecArguments, registry: &Registry) -> Resul
     groups.retain(|group| arguments.site.as_ref().is_none_or(|name| *name == group.site.name));
     let scope = arguments.site.map(|name| format!(" for a site {name:?}")).unwrap_or_default();
     ensure!(!groups.is_empty(), "{} has no [[site.sunspec]] table{scope}", configuration.path.display());
-    let description = configuration.cluster.program.get_description();
-    let error_count = check_equipment(&groups, description, arguments.points, &mut std::io::stdout())?;
+    let error_count = check_equipment(&groups, &configuration, arguments.points, &mut std::io::stdout())?;
     println!("Errors: {error_count}");
     Ok(if error_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

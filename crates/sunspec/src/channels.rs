@@ -5,7 +5,9 @@ use crate::connection::Connection;
 use crate::points::{Kind, Point, find_point};
 use crate::units::compute_base;
 use anyhow::{Result, bail, ensure};
+use quorumloop_controller::Channel;
 use serde::Deserialize;
+use std::ops::RangeInclusive;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +36,9 @@ enum Term {
 
 pub struct ChannelMapping {
     pub channel_index: usize,
+    pub name: String,
+    /// Unlimited for a channel that the controller does not use.
+    plausible_range: RangeInclusive<f32>,
     /// The reading is their sum.
     terms: Vec<Term>,
 }
@@ -87,14 +92,34 @@ impl Term {
 }
 
 impl ChannelMapping {
-    pub fn parse(entry: &toml::Value, channel_index: usize, unit: &str) -> Result<Self> {
+    pub fn parse(
+        entry: &toml::Value,
+        channel_index: usize,
+        channel: &Channel,
+        plausible_range: RangeInclusive<f32>,
+    ) -> Result<Self> {
         let entries = entry.as_array().map_or(std::slice::from_ref(entry), Vec::as_slice);
         ensure!(!entries.is_empty(), "the list is empty");
-        Ok(Self { channel_index, terms: entries.iter().map(|entry| Term::parse(entry, unit)).collect::<Result<_>>()? })
+        Ok(Self {
+            channel_index,
+            name: channel.name.clone(),
+            plausible_range,
+            terms: entries.iter().map(|entry| Term::parse(entry, &channel.unit)).collect::<Result<_>>()?,
+        })
     }
 
-    pub fn is_constant(&self) -> bool {
-        self.terms.iter().all(|term| matches!(term, Term::Constant(_)))
+    /// The models that the reading comes from. A constant has none.
+    pub fn list_model_ids(&self) -> impl Iterator<Item = u16> {
+        self.terms.iter().filter_map(|term| match term {
+            Term::Constant(_) => None,
+            Term::Measurement { point, .. } | Term::Flag { point, .. } => Some(point.model_id),
+        })
+    }
+
+    pub fn check_plausibility(&self, value: f32) -> Result<()> {
+        let range = &self.plausible_range;
+        ensure!(range.contains(&value), "{value} is implausible, expected {:?} to {:?}", range.start(), range.end());
+        Ok(())
     }
 
     pub async fn read_value(&self, connection: &mut Connection) -> Result<f32> {

@@ -4,7 +4,7 @@ use crate::channels::ChannelMapping;
 use crate::connection::{Connection, Endpoint};
 use crate::setpoints::SetpointMapping;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorumloop_controller::Description;
+use quorumloop_controller::{Description, UNLIMITED_RANGE};
 use quorumloop_files::toml_file::parse_toml;
 use quorumloop_operations::{Address, Configuration, Site, check_range};
 use serde::Deserialize;
@@ -143,7 +143,9 @@ impl EquipmentGroup {
         let index = find_index(name, channels.iter().map(|channel| &*channel.name))?;
         ensure!(channels[index].feedback_setpoint.is_none(), "it is a feedback channel, which the node fills itself");
         let age_limit = get_age_limit(configuration, index);
+        let mut plausible_range = UNLIMITED_RANGE;
         if program.is_channel_used(index) {
+            plausible_range = program.get_plausible_ranges()[index].clone();
             self.poll_duration_max = self.poll_duration_max.min(age_limit / 2);
         }
         ensure!(
@@ -152,7 +154,7 @@ impl EquipmentGroup {
             age_limit.as_millis(),
             self.interval.as_millis()
         );
-        self.channels.push(ChannelMapping::parse(entry, index, &channels[index].unit)?);
+        self.channels.push(ChannelMapping::parse(entry, index, &channels[index], plausible_range)?);
         Ok(())
     }
 

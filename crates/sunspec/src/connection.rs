@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_modbus::client::{self, Client};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
@@ -20,6 +20,12 @@ const END_MODEL_ID: u16 = 0xffff;
 const MODEL_COUNT_MAX: usize = 256;
 /// The least time between two attempts to connect, or two scans for a missing model.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The delays of the first request on successive connections without a response. Some equipment ignores a request that
+/// comes too soon after the connection.
+pub const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Duration::from_secs(3)];
+/// The delays before each repeat of a request that gets a transient exception, such as "busy".
+const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
+const LOCAL_CONTROL: i128 = 1;
 const BATTERY_MODEL_IDS: [u16; 2] = [802, 803];
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +40,14 @@ impl fmt::Display for Endpoint {
     }
 }
 
+/// The other exceptions refuse the request itself.
+fn is_transient(exception: ExceptionCode) -> bool {
+    !matches!(
+        exception,
+        ExceptionCode::IllegalFunction | ExceptionCode::IllegalDataAddress | ExceptionCode::IllegalDataValue
+    )
+}
+
 pub struct Connection {
     pub endpoint: Endpoint,
     request_timeout: Duration,
@@ -41,10 +55,14 @@ pub struct Connection {
     /// The error is why the last connection ended or failed.
     client: Result<client::Context, String>,
     connect_at: Instant,
-    /// By model id: the address of the model's id.
+    /// The connections since the last response.
+    silent_connection_count: usize,
+    /// By model id: the address of the model's id. Each read of a model confirms it.
     model_addresses: HashMap<u16, u16>,
     scan_at: Instant,
-    /// By model id: the result of reading it, until the next write or cycle.
+    /// Whether this connection has read the list of models to its end.
+    is_scan_complete: bool,
+    /// By model id: the result of reading it, until the next cycle.
     models: HashMap<u16, Result<Vec<u16>, String>>,
     /// The last value of `802.Hb`, and when it was first read.
     heartbeat: Option<(i128, Instant)>,
@@ -60,6 +78,8 @@ impl Connection {
             connect_at: Instant::now(),
             model_addresses: HashMap::new(),
             scan_at: Instant::now(),
+            is_scan_complete: false,
+            silent_connection_count: 0,
             models: HashMap::new(),
             heartbeat: None,
         }
@@ -69,12 +89,19 @@ impl Connection {
         self.client.is_ok()
     }
 
+    /// Returns once [`Self::start_cycle`] may connect again.
+    pub async fn wait_for_retry(&self) {
+        if !self.is_connected() {
+            sleep(self.connect_at.saturating_duration_since(Instant::now())).await;
+        }
+    }
+
     /// Discards all that was read, and connects if necessary.
     pub async fn start_cycle(&mut self) -> Result<()> {
         self.models.clear();
         if self.client.is_err() && self.connect_at <= Instant::now() {
             (self.connect_at, self.scan_at) = (Instant::now() + RETRY_INTERVAL, Instant::now());
-            self.model_addresses.clear();
+            self.is_scan_complete = false;
             self.client = self.connect_client().await.map_err(|error| format!("cannot connect: {error}"));
         }
         self.client.as_ref().map(|_| ()).map_err(|cause| anyhow!("{cause}"))
@@ -87,6 +114,9 @@ impl Connection {
         stream.set_nodelay(true)?;
         // Otherwise the kernel would retransmit a write after its timeout, and could deliver an old setpoint.
         stream.set_zero_linger()?;
+        let quiet_time = QUIET_TIMES[self.silent_connection_count % QUIET_TIMES.len()];
+        self.silent_connection_count += 1;
+        sleep(quiet_time).await;
         Ok(client::tcp::attach_slave(stream, Slave(*unit_id)))
     }
 
@@ -94,11 +124,24 @@ impl Connection {
         format!("no response within timeout_ms = {}", self.request_timeout.as_millis())
     }
 
-    /// Any failure but a Modbus exception closes the connection, so that no late response is taken for a later one.
     async fn send_request(&mut self, request: Request<'_>) -> Result<Response> {
+        for delay in REPEAT_DELAYS {
+            match self.send_request_once(request.clone()).await {
+                Err(error) if error.downcast_ref().copied().is_some_and(is_transient) => sleep(delay).await,
+                result => return result,
+            }
+        }
+        self.send_request_once(request).await
+    }
+
+    /// Any failure but a Modbus exception closes the connection, so that no late response is taken for a later one.
+    async fn send_request_once(&mut self, request: Request<'_>) -> Result<Response> {
         let client = self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?;
         let cause = match timeout(self.request_timeout, client.call(request)).await {
-            Ok(Ok(Ok(response))) => return Ok(response),
+            Ok(Ok(Ok(response))) => {
+                self.silent_connection_count = 0;
+                return Ok(response);
+            }
             Ok(Ok(Err(exception))) => {
                 return Err(exception).context(format!("Modbus exception {}", u8::from(exception)));
             }
@@ -120,7 +163,7 @@ impl Connection {
         }
     }
 
-    async fn find_first_model(&mut self) -> Result<u16> {
+    pub async fn find_first_model(&mut self) -> Result<u16> {
         let mut first_error = None;
         for address in BASE_ADDRESSES {
             match self.read_registers(address, 2).await {
@@ -136,12 +179,17 @@ impl Connection {
     /// Of a model that occurs several times, the first is used.
     async fn scan_models(&mut self) -> Result<()> {
         let mut address = self.find_first_model().await?;
+        self.is_scan_complete = true;
         for _ in 0..MODEL_COUNT_MAX {
             let (model_id, length) = match self.read_registers(address, 2).await {
                 Ok(header) if header[0] != END_MODEL_ID => (header[0], header[1]),
+                Ok(_) => break,
                 Err(error) if !self.is_connected() => return Err(error),
                 // Equipment without an end model answers with an exception.
-                _ => break,
+                Err(error) => {
+                    self.is_scan_complete = !error.downcast_ref().copied().is_some_and(is_transient);
+                    break;
+                }
             };
             let Some(next_address) = address.checked_add(length).and_then(|sum| sum.checked_add(2)) else { break };
             self.model_addresses.entry(model_id).or_insert(address);
@@ -168,14 +216,17 @@ impl Connection {
         };
         if has_moved {
             self.model_addresses.remove(&model_id);
+            self.is_scan_complete = false;
         }
         let registers = result?;
         ensure!(!has_moved, "it has moved from register {address}");
         ensure!(registers[1] >= count - 2, "its length is {}, expected at least {}", registers[1], count - 2);
+        // A bridge that has lost its equipment can send zeros. Only the controls of model 704 can all be 0.
+        ensure!(model_id == 704 || registers[2..].iter().any(|&register| register != 0), "all its registers are 0");
         Ok(registers)
     }
 
-    /// Returns a model's registers from its id on. They are read at most once per cycle and write.
+    /// Returns a model's registers from its id on. They are read at most once per cycle.
     pub async fn read_model(&mut self, model_id: u16) -> Result<&[u16]> {
         if !self.models.contains_key(&model_id) {
             let result = self.fetch_model(model_id).await;
@@ -184,8 +235,21 @@ impl Connection {
         self.models[&model_id].as_deref().map_err(|cause| anyhow!("{cause}"))
     }
 
+    /// Returns `None` if the equipment does not have the model.
+    pub async fn read_optional_model(&mut self, model_id: u16) -> Result<Option<&[u16]>> {
+        if self.is_scan_complete && !self.model_addresses.contains_key(&model_id) {
+            return Ok(None);
+        }
+        self.read_model(model_id).await.map(Some)
+    }
+
+    pub async fn is_in_local_control(&mut self) -> Result<bool> {
+        let model = self.read_optional_model(802).await?;
+        Ok(model.and_then(|model| get_point(802, "LocRemCtl").decode_integer(model)) == Some(LOCAL_CONTROL))
+    }
+
     /// Returns `None` if the point is not implemented.
-    pub async fn read_integer(&mut self, point: &Point) -> Result<Option<i128>> {
+    async fn read_integer(&mut self, point: &Point) -> Result<Option<i128>> {
         Ok(point.decode_integer(self.read_model(point.model_id).await?))
     }
 
@@ -215,7 +279,6 @@ impl Connection {
     /// The point's model must have been read in this cycle, which confirms its address.
     pub async fn write_integer(&mut self, point: &Point, integer: i128) -> Result<()> {
         let address = self.find_model_address(point.model_id).await? + point.offset;
-        self.models.remove(&point.model_id);
         let request = Request::WriteMultipleRegisters(address, point.encode_integer(integer).into());
         self.send_request(request).await.map(|_| ()).with_context(|| format!("cannot write {point}"))
     }

@@ -1,9 +1,11 @@
 //! Runs a sensor or an actuator node on its site's SunSpec equipment.
 
 use crate::actuator::GatewayActuator;
+use crate::commands::CommandMonitor;
 use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
 use crate::connection::Connection;
 use crate::sensor::GatewaySensor;
+use crate::writer::Writer;
 use anyhow::{Result, ensure};
 use quorumloop_engine::LoopName;
 use quorumloop_operations::{Daemon, DeviceHealth, NodeKind};
@@ -41,6 +43,7 @@ impl Scheduler {
         self.runtime.spawn(async move {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
             loop {
+                let was_connected = connection.is_connected();
                 match cycle.run_cycle(&mut connection).await {
                     Ok(()) => reporter.report_success(),
                     Err(error) => reporter.report_error(error.context(connection.endpoint.to_string())),
@@ -48,7 +51,9 @@ impl Scheduler {
                 if is_stopping {
                     return;
                 }
-                start_at = Instant::now().max(start_at + interval);
+                // Repeating a cycle that has lost the connection keeps the readings within their age limits.
+                let is_repeated = was_connected && !connection.is_connected();
+                start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
                 is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok();
             }
         });
@@ -118,10 +123,13 @@ impl Gateway {
 
     fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         let cluster = daemon.configuration.cluster.clone();
+        let commands = CommandMonitor::start_queries(daemon.configuration.clone())?;
         daemon.run_named_actuator(|name| {
+            let loop_id = cluster.get_sites().find_loop(name).expect("the name is from the configuration");
             let mut actuator = GatewayActuator::default();
             for group in self.groups.iter().filter(|group| !group.setpoints.is_empty()) {
-                let writer = actuator.add_writer(group.setpoints.clone(), &cluster.program, self.period);
+                let writer =
+                    Writer::new(&mut actuator, loop_id, &group.setpoints, &cluster.program, &commands, self.period);
                 scheduler.start_cycles(group, name, writer);
             }
             Ok(Box::new(actuator))

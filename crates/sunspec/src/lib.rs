@@ -5,13 +5,18 @@
 mod actuator;
 mod channels;
 mod check;
+mod commands;
 mod configuration;
 mod connection;
+mod function;
 mod gateway;
 mod points;
 mod sensor;
 mod setpoints;
+mod switch;
+mod timer;
 mod units;
+mod writer;
 
 pub use check::check_equipment;
 pub use configuration::{EquipmentGroup, list_equipment};

@@ -6,7 +6,8 @@
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
 use crate::gateway::Cycle;
-use anyhow::Result;
+use crate::timer::Timer;
+use anyhow::{Context, Result};
 use quorumloop_engine::SensorDevice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +16,10 @@ use triple_buffer::{Input, Output, triple_buffer};
 /// A reading is repeated in this many periods, so that one late frame does not lose a whole poll. The controller then
 /// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
 const REPEAT_COUNT_MAX: u32 = 2;
+
+/// A response with an implausible reading is discarded whole, unless that reading has been implausible for this long.
+/// It is then a real state, such as 0 Hz on a dead grid, and the status bits beside it must reach the protection.
+const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct Reading {
@@ -48,7 +53,12 @@ impl GatewaySensor {
     }
 
     pub fn add_poller(&mut self, group: Arc<EquipmentGroup>, age_limits: Arc<[Option<Duration>]>) -> Poller {
-        Poller { group, age_limits, readings: self.add_inlet() }
+        Poller {
+            implausible_timers: vec![Timer::default(); group.channels.len()],
+            group,
+            age_limits,
+            readings: self.add_inlet(),
+        }
     }
 }
 
@@ -76,22 +86,38 @@ pub struct Poller {
     /// By channel index. `None` for a channel of another sensor node.
     age_limits: Arc<[Option<Duration>]>,
     readings: Input<Vec<Reading>>,
+    /// One per channel of `group`.
+    implausible_timers: Vec<Timer>,
 }
 
 impl Cycle for Poller {
     /// A point that cannot be read makes only its own channels invalid.
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
         connection.start_cycle().await?;
-        let (polled_at, mut result, readings) = (Instant::now(), Ok(()), self.readings.input_buffer_mut());
-        readings.clear();
-        for mapping in &self.group.channels {
-            let channel_index = mapping.channel_index;
-            let Some(age_limit) = self.age_limits[channel_index] else { continue };
-            match mapping.read_value(connection).await {
-                Ok(value) => readings.push(Reading { channel_index, value, polled_at, age_limit }),
+        let (polled_at, mut result) = (Instant::now(), Ok(()));
+        let (mut candidates, mut discarded_model_ids) = (Vec::new(), Vec::new());
+        for (mapping, timer) in self.group.channels.iter().zip(&mut self.implausible_timers) {
+            let Some(age_limit) = self.age_limits[mapping.channel_index] else { continue };
+            let value = mapping.read_value(connection).await;
+            if let Ok(value) = value {
+                let plausibility = mapping.check_plausibility(value);
+                if !timer.update_condition(plausibility.is_err()).has_lasted(IMPLAUSIBLE_TIMEOUT)
+                    && plausibility.is_err()
+                {
+                    discarded_model_ids.extend(mapping.list_model_ids());
+                    result = result.and(plausibility.with_context(|| format!("channel {}", mapping.name)));
+                }
+            }
+            match value {
+                Ok(value) => candidates
+                    .push((mapping, Reading { channel_index: mapping.channel_index, value, polled_at, age_limit })),
                 Err(error) => result = result.and(Err(error)),
             }
         }
+        candidates.retain(|(mapping, _)| !mapping.list_model_ids().any(|id| discarded_model_ids.contains(&id)));
+        let readings = self.readings.input_buffer_mut();
+        readings.clear();
+        readings.extend(candidates.into_iter().map(|(_, reading)| reading));
         self.readings.publish();
         result
     }

@@ -1,0 +1,409 @@
+"""The gateway on running nodes, against field_equipment.py. The cases run at the same time, each on its own loop."""
+
+import asyncio
+import itertools
+import os
+import re
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from deployment import FIRST_PORT, HOST, Deployment, call_between_requests, run_coroutine, wait_until
+from field_equipment import (
+    BRIDGE_TIMEOUT,
+    BUSY,
+    CONNECT,
+    CONNECTED,
+    DISCONNECT,
+    DISCONNECTED,
+    ILLEGAL_VALUE,
+    FieldEquipment,
+)
+
+PERIOD_MS, POWER_KW, LIMIT_KW = 200, 500, 600
+# The controller corrects its setpoint by up to 10 kW.
+TOLERANCE_KW = 11
+# The dispatch ramp adds 50 kW per period, and the equipment may not see every period.
+RAMP_STEP_MAX_KW = 200
+# 1.13 pu, at which the controller ceases at once and trips after 13 s.
+HIGH_VOLTAGE, NORMAL_VOLTAGE = 4500, 3984
+REAL_CONTACTOR = '{ point = "802.State", is_one_of = [3, 4, 5], then = 2 }'
+# The mapping of version 0.2.0, with which the controller does not see a disconnection.
+ASSUMED_CONTACTOR = '{ point = "802.State", is_one_of = [99], then = 0, otherwise = 2 }'
+
+
+@contextmanager
+def serve_equipment(equipment: FieldEquipment, index: int = 0) -> Iterator[FieldEquipment]:
+    server = run_coroutine(asyncio.start_server(equipment.serve_client, HOST, FIRST_PORT + index))
+    try:
+        yield equipment
+    finally:
+        call_between_requests(server.close)
+        call_between_requests(equipment.close_connections)
+
+
+class Loop(NamedTuple):
+    deployment: Deployment
+    loop_id: int
+    equipment: FieldEquipment
+
+    def dispatch_power(self, power_kw: int = POWER_KW, mode: int = 1) -> None:
+        values = [f"active_power_kw={power_kw}", "reactive_power_kvar=0", f"mode={mode}"]
+        self.deployment.run_command("dispatch", f"--loop={self.loop_id}", *values)
+
+    def set_integer(self, name: str, integer: int) -> None:
+        call_between_requests(self.equipment.set_integer, name, integer)
+
+    def wait_for_integer(self, name: str, integer: int) -> None:
+        wait_until(lambda: self.equipment.get_integer(name) == integer, self.describe_state)
+
+    def wait_for_alarm(self, pattern: str) -> None:
+        self.deployment.wait_for_alarm(self.loop_id, pattern)
+
+    def describe_state(self) -> object:
+        return self.equipment.powers_kw[-1], self.deployment.list_alarms(self.loop_id)
+
+    def wait_for_power(self, power_kw: int = POWER_KW) -> None:
+        wait_until(lambda: abs(self.equipment.powers_kw[-1] - power_kw) <= TOLERANCE_KW, self.describe_state)
+
+    @contextmanager
+    def expect_power(self, power_kw: int = POWER_KW) -> Iterator[None]:
+        self.wait_for_power(power_kw)
+        first_index = len(self.equipment.powers_kw)
+        yield
+        powers_kw = self.equipment.powers_kw[first_index:]
+        assert power_kw - TOLERANCE_KW <= min(powers_kw) <= max(powers_kw) <= power_kw + TOLERANCE_KW
+
+    @contextmanager
+    def expect_ramp(self) -> Iterator[None]:
+        first_index = len(self.equipment.powers_kw)
+        yield
+        wait_until(lambda: 0 in self.equipment.powers_kw[first_index:], self.describe_state)
+        self.wait_for_power()
+        steps_kw = [after - before for before, after in itertools.pairwise(self.equipment.powers_kw[first_index:])]
+        assert 0 < max(steps_kw) <= RAMP_STEP_MAX_KW
+
+    def count_connect_writes(self) -> int:
+        return self.equipment.writes.count(("802.SetOp", CONNECT))
+
+
+def undo_local_disconnection(loop: Loop, point: str, integer: int) -> None:
+    loop.set_integer(point, integer)
+    loop.wait_for_alarm("802.SetOp waits for a new `dispatch`")
+    with loop.expect_power(0):
+        call_between_requests(loop.equipment.close_connections)
+        time.sleep(3)
+    assert loop.count_connect_writes() == 0
+    with loop.expect_ramp():
+        loop.dispatch_power()
+    assert loop.count_connect_writes() == 1
+
+
+def only_a_command_undoes_a_local_disconnection(loop: Loop) -> None:
+    undo_local_disconnection(loop, "802.SetOp", DISCONNECT)
+
+
+def a_local_disconnection_may_show_only_in_the_state(loop: Loop) -> None:
+    undo_local_disconnection(loop, "802.State", DISCONNECTED)
+
+
+def the_end_of_a_protective_action_does_not_undo_a_local_disconnection(loop: Loop) -> None:
+    # Without power, the controller keeps its feedback, and so keeps requesting run mode.
+    loop.dispatch_power(0)
+    loop.wait_for_power(0)
+    loop.set_integer("802.State", DISCONNECTED)
+    loop.wait_for_alarm("waits for a new `dispatch`")
+    loop.set_integer("701.VL1", HIGH_VOLTAGE)
+    loop.wait_for_integer("802.SetOp", DISCONNECT)
+    loop.set_integer("701.VL1", NORMAL_VOLTAGE)
+    time.sleep(3)
+    assert loop.count_connect_writes() == 0
+
+
+def the_gateway_repeats_its_own_disconnection_after_a_restart_and_then_undoes_it(loop: Loop) -> None:
+    def restart_firmware() -> None:
+        loop.equipment.restart_firmware()
+        loop.equipment.set_integer("701.VL1", HIGH_VOLTAGE)
+
+    loop.equipment.precharge_s = 1.5
+    loop.set_integer("701.VL1", HIGH_VOLTAGE)
+    loop.wait_for_integer("802.State", DISCONNECTED)
+    with loop.expect_ramp():
+        call_between_requests(restart_firmware)
+        loop.wait_for_integer("802.State", DISCONNECTED)
+        loop.set_integer("701.VL1", NORMAL_VOLTAGE)
+    assert loop.count_connect_writes() == 1
+
+
+def a_tripped_battery_that_restarts_is_disconnected_again(loop: Loop) -> None:
+    loop.set_integer("802.Evt1", 1 << 1)
+    loop.wait_for_integer("802.State", DISCONNECTED)
+    with loop.expect_power(0):
+        call_between_requests(loop.equipment.restart_firmware)
+        loop.wait_for_integer("802.State", DISCONNECTED)
+
+
+def equipment_in_local_control_gets_no_writes_and_ramps_afterwards(loop: Loop) -> None:
+    with loop.expect_ramp():
+        loop.set_integer("802.LocRemCtl", 1)
+        loop.wait_for_alarm("in local control")
+        write_count = len(loop.equipment.writes)
+        loop.wait_for_power(0)
+        assert len(loop.equipment.writes) == write_count
+        loop.set_integer("802.LocRemCtl", 0)
+
+
+def a_command_during_local_control_does_not_reconnect(loop: Loop) -> None:
+    loop.set_integer("802.LocRemCtl", 1)
+    loop.set_integer("802.SetOp", DISCONNECT)
+    loop.dispatch_power()
+    loop.set_integer("802.LocRemCtl", 0)
+    loop.wait_for_alarm("waits for a new `dispatch`")
+    time.sleep(3)
+    assert loop.count_connect_writes() == 0
+
+
+def equipment_that_restarts_behind_a_bridge_ramps(loop: Loop) -> None:
+    with loop.expect_ramp():
+        call_between_requests(loop.equipment.restart_firmware)
+
+
+def a_setpoint_beyond_the_limit_is_clamped(loop: Loop) -> None:
+    # The controller's correction of this error takes the setpoint just above the limit.
+    loop.equipment.meter_gain = 0.98
+    loop.dispatch_power(LIMIT_KW)
+    with loop.expect_power(LIMIT_KW):
+        time.sleep(1)
+        loop.dispatch_power(LIMIT_KW + 200)
+        loop.wait_for_alarm(r"704.WSet is 600 for a setpoint of 8\d\d, beyond limit = 600")
+    assert max(loop.equipment.powers_kw) == LIMIT_KW
+
+
+def equipment_that_clamps_a_write_keeps_its_power(loop: Loop) -> None:
+    loop.equipment.limit_setpoint = lambda integer: min(integer, 30_000)
+    with loop.expect_power(300):
+        loop.wait_for_alarm(r"does not follow: 704.WSet is 300 for a setpoint of 5\d\d")
+
+
+def equipment_that_refuses_an_increase_keeps_its_power(loop: Loop) -> None:
+    loop.equipment.find_exception = lambda _name, integer: ILLEGAL_VALUE if integer > 50_900 else None
+    with loop.expect_power():
+        loop.dispatch_power(LIMIT_KW)
+        loop.wait_for_alarm(r"does not follow: 704.WSet is 50\d for a setpoint of 6\d\d")
+
+
+def equipment_that_ignores_writes_raises_an_alarm(loop: Loop) -> None:
+    loop.equipment.limit_setpoint = lambda _integer: 0
+    loop.wait_for_alarm("does not follow: 704.WSet is 0")
+
+
+def equipment_that_stores_more_than_the_setpoint_gets_the_safe_value(loop: Loop) -> None:
+    loop.equipment.limit_setpoint = lambda integer: 2 * integer
+    loop.wait_for_alarm(r"704.WSet reads .*, beyond the setpoint")
+    loop.wait_for_power(0)
+
+
+def transient_errors_leave_the_power_unchanged(loop: Loop) -> None:
+    equipment = loop.equipment
+    with loop.expect_power():
+        for exception in [BUSY, BRIDGE_TIMEOUT]:
+            # Every second request fails, and then every write.
+            results = itertools.cycle([exception, None])
+            equipment.find_exception = lambda _name, _integer, results=results: next(results)  # type: ignore[misc]
+            time.sleep(1)
+            equipment.find_exception = lambda name, _integer, code=exception: code if name else None  # type: ignore[misc]
+            time.sleep(0.4)
+        equipment.find_exception = lambda _name, _integer: None
+        time.sleep(0.5)
+        call_between_requests(equipment.close_connections)
+        time.sleep(2)
+
+
+def zeros_in_the_controls_are_not_taken_for_a_scale_factor(loop: Loop) -> None:
+    model = loop.equipment.layout.models[704]
+    with loop.expect_power():
+        loop.equipment.zeroed_ranges = [slice(model.start + 4, model.stop)]
+        time.sleep(0.4)
+        loop.equipment.zeroed_ranges = []
+        time.sleep(2)
+
+
+def implausible_responses_do_not_trip_but_a_dead_grid_does(loop: Loop) -> None:
+    layout = loop.equipment.layout
+    dead_grid = [layout.points["701.Hz"], layout.points["701.ConnSt"]]
+    all_zeros = [slice(model.start + 4, model.stop) for model in [layout.models[701], layout.models[802]]]
+    for zeroed_ranges, duration_s in [(dead_grid, 0.5), (all_zeros, 2)]:
+        loop.equipment.zeroed_ranges = zeroed_ranges
+        time.sleep(duration_s)
+        loop.equipment.zeroed_ranges = []
+        time.sleep(1)
+        loop.wait_for_power()
+    assert ("802.SetOp", DISCONNECT) not in loop.equipment.writes
+    loop.equipment.zeroed_ranges = dead_grid
+    loop.wait_for_integer("802.SetOp", DISCONNECT)
+
+
+def power_under_standby_raises_an_alarm(loop: Loop) -> None:
+    loop.dispatch_power(0, mode=0)
+    loop.equipment.compute_power_kw = lambda _setpoint_kw: 1500
+    loop.wait_for_alarm("does not follow: 701.W is 1500 for a setpoint of 0")
+
+
+def no_power_under_a_dispatch_raises_an_alarm(loop: Loop) -> None:
+    loop.equipment.compute_power_kw = lambda _setpoint_kw: 0
+    loop.wait_for_alarm(r"does not follow: 701.W is 0 for a setpoint of 5\d\d")
+
+
+def expect_steady_operation(loop: Loop) -> None:
+    time.sleep(2)
+    with loop.expect_power():
+        time.sleep(5)
+    assert loop.deployment.list_alarms(loop.loop_id) == []
+
+
+def writes_may_take_effect_after_a_second(loop: Loop) -> None:
+    expect_steady_operation(loop)
+
+
+def writes_may_be_rounded(loop: Loop) -> None:
+    expect_steady_operation(loop)
+
+
+def equipment_may_need_a_quiet_time_after_connecting(loop: Loop) -> None:
+    expect_steady_operation(loop)
+
+
+# Each case starts at POWER_KW. The value has the equipment's attributes from before the nodes start.
+CASES: dict[Callable[[Loop], None], dict[str, object]] = {
+    equipment_that_restarts_behind_a_bridge_ramps: {},
+    transient_errors_leave_the_power_unchanged: {},
+    only_a_command_undoes_a_local_disconnection: {},
+    a_local_disconnection_may_show_only_in_the_state: {"precharge_s": 1},
+    the_end_of_a_protective_action_does_not_undo_a_local_disconnection: {},
+    the_gateway_repeats_its_own_disconnection_after_a_restart_and_then_undoes_it: {},
+    a_tripped_battery_that_restarts_is_disconnected_again: {},
+    equipment_in_local_control_gets_no_writes_and_ramps_afterwards: {},
+    a_command_during_local_control_does_not_reconnect: {},
+    a_setpoint_beyond_the_limit_is_clamped: {},
+    equipment_that_clamps_a_write_keeps_its_power: {},
+    equipment_that_refuses_an_increase_keeps_its_power: {},
+    equipment_that_ignores_writes_raises_an_alarm: {},
+    equipment_that_stores_more_than_the_setpoint_gets_the_safe_value: {},
+    zeros_in_the_controls_are_not_taken_for_a_scale_factor: {},
+    implausible_responses_do_not_trip_but_a_dead_grid_does: {},
+    power_under_standby_raises_an_alarm: {},
+    no_power_under_a_dispatch_raises_an_alarm: {},
+    writes_may_take_effect_after_a_second: {"write_delay_s": 1},
+    writes_may_be_rounded: {"limit_setpoint": lambda integer: integer // 700 * 700},
+    equipment_may_need_a_quiet_time_after_connecting: {"quiet_time_s": 0.8},
+}
+
+
+def create_deployment(directory: Path, loop_count: int) -> Deployment:
+    deployment = Deployment(directory, PERIOD_MS, loop_count, settings="interval_ms = 100", controller="droop")
+    deployment.path.write_text(deployment.path.read_text() + "[ride_through]\n")
+    return deployment
+
+
+class Run(NamedTuple):
+    loops: list[Loop]
+    results: list[Future[None]]
+
+
+@pytest.fixture(scope="class")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
+    def run_case(case: Callable[[Loop], None], loop: Loop) -> None:
+        loop.wait_for_power()
+        case(loop)
+
+    deployment = create_deployment(tmp_path_factory.mktemp("deployment"), len(CASES))
+    deployment.replace_text("limit = 2500", f"limit = {LIMIT_KW}")
+    deployment.replace_text(REAL_CONTACTOR, ASSUMED_CONTACTOR)
+    # Cessation disconnects too. Like a trip it ends by itself, but without a delay of 300 s.
+    deployment.replace_text("3 = 2 }", "2 = 2, 3 = 2 }")
+    loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(len(CASES))]
+    with ExitStack() as stack:
+        for loop, attributes in zip(loops, CASES.values(), strict=True):
+            vars(loop.equipment).update(attributes)
+            stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
+        stack.enter_context(deployment.run_nodes())
+        deployment.run_command("dispatch", "--all", f"active_power_kw={POWER_KW}", "reactive_power_kvar=0", "mode=1")
+        with ThreadPoolExecutor(len(CASES)) as executor:
+            results = [executor.submit(run_case, case, loop) for case, loop in zip(CASES, loops, strict=True)]
+        yield Run(loops, results)
+
+
+class TestRunningNodes:
+    @pytest.mark.parametrize("index", range(len(CASES)), ids=[case.__name__ for case in CASES])
+    def test_case(self, run: Run, index: int) -> None:
+        run.results[index].result()
+
+    def test_a_restarted_actuator_node_ramps_and_does_not_undo_a_local_disconnection(self, run: Run) -> None:
+        running, disconnected = run.loops[:2]
+        with running.expect_ramp():
+            running.deployment.processes["actuator0"].terminate()
+            running.deployment.processes["actuator0"].wait()
+            disconnected.set_integer("802.SetOp", DISCONNECT)
+            running.deployment.start_node("actuator0")
+        disconnected.wait_for_alarm("waits for a new `dispatch`")
+        assert disconnected.count_connect_writes() == 0
+
+
+def set_phase_voltages(equipment: FieldEquipment, integer: int) -> None:
+    for name in ["LNV", "VL1", "VL2", "VL3"]:
+        equipment.set_integer(f"701.{name}", integer)
+
+
+# What each piece of equipment has, and the pattern of its error.
+CHECKS: list[tuple[Callable[[FieldEquipment], None], str | None]] = [
+    (lambda _equipment: None, None),
+    (lambda equipment: set_phase_voltages(equipment, 2771), "reports tripped: .*voltage"),
+    (lambda equipment: equipment.set_integer("701.Hz", 50_000), "reports tripped: .*frequency"),
+    (lambda equipment: equipment.set_integer("802.V", 20_000), "2000 is implausible"),
+    (lambda equipment: equipment.set_integer("704.WSetMod", 0xFFFF), "704.WSetMod is not implemented"),
+    (lambda equipment: equipment.set_integer("802.LocRemCtl", 1), "802.LocRemCtl is 1"),
+    (lambda equipment: setattr(equipment, "connection_count_max", 1), "must accept 2 connections"),
+    (lambda equipment: setattr(equipment, "quiet_time_s", 10), "no response within timeout_ms"),
+    (lambda equipment: setattr(equipment, "quiet_time_s", 0.8), None),
+]
+
+
+def test_check_sunspec_reports_exactly_the_equipment_that_cannot_work(tmp_path: Path) -> None:
+    deployment = create_deployment(tmp_path, len(CHECKS))
+    with ExitStack() as stack:
+        all_equipment = [stack.enter_context(serve_equipment(FieldEquipment(), index)) for index in range(len(CHECKS))]
+        for equipment, (configure, _) in zip(all_equipment, CHECKS, strict=True):
+            configure(equipment)
+        sections = deployment.run_command("check-sunspec", expected_status=1).split("site0/")[1:]
+    for section, (_, pattern) in zip(sections, CHECKS, strict=True):
+        assert re.search(f"error: .*{pattern}", section) if pattern else "error:" not in section, section
+    assert not any(equipment.writes for equipment in all_equipment)
+
+
+@pytest.mark.skipif("SUNSPEC_LONG_TESTS" not in os.environ, reason="it waits 300 s for a trip to clear")
+def test_a_trip_clears_with_the_real_contactor_but_a_local_disconnection_needs_a_command(tmp_path: Path) -> None:
+    deployment = create_deployment(tmp_path, loop_count=2)
+    tripped, disconnected = loops = [Loop(deployment, loop_id, FieldEquipment()) for loop_id in range(2)]
+    with serve_equipment(tripped.equipment, 0), serve_equipment(disconnected.equipment, 1), deployment.run_nodes():
+        for loop in loops:
+            loop.equipment.precharge_s = 3
+            loop.dispatch_power()
+            loop.wait_for_power()
+        disconnected.set_integer("802.SetOp", DISCONNECT)
+        tripped.set_integer("802.Evt1", 1 << 1)
+        tripped.wait_for_integer("802.State", DISCONNECTED)
+        tripped.set_integer("802.Evt1", 0)
+        time.sleep(295)
+        with tripped.expect_ramp():
+            assert tripped.equipment.get_integer("802.State") == DISCONNECTED
+            tripped.wait_for_integer("802.State", CONNECTED)
+            time.sleep(20)
+        assert disconnected.count_connect_writes() == 0
+        with disconnected.expect_ramp():
+            disconnected.dispatch_power()
+            time.sleep(20)
