@@ -1,7 +1,7 @@
 //! The commands `save-recording` and `report`.
 
 use super::deployment::ConfigurationArguments;
-use super::recordings::{DefaultParts, RecordingArguments};
+use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::Result;
 use clap::Args;
 use quorumloop_controller::Registry;
@@ -10,7 +10,6 @@ use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_operations::recording::request_recordings;
 
 use quorumloop_testbed::monitor::{PAGE_FILE_NAME, write_page_of_directory};
-use quorumloop_wire::LoopId;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -32,9 +31,9 @@ pub struct ReportArguments {
     /// The directory of a recording
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// The loop whose channels and setpoints are plotted [default: the first that an event names, or else 0]
-    #[arg(long = "loop", value_name = "N")]
-    loop_id: Option<LoopId>,
+    /// The loop whose channels and setpoints are plotted, by number or name [default: the first that an event names, or else 0]
+    #[arg(long = "loop", value_name = "LOOP")]
+    loop_text: Option<String>,
     /// Where to write the page [default: DIR/report.html]
     #[arg(long = "output", value_name = "FILE")]
     output_path: Option<PathBuf>,
@@ -54,11 +53,12 @@ pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -
 }
 
 pub fn write_report(arguments: ReportArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReportArguments { directory, loop_id, output_path, recording } = arguments;
+    let ReportArguments { directory, loop_text, output_path, recording } = arguments;
     let (registry, path) =
         (&recording.select_registry(registry)?, output_path.unwrap_or(directory.join(PAGE_FILE_NAME)));
     let mut has_violation = false;
     recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+        let loop_id = loop_text.as_ref().map(|text| find_loop(text, directory, registry)).transpose()?;
         has_violation = write_page_of_directory(directory, registry, loop_id, &path)?.violation_count > 0;
         Ok(())
     })?;

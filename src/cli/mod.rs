@@ -6,6 +6,7 @@ mod clock;
 mod deployment;
 mod dispatch;
 mod incidents;
+mod memory_limit;
 mod operations;
 mod progress;
 mod recordings;

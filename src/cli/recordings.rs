@@ -1,12 +1,15 @@
 //! Opens the recording that `check`, `export`, `replay` or `merge` is given, which for a deployment may have parts.
 
+use super::memory_limit::limit_memory;
 use crate::merge::{NothingApplied, Part, merge_part, split_recordings};
 use crate::time_of_day::{TimeNotRecorded, TimeOfDay};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_controller::{Registration, Registry};
+use quorumloop_engine::LoopName;
 use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_testbed::manifest::Setup;
+use quorumloop_wire::LoopId;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -23,6 +26,9 @@ pub struct RecordingArguments {
     /// the loop's first miss within the last digit of the time, or else the period at its start
     #[arg(long, value_name = "TIME")]
     pub time: Option<TimeOfDay>,
+    /// Stop with an error beyond this much memory [default: 64, plus 512 times the size of the recording]
+    #[arg(long, value_name = "MIB")]
+    memory_limit_mib: Option<u64>,
 }
 
 /// The parts that a command reads unless the user selects one.
@@ -30,6 +36,19 @@ pub struct RecordingArguments {
 pub enum DefaultParts {
     All,
     Last,
+}
+
+/// Returns the loop of the recording in `directory` that `text` names, by its number or as `SITE/INDEX`.
+pub fn find_loop(text: &str, directory: &Path, registry: &Registry) -> Result<LoopId> {
+    let setup = Setup::read_from(directory, registry)?;
+    let sites = setup.cluster.get_sites();
+    let find_name = || {
+        let (site_id, index) = text.rsplit_once('/')?;
+        sites.find_loop(LoopName { site_id, index: index.parse().ok()? })
+    };
+    let example = setup.cluster.get_loop_name(0);
+    let loop_id = text.parse().ok().or_else(find_name);
+    loop_id.with_context(|| format!("--loop is {text:?}, expected a recorded loop's number or name, such as {example}"))
 }
 
 impl RecordingArguments {
@@ -54,6 +73,7 @@ impl RecordingArguments {
         mut merge: impl FnMut(&Part, &mut dyn Write) -> Result<()>,
     ) -> Result<()> {
         quorumloop_operations::log::start_log();
+        limit_memory(recordings.iter().flatten(), self.memory_limit_mib)?;
         let parts = split_recordings(recordings, registry)?;
         let (part_count, mut numbers) = (parts.len(), (1..=parts.len()).collect::<Vec<_>>());
         if let Some(number) = self.part {
@@ -113,6 +133,7 @@ impl RecordingArguments {
         let recordings = if is_merged { Vec::new() } else { find_node_recordings(directory) };
         if recordings.is_empty() {
             ensure!(self.part.is_none_or(|number| number == 1), "{} has only one part", directory.display());
+            limit_memory([directory.to_owned()].iter(), self.memory_limit_mib)?;
             return read_merged(directory, notes);
         }
         self.visit_parts(&recordings, registry, default_parts, notes, |part, notes| {

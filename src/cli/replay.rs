@@ -1,11 +1,11 @@
 //! The command `replay`.
 
-use super::recordings::{DefaultParts, RecordingArguments};
+use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::Result;
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_testbed::replay::{Replay, Request, replay_directory};
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_wire::Period;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,9 +15,9 @@ pub struct ReplayArguments {
     /// The directory of a recording
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// The loop to re-execute
-    #[arg(long = "loop", value_name = "N")]
-    loop_id: LoopId,
+    /// The loop to re-execute: its number, or its name, such as site0/0
+    #[arg(long = "loop", value_name = "LOOP")]
+    loop_text: String,
     /// Explain this period: counted from 0 at the start of the recording, or absolute
     #[arg(long, value_name = "K", allow_negative_numbers = true, conflicts_with = "time")]
     period: Option<Period>,
@@ -29,10 +29,11 @@ pub struct ReplayArguments {
 }
 
 pub fn run_replay(arguments: ReplayArguments, registry: &Registry) -> Result<ExitCode> {
-    let ReplayArguments { directory, loop_id, period, csv_path, recording } = arguments;
+    let ReplayArguments { directory, loop_text, period, csv_path, recording } = arguments;
     let registry = &recording.select_registry(registry)?;
     let mut has_difference = false;
     recording.read_recording(&directory, registry, DefaultParts::Last, &mut io::stdout(), |directory| {
+        let loop_id = find_loop(&loop_text, directory, registry)?;
         let timed_period =
             recording.time.as_ref().map(|time| time.find_period(directory, registry, loop_id)).transpose()?;
         let request = Request { loop_id, period: period.or(timed_period), csv_path: csv_path.as_deref() };

@@ -101,7 +101,8 @@ fn a_trip_and_a_request_of_the_operator_are_saved_and_the_metrics_show_each_loop
     assert!(site.run_command("save-recording", 1).contains("5 of 6 nodes"));
     // What was confirmed does not depend on the processes.
     NODE_NAMES.into_iter().filter(|&name| name != "sensor0").for_each(|name| site.stop_node(name, Signal::KILL));
-    assert!(site.run_command(&format!("replay data --loop 1 --time {time}"), 0).contains("loop 1, period"));
+    assert!(site.run_command(&format!("replay data --loop site0/1 --time {time}"), 0).contains("loop 1, period"));
+    assert!(site.run_command("replay data --loop site0/2", 2).contains("number or name, such as site0/0"));
 }
 
 impl Site {

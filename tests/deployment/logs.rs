@@ -68,9 +68,9 @@ fn nodes_with_a_failing_log_work_and_count_the_lines() {
 #[test]
 fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
     let (mut site, (_reader, writer)) = (Site::new(1), create_full_pipe());
-    let (mut sensor_reader, sensor_writer) = create_full_pipe();
+    let (mut replica_reader, replica_writer) = create_full_pipe();
     for name in NODE_NAMES {
-        site.start_node_with_log(name, if name == "sensor0" { &sensor_writer } else { &writer }.try_clone().unwrap());
+        site.start_node_with_log(name, if name == "replica0" { &replica_writer } else { &writer }.try_clone().unwrap());
     }
     site.run_command("status --wait-s 60", 0);
     site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=500 reactive_power_kvar=0 mode=1", 0);
@@ -79,12 +79,13 @@ fn nodes_with_a_full_log_pipe_take_commands_and_stop() {
 
     let reader = std::thread::spawn(move || {
         let mut log = String::new();
-        sensor_reader.read_to_string(&mut log).map(|_| log).unwrap()
+        replica_reader.read_to_string(&mut log).map(|_| log).unwrap()
     });
-    drop(sensor_writer);
+    drop(replica_writer);
     site.terminate_nodes();
+    let command = "command for loop 0 (site0/0): active_power_kw=500 reactive_power_kvar=0 mode=1, sequence ";
     let log = reader.join().unwrap();
-    assert!(log.contains("sensor0 is running") && log.ends_with("sensor0 has stopped\n"), "{}", log.trim());
+    assert!(log.contains(command) && log.ends_with("replica0 has stopped\n"), "{}", log.trim());
 }
 
 #[test]

@@ -178,7 +178,6 @@ impl RecordingReader {
     /// Returns false if the file ends before `size` bytes.
     fn fill_buffer(&mut self, size: usize) -> Result<bool> {
         self.buffer.clear();
-        self.buffer.reserve(size);
         let result = (&self.file).take(size as u64).read_to_end(&mut self.buffer);
         Ok(result.with_context(|| format!("cannot read {}", self.path.display()))? == size)
     }

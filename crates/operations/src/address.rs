@@ -1,9 +1,8 @@
 //! A node's address as the configuration gives it: a host name or an IP address, and a port.
 
-use crate::lookup::resolve_name_within;
 use anyhow::{Context, Result, ensure};
 use std::fmt;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 /// A host name or an IP address, and a port.
@@ -55,23 +54,15 @@ impl Address {
         self.host.parse().ok()
     }
 
-    /// Blocks for as long as the system's resolver does.
+    /// Waits for the system's resolver, unless this process has resolved the name.
     pub fn resolve_host(&self) -> Result<SocketAddr> {
-        Ok(SocketAddr::new(resolve_name(&self.host)?, self.port))
+        self.resolve_host_within(Duration::MAX)
     }
 
     /// Waits at most `timeout` for DNS, and not at all once this process has resolved the name.
     pub(crate) fn resolve_host_within(&self, timeout: Duration) -> Result<SocketAddr> {
-        let ip = self.parse_ip().map_or_else(|| resolve_name_within(&self.host, timeout), Ok)?;
-        Ok(SocketAddr::new(ip, self.port))
+        Ok(SocketAddr::new(crate::lookup::resolve_host_within(&self.host, timeout)?, self.port))
     }
-}
-
-/// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
-pub(crate) fn resolve_name(name: &str) -> Result<IpAddr> {
-    let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
-    let ip = addresses.map(|address| address.ip()).min_by_key(|&ip| (ip.is_loopback(), ip));
-    ip.with_context(|| format!("{name} has no IP address"))
 }
 
 impl fmt::Display for Address {

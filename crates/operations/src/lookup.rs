@@ -1,56 +1,115 @@
-//! Host name lookups with a timeout, for the tools that send requests to nodes.
-//!
-//! The system's resolver cannot be cancelled, so each lookup runs on a thread of its own, and later requests share it.
+//! The process's host name lookups. They run on threads of their own, because one can block for many seconds and cannot
+//! be cancelled.
 
-use crate::address::resolve_name;
-use anyhow::{Result, anyhow};
-use std::collections::BTreeMap;
-use std::net::IpAddr;
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use anyhow::{Context, Result, anyhow};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, ToSocketAddrs};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+/// A name that is in use is looked up again after this time.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
+/// Applies instead while a name has no address.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Further names wait for a thread.
+const THREAD_COUNT_MAX: usize = 32;
+
+#[derive(Clone, Default)]
+pub struct Lookup {
+    /// The last known address, which a failed lookup does not remove.
+    pub ip: Option<IpAddr>,
+    /// Of the last lookup; `None` until one has finished.
+    pub result: Option<Result<(), String>>,
+    is_pending: bool,
+    valid_until: Option<Instant>,
+}
 
 #[derive(Default)]
-struct Entry {
-    is_pending: bool,
-    /// The last known address, or else the error of the last lookup.
-    result: Option<Result<IpAddr, String>>,
+struct State {
+    lookups: BTreeMap<String, Lookup>,
+    queued_names: VecDeque<String>,
+    thread_count: usize,
 }
 
-static ENTRIES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
+static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static LOOKUP_FINISHED: Condvar = Condvar::new();
 
-fn lock_entries() -> MutexGuard<'static, BTreeMap<String, Entry>> {
-    ENTRIES.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock_state() -> MutexGuard<'static, State> {
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn update_entry(name: String) {
-    let result = resolve_name(&name).map_err(|error| format!("{error:#}"));
-    let mut entries = lock_entries();
-    let entry = entries.entry(name).or_default();
-    if result.is_ok() || !matches!(entry.result, Some(Ok(_))) {
-        entry.result = Some(result);
-    }
-    entry.is_pending = false;
-    LOOKUP_FINISHED.notify_all();
+/// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
+fn resolve_name(name: &str) -> Result<IpAddr> {
+    let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
+    let ip = addresses.map(|address| address.ip()).min_by_key(|&ip| (ip.is_loopback(), ip));
+    ip.with_context(|| format!("{name} has no IP address"))
 }
 
-/// Starts a lookup of `name` unless one is pending. Returns the last known address at once, and waits for at most
-/// `timeout` if there is none.
-pub fn resolve_name_within(name: &str, timeout: Duration) -> Result<IpAddr> {
-    let mut entries = lock_entries();
-    let entry = entries.entry(name.into()).or_default();
-    if !entry.is_pending {
-        let name = name.to_owned();
-        std::thread::Builder::new().name("lookup".into()).spawn(move || update_entry(name))?;
-        entry.is_pending = true;
+fn resolve_queued_names() {
+    let mut state = lock_state();
+    while let Some(name) = state.queued_names.pop_front() {
+        drop(state);
+        let result = resolve_name(&name).map_err(|error| format!("{error:#}"));
+        state = lock_state();
+        let lookup = state.lookups.entry(name).or_default();
+        let ip = result.clone().ok().or(lookup.ip);
+        let valid_until = Some(Instant::now() + if ip.is_some() { LOOKUP_INTERVAL } else { RETRY_INTERVAL });
+        *lookup = Lookup { ip, result: Some(result.map(drop)), is_pending: false, valid_until };
+        LOOKUP_FINISHED.notify_all();
     }
-    let is_unknown = |entries: &mut BTreeMap<String, Entry>| {
-        entries[name].is_pending && !matches!(entries[name].result, Some(Ok(_)))
-    };
-    let (entries, _) =
-        LOOKUP_FINISHED.wait_timeout_while(entries, timeout, is_unknown).unwrap_or_else(PoisonError::into_inner);
-    match &entries[name].result {
-        Some(result) => result.clone().map_err(anyhow::Error::msg),
-        None => Err(anyhow!("cannot resolve {name}: DNS has not answered within {timeout:?}")),
+    state.thread_count -= 1;
+}
+
+/// Returns what is known of `host`, a name or an IP address, and starts a lookup if one is due. It does not block.
+pub fn poll_lookup(host: &str) -> Lookup {
+    if let Ok(ip) = host.parse() {
+        return Lookup { ip: Some(ip), result: Some(Ok(())), ..Lookup::default() };
     }
+    let State { lookups, queued_names, thread_count } = &mut *lock_state();
+    let lookup = lookups.entry(host.into()).or_default();
+    if !lookup.is_pending && lookup.valid_until.is_none_or(|time| time <= Instant::now()) {
+        lookup.is_pending = true;
+        queued_names.push_back(host.into());
+    }
+    if lookup.is_pending && !queued_names.is_empty() && *thread_count < THREAD_COUNT_MAX {
+        let thread = std::thread::Builder::new().name("lookup".into()).spawn(resolve_queued_names);
+        *thread_count += usize::from(thread.is_ok());
+    }
+    lookup.clone()
+}
+
+/// Returns the last known address of `host` at once, and waits for at most `timeout` if there is none.
+pub fn resolve_host_within(host: &str, timeout: Duration) -> Result<IpAddr> {
+    if let Some(ip) = poll_lookup(host).ip {
+        return Ok(ip);
+    }
+    let result = LOOKUP_FINISHED.wait_timeout_while(lock_state(), timeout, |state| state.lookups[host].is_pending);
+    match &result.unwrap_or_else(PoisonError::into_inner).0.lookups[host] {
+        Lookup { ip: Some(ip), .. } => Ok(*ip),
+        Lookup { result: Some(Err(reason)), .. } => Err(anyhow!(reason.clone())),
+        _ => Err(anyhow!("cannot resolve {host}: DNS has not answered within {timeout:?}")),
+    }
+}
+
+/// Returns when no lookup is pending, or after `timeout`.
+pub fn wait_for_lookups(timeout: Duration) {
+    let is_pending = |state: &mut State| state.lookups.values().any(|lookup| lookup.is_pending);
+    drop(LOOKUP_FINISHED.wait_timeout_while(lock_state(), timeout, is_pending));
+}
+
+/// Makes the next [`poll_lookup`] of each name start a lookup.
+pub fn expire_lookups() {
+    lock_state().lookups.values_mut().for_each(|lookup| lookup.valid_until = None);
+}
+
+/// Gives `name` an address until a lookup finds another.
+pub fn add_known_address(name: &str, ip: IpAddr) {
+    lock_state().lookups.entry(name.into()).or_default().ip.get_or_insert(ip);
+}
+
+/// Returns the address of each name that this process has asked for.
+pub fn list_known_addresses() -> BTreeMap<String, IpAddr> {
+    let state = lock_state();
+    let lookups = state.lookups.iter().filter(|(_, lookup)| lookup.is_pending || lookup.result.is_some());
+    lookups.filter_map(|(name, lookup)| Some((name.clone(), lookup.ip?))).collect()
 }

@@ -12,10 +12,11 @@ use quorumloop_controller::Condition;
 use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpListener;
 
-const HTTP_REQUEST_SIZE_MAX: u64 = 8192;
+const HTTP_REQUEST_SIZE_MAX: usize = 8192;
+const HTTP_HEADER_COUNT_MAX: usize = 64;
 
 struct Exposition<'a> {
     configuration: &'a Configuration,
@@ -281,10 +282,18 @@ pub(crate) fn serve_metrics(
     format_body: impl Fn() -> String + Send + Sync + 'static,
 ) -> io::Result<()> {
     start_server("metrics", listener, move |connection| {
-        let lines = BufReader::new(Read::by_ref(connection).take(HTTP_REQUEST_SIZE_MAX)).lines();
-        let header =
-            lines.take_while(|line| !line.as_ref().is_ok_and(String::is_empty)).collect::<io::Result<Vec<_>>>()?;
-        let is_found = header.first().is_some_and(|line| line.split([' ', '?']).take(2).eq(["GET", "/metrics"]));
+        let (mut bytes, mut size) = ([0; HTTP_REQUEST_SIZE_MAX], 0);
+        let is_found = loop {
+            let count = connection.read(&mut bytes[size..])?;
+            anyhow::ensure!(count > 0, "the request is incomplete after {size} bytes");
+            size += count;
+            let mut headers = [httparse::EMPTY_HEADER; HTTP_HEADER_COUNT_MAX];
+            let mut request = httparse::Request::new(&mut headers);
+            if request.parse(&bytes[..size])?.is_complete() {
+                break (request.method, request.path.and_then(|path| path.split('?').next()))
+                    == (Some("GET"), Some("/metrics"));
+            }
+        };
         let (status, body) =
             if is_found { ("200 OK", format_body()) } else { ("404 Not Found", "Use /metrics\n".into()) };
         let fields = format!("Content-Type: {TEXT_FORMAT}\r\nContent-Length: {}\r\nConnection: close", body.len());

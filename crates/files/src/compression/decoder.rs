@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use quorumloop_wire::Reader;
 use std::collections::BTreeMap;
 
-/// A column has at most one byte per field and one per failed match.
-const COLUMN_SIZE_MAX: usize = 4 * CHUNK_SIZE_MAX;
+/// Of all columns together, which have at most one byte per field and one per failed match.
+const COLUMNS_SIZE_MAX: usize = 4 * CHUNK_SIZE_MAX;
 
 struct Decoder<'a> {
     entries: &'a mut Vec<u8>,
@@ -150,11 +150,13 @@ impl Decompressor {
             self.models.insert(stream, Model::default());
         }
         let model = self.models.get_mut(&stream).with_context(|| format!("the start of stream {stream} is missing"))?;
+        let mut size_max = COLUMNS_SIZE_MAX;
         for column in &mut self.columns {
             let (size, frame_size) = (reader.read_u32()? as usize, reader.read_u32()? as usize);
-            ensure!(size <= COLUMN_SIZE_MAX, "a column has {size} bytes, expected at most {COLUMN_SIZE_MAX}");
+            ensure!(size <= size_max, "a column has {size} bytes, expected at most {size_max}");
+            size_max -= size;
             column.clear();
-            column.reserve(size);
+            column.reserve_exact(size);
             self.zstd.decompress_to_buffer(reader.read_bytes(frame_size)?, column)?;
         }
         self.entries.clear();

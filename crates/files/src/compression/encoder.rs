@@ -231,7 +231,7 @@ impl Compressor {
         self.pending_size += size;
     }
 
-    /// Returns the chunk of the pending entries, which must have at most 64 MiB. It is empty if there are none.
+    /// Returns the chunk of the pending entries, which must have at most 16 MiB. It is empty if there are none.
     pub fn finish_chunk(&mut self) -> Vec<u8> {
         if self.pending_size == 0 {
             return Vec::new();

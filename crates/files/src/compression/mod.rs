@@ -11,8 +11,8 @@ mod model;
 pub(crate) use decoder::Decompressor;
 pub use encoder::Compressor;
 
-/// The most bytes of entries in a chunk.
-pub(crate) const CHUNK_SIZE_MAX: usize = 64 << 20;
+/// The most bytes of entries in a chunk. A writer ends one after 1 MiB, and the largest block has under 10 MiB.
+pub(crate) const CHUNK_SIZE_MAX: usize = 16 << 20;
 
 /// Bytes with a similar distribution.
 #[derive(Clone, Copy)]

@@ -25,6 +25,9 @@ pub struct RootTable {
     pub sensor_delay_us: f64,
     pub step_timeout_us: Option<i64>,
     pub candidate_limit: Option<usize>,
+    /// Above 1, sites share the replicas' datagrams and signatures: 64 sites took 4.8 cores instead of 11.4. It is 1 unless
+    /// `init` sets it, because those sites then also share a shard's lock and its faults. Raise it if a replica node
+    /// serves many small sites. See `journal/several-devices.md`.
     pub sites_per_shard: Option<usize>,
     #[serde(default)]
     pub early_votes: bool,
@@ -38,6 +41,9 @@ pub struct RootTable {
     #[serde(default)]
     pub flight_recorder: FlightRecorderSettings,
     pub checkpoint_interval_ms: Option<u64>,
+    /// Holds the last setpoints through a few misses, which spares the equipment a full step for each. It is off because the
+    /// promise is a safe default from the first miss. Turn it on if such a step harms more than a short time without
+    /// control. See `journal/inverter-feedback.md`.
     pub ride_through: Option<RideThroughSettings>,
     #[serde(default)]
     pub carry_over: BTreeMap<String, Retention>,

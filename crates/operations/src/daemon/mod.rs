@@ -1,6 +1,7 @@
 //! A deployed node: the engine's threads, and the normal-priority threads that observe and manage them.
 
 mod actuator_devices;
+mod address_file;
 mod alarms;
 mod clock_monitor;
 mod device_health;
@@ -10,7 +11,6 @@ mod loop_numbers;
 mod orderly_stop;
 mod peers;
 mod reload;
-mod resolver;
 mod scheduling;
 mod stop_marker;
 mod stored_state;

@@ -1,7 +1,8 @@
 //! Keeps the addresses of a running node's peers current. A peer without an address or a route never stops the node.
 
-use super::failure::{StartCancelled, TransientError, classify_system_error};
-use super::resolver::{Lookup, Resolver};
+use super::address_file::AddressFile;
+use super::failure::{StartCancelled, TransientError};
+use crate::lookup::{Lookup, expire_lookups, poll_lookup, wait_for_lookups};
 use crate::{Address, Configuration, NodeConfiguration};
 use anyhow::{Result, anyhow, bail};
 use quorumloop_node::SystemHost;
@@ -30,7 +31,7 @@ pub struct Peers {
     pub node_id: NodeId,
     /// By node id.
     addresses: Arc<Mutex<Vec<SocketAddr>>>,
-    resolver: Resolver,
+    address_file: AddressFile,
     /// The peers, and the node itself.
     links: BTreeMap<NodeId, LinkState>,
 }
@@ -71,15 +72,16 @@ impl Peers {
             configuration: configuration.clone(),
             node_id: node.id,
             addresses: Arc::default(),
-            resolver: Resolver::new(data_directory),
+            address_file: AddressFile::load_addresses(data_directory),
             links: node_ids.map(|node_id| (node_id, LinkState::default())).collect(),
         };
-        peers.replace_configuration(configuration.clone()).map_err(classify_system_error)?;
-        peers.resolver.wait_for_lookups(LOOKUP_TIMEOUT);
+        let link_addresses = peers.links.keys().map(|&node_id| &configuration.get_node(node_id).address);
+        link_addresses.chain(&node.metrics_address).for_each(|address| _ = poll_lookup(&address.host));
+        wait_for_lookups(LOOKUP_TIMEOUT);
         let local = peers.resolve_own_address(&node.address, is_stopping)?;
         addresses[usize::from(node.id)] = local;
         for peer in configuration.get_peers(node.id) {
-            let Some(ip) = peers.resolver.get_lookup(&peer.address).ip else { continue };
+            let Some(ip) = poll_lookup(&peer.address.host).ip else { continue };
             let remote = SocketAddr::new(ip, peer.address.port);
             match check_compatibility(node, local, peer, remote) {
                 Ok(()) => addresses[usize::from(peer.id)] = remote,
@@ -96,12 +98,12 @@ impl Peers {
     /// provided that this host still has it. Without one there is nothing to bind, so this waits for the lookup.
     pub fn resolve_own_address(&self, address: &Address, is_stopping: impl Fn() -> bool) -> Result<SocketAddr> {
         while !is_stopping() {
-            match self.resolver.get_lookup(address) {
-                Lookup { ip: Some(ip), result } if result == Some(Ok(())) || UdpSocket::bind((ip, 0)).is_ok() => {
+            match poll_lookup(&address.host) {
+                Lookup { ip: Some(ip), result, .. } if result == Some(Ok(())) || UdpSocket::bind((ip, 0)).is_ok() => {
                     return Ok(SocketAddr::new(ip, address.port));
                 }
                 Lookup { result: Some(Err(reason)), .. } => bail!(TransientError(anyhow!(reason))),
-                _ => self.resolver.wait_for_lookups(LOOKUP_TIMEOUT),
+                _ => wait_for_lookups(LOOKUP_TIMEOUT),
             }
         }
         bail!(StartCancelled)
@@ -109,13 +111,9 @@ impl Peers {
 
     /// Takes the peers' addresses from `configuration`, which must have the same nodes and shards, and looks their names
     /// up again.
-    pub fn replace_configuration(&mut self, configuration: Arc<Configuration>) -> std::io::Result<()> {
-        let node = configuration.get_node(self.node_id);
-        let peer_addresses = configuration.get_peers(self.node_id).map(|peer| &peer.address);
-        self.resolver
-            .watch_addresses([&node.address].into_iter().chain(&node.metrics_address).chain(peer_addresses))?;
+    pub fn replace_configuration(&mut self, configuration: Arc<Configuration>) {
         self.configuration = configuration;
-        Ok(())
+        expire_lookups();
     }
 
     pub fn get_addresses(&self) -> Vec<SocketAddr> {
@@ -144,13 +142,13 @@ impl Peers {
             link.problem = problem;
         }
         self.links = links;
-        self.resolver.save_addresses();
+        self.address_file.save_addresses();
     }
 
     /// A peer keeps its address while its name does not resolve.
     fn connect_peer(&self, peer: &NodeConfiguration, link: &mut LinkState, host: &SystemHost) -> Result<()> {
         let (node, local) = (self.configuration.get_node(self.node_id), self.get_address(self.node_id));
-        let remote = match self.resolver.get_lookup(&peer.address) {
+        let remote = match poll_lookup(&peer.address.host) {
             Lookup { ip: Some(ip), .. } => SocketAddr::new(ip, peer.address.port),
             Lookup { result: Some(Err(reason)), .. } => bail!(reason),
             Lookup { .. } => return Ok(()),

@@ -89,7 +89,7 @@ impl Reloader {
             result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
             tracing::info!("{} has a new key", peer.name);
         }
-        peers.replace_configuration(new.clone()).context("cannot look up the peers' names")?;
+        peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);
         telemetry.note_configuration(&new, running);
         Ok(unapplied)

@@ -104,8 +104,26 @@ impl Service {
         mailbox.check_sequence(loop_id, command, period)?;
         self.check_periods(command, period)?;
         mailbox.submit_command(loop_id, command, period)?;
-        tracing::info!("accepted a command for loop {loop_id}: {}", hex::encode(command.encode()));
+        let loop_name = self.node.cluster.get_loop_name(loop_id);
+        tracing::info!("accepted a command for loop {loop_id} ({loop_name}): {}", self.describe_command(command));
         Ok(())
+    }
+
+    fn describe_command(&self, command: &Command) -> String {
+        let Command { sequence, activation_period, expiry_period, values, fallback } = command;
+        let fields = &self.node.cluster.program.get_description().command_fields;
+        let format_values = |values: &[f32]| {
+            Vec::from_iter(fields.iter().zip(values).map(|(field, value)| format!("{}={value}", field.name))).join(" ")
+        };
+        let expiry = (*expiry_period != Period::MAX).then(|| {
+            let successor = fallback.as_deref().map_or("the previous command".into(), format_values);
+            format!(" until {expiry_period}, then {successor}")
+        });
+        format!(
+            "{}, sequence {sequence}, from period {activation_period}{}",
+            format_values(values),
+            expiry.unwrap_or_default()
+        )
     }
 
     fn check_periods(&self, command: &Command, period: Period) -> Result<()> {

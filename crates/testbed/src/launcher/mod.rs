@@ -11,6 +11,7 @@ mod work_meter;
 
 pub use child::{CHILD_COMMAND, run_child};
 pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count};
+pub use resources::ProcessUsage;
 pub use resources::{MemorySeries, Resources};
 
 use crate::manifest::{Driver, Manifest, Setup};

@@ -55,7 +55,7 @@ impl MemorySeries {
     }
 }
 
-pub(super) struct ProcessUsage {
+pub struct ProcessUsage {
     pub cpu_s: f64,
     pub memory_mib: f64,
 }

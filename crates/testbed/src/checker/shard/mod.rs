@@ -168,6 +168,8 @@ impl ShardChecker {
         self.reporter.periods = first_period..first_period + setup.scenario.get_period_count();
         self.reporter.first_periods.push(first_period);
         self.timeline.open_periods = self.reporter.periods.clone();
+        // The timeline has facts from its first open period to its current one.
+        self.timeline.current_period = self.timeline.current_period.min(first_period);
         // The driver sets time 0 after a timeout even if some replicas are not voting yet.
         if let Some(facts) = self.timeline.find_facts(first_period) {
             for (index, state) in self.loops.iter().enumerate() {
