@@ -18,6 +18,8 @@ mod hosts;
 mod incidents;
 #[path = "deployment/logs.rs"]
 mod logs;
+#[path = "deployment/missing_records.rs"]
+mod missing_records;
 #[path = "deployment/real_devices.rs"]
 mod real_devices;
 #[path = "deployment/shared_shard.rs"]

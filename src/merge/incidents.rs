@@ -1,6 +1,7 @@
 //! Divides a part into the incidents that the flight recorders have saved.
 
 use super::Part;
+use super::source::Source;
 use quorumloop_operations::recording::IncidentFile;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -53,9 +54,11 @@ pub fn split_incidents(
         };
         let [segments, device_segments] =
             [&part.segments, &part.device_segments].map(|segments| select_segments(segments, files, is_selected));
-        let incident_start =
-            incident.as_ref().map_or(0, |incident| incident.interval_s.start.saturating_mul(1_000_000_000));
-        let start_time = part.start_time.max(incident_start);
+        let find_first_time = |paths: &Vec<PathBuf>| Some(Source::new(paths.clone()).peek_entry()?.time);
+        let start_time = match &incident {
+            Some(incident) => part.start_time.max(incident.interval_s.start.saturating_mul(1_000_000_000)),
+            None => segments.values().filter_map(find_first_time).min().unwrap_or(part.start_time),
+        };
         (!segments.is_empty()).then(|| Part { segments, device_segments, start_time, incident, ..part.clone() })
     };
     let incidents = join_incidents(actuator_files).into_iter().map(Some);

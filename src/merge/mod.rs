@@ -116,7 +116,7 @@ impl Merger<'_> {
 }
 
 /// Writes `manifest.json` and `recording.bin`. They cover the time from when every recording has started until the
-/// last record of an actuator node. A node counts as stopped wherever it has no records.
+/// last record of an actuator node. `Killed` and `Resumed` entries enclose each time for which a node has no records.
 ///
 /// Files of those names are replaced only once both new ones are complete.
 pub fn merge_part(part: &Part, output_directory: &Path) -> Result<()> {
@@ -138,11 +138,9 @@ fn write_merged_files(part: &Part, output_directory: &Path) -> Result<()> {
     check_for_copies(recordings, &mut sources)?;
     let mut truncated = BTreeMap::new();
     for (source, segments) in sources.iter_mut().zip(recordings) {
-        // A node that saved nothing before the trigger must not cut off the incident.
+        // A node that saved less than the actuator nodes must not cut off the incident.
         let incidents = IncidentFile::read_from(&segments[0])?.zip(part.incident.as_ref());
-        if incidents.is_some_and(|(saved, incident)| {
-            saved.interval_s.start >= incident.trigger_s.max(incident.interval_s.start + 1)
-        }) {
+        if incidents.is_some_and(|(saved, incident)| saved.interval_s.start > incident.interval_s.start) {
             source.resume_at_start();
         } else {
             truncated

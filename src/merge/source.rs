@@ -34,8 +34,8 @@ pub struct Source {
     last_block_at: Time,
     /// The node counts as stopped, so its next block resumes it unless it starts a process.
     is_stopped: bool,
-    /// The end of the previous segment, if it is that of an incident.
-    saved_until_s: Option<i64>,
+    /// The Unix time of the last block on the node's wall clock.
+    last_block_s: i64,
 }
 
 impl Source {
@@ -48,7 +48,7 @@ impl Source {
             running: None,
             last_block_at: 0,
             is_stopped: false,
-            saved_until_s: None,
+            last_block_s: 0,
         }
     }
 
@@ -84,11 +84,9 @@ impl Source {
     fn read_chunk(&mut self) -> Result<()> {
         let Some(mut reader) = self.reader.take() else {
             let Some(path) = self.segments.pop_front() else { return Ok(()) };
-            let interval_s = IncidentFile::read_from(&path)?.map(|file| file.interval_s);
-            if interval_s.as_ref().zip(self.saved_until_s).is_some_and(|(interval_s, end_s)| interval_s.start > end_s) {
+            if IncidentFile::read_from(&path)?.is_some_and(|file| file.interval_s.start > self.last_block_s + 1) {
                 self.end_process();
             }
-            self.saved_until_s = interval_s.map(|interval_s| interval_s.end);
             self.reader = Some(RecordingReader::open(&path)?);
             return Ok(());
         };
@@ -98,7 +96,10 @@ impl Source {
 
     fn push_entry(&mut self, mut entry: Entry) -> Result<()> {
         match &mut entry {
-            Entry::Block { bytes, .. } => self.last_block_at = Block::parse(bytes)?.clock.now,
+            Entry::Block { bytes, .. } => {
+                let Block { clock, shift, .. } = Block::parse(bytes)?;
+                (self.last_block_at, self.last_block_s) = (clock.now, clock.now.saturating_sub(shift) / 1_000_000_000);
+            }
             // A process change has its time on the wall clock, which is behind a shifted timeline.
             Entry::Process { at, .. } => *at = self.last_block_at.max(*at),
             _ => {}
@@ -121,7 +122,7 @@ impl Source {
         Ok(())
     }
 
-    /// A process that crashed could not record its own end.
+    /// Marks the end of the records, whether the process has crashed or has only saved no more.
     fn end_process(&mut self) {
         if let Some((node, at)) = self.running {
             let result = self.push_entry(Entry::Process { node, change: ProcessChange::Killed, at });

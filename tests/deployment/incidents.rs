@@ -55,7 +55,7 @@ fn a_double_fault_is_saved_by_all_nodes_and_explained_by_its_time_of_day() {
         &format!("replay data --loop 1 --time {time}"),
         &["5 nodes; saved at", "missed its deadline", "cause     fault_limit", "sent ac=", "0 differ"],
     );
-    assert!(explanation.contains("replica1   recorded no decision"), "{explanation}");
+    assert!(explanation.contains("replica1   has no records of this time"), "{explanation}");
     assert!(site.run_command("check data", 0).contains("violations 0"));
     let error = site.run_command("replay data --loop 1 --time 2001-01-01T00:00Z", 2);
     assert!(error.contains("does not cover 2001") && error.contains("Part 1 of"), "{error}");

@@ -31,6 +31,9 @@ pub struct Report {
     pub applied_count: u64,
     /// Applications that needed early votes.
     pub early_applied_count: u64,
+    /// Loop periods of a deployment of which the actuator node has no record. They count as neither applied nor missed.
+    #[serde(default)]
+    pub unrecorded_count: u64,
     pub missed_count: u64,
     pub missed_ppm: f64,
     pub consecutive_miss_max: u64,

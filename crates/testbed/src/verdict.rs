@@ -49,6 +49,13 @@ impl Verdict {
                      the longest took {rejoin_periods_max}"
                 ),
             ),
+            (
+                report.unrecorded_count > 0,
+                format!(
+                    "Loop periods without a record of the actuator: {}",
+                    format_share(report.unrecorded_count, loop_period_count)
+                ),
+            ),
             (unverified_count > 0, format!("Checks that lacked their records: {unverified_count}")),
             (
                 !report.is_complete && report.period_count > 0,

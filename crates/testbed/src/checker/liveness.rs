@@ -199,11 +199,18 @@ impl Liveness {
             if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
                 context.statistics.stalled_loops.insert(loop_id);
             }
-            if !loop_period.is_missed {
+            // In a deployment, only the actuator's own record shows that a period was missed.
+            let is_unrecorded =
+                loop_period.is_missed && setup.manifest.deployment.is_some() && !facts.signalled.contains(shard_index);
+            if is_unrecorded {
+                context.statistics.count_unrecorded_period(period);
+            }
+            let is_missed = loop_period.is_missed && !is_unrecorded;
+            if !is_missed {
                 (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
                 state.attributor.note_application(loop_period.outputs);
             }
-            let miss = loop_period.is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
+            let miss = is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
             context.statistics.probe.note_verdict(loop_id, period, miss);
         }
     }

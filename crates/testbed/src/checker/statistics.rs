@@ -85,6 +85,7 @@ pub struct Statistics {
     pub latency: Durations,
     pub stage_latencies: [Durations; Stage::ALL.len()],
     pub applied_count: u64,
+    pub unrecorded_count: u64,
     pub early_applied_count: u64,
     pub consecutive_miss_max: u64,
     pub miss_causes: BTreeMap<MissCause, u64>,
@@ -132,6 +133,12 @@ impl Statistics {
         Self { time_series, ..Self::default() }
     }
 
+    /// `period` is absolute.
+    pub fn count_unrecorded_period(&mut self, period: Period) {
+        self.unrecorded_count += 1;
+        self.time_series.iter_mut().for_each(|time_series| time_series.count_unrecorded_period(period));
+    }
+
     pub fn count_missed_period(&mut self, period: Period, scenario: &Scenario, loop_count: u64) {
         add_counts(&mut self.missed_periods, [(period, loop_count)]);
         if self.missed_periods.len() > MISSED_PERIOD_COUNT_MAX {
@@ -151,6 +158,7 @@ impl Statistics {
         self.latency.merge(other.latency);
         self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
         self.applied_count += other.applied_count;
+        self.unrecorded_count += other.unrecorded_count;
         self.early_applied_count += other.early_applied_count;
         self.consecutive_miss_max = self.consecutive_miss_max.max(other.consecutive_miss_max);
         add_counts(&mut self.miss_causes, other.miss_causes);
@@ -196,6 +204,7 @@ impl Statistics {
             period_count,
             loop_period_count,
             applied_count: self.applied_count,
+            unrecorded_count: self.unrecorded_count,
             early_applied_count: self.early_applied_count,
             missed_count,
             missed_ppm: divide_counts(missed_count * 1_000_000, loop_period_count),

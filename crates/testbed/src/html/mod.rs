@@ -22,7 +22,9 @@ use quorumloop_wire::{LoopId, Time};
 use std::path::Path;
 
 pub const FILE_NAME: &str = "report.html";
-const LEGEND: [(&str, &str); 5] = [
+/// A deployment's recording shows no faults.
+const DEPLOYMENT_LEGEND: &[(&str, &str)] = &[("unrecorded", "no records"), SCENARIO_LEGEND[3], SCENARIO_LEGEND[4]];
+const SCENARIO_LEGEND: &[(&str, &str)] = &[
     ("byzantine", "lying or corrupt"),
     ("stop", "stopped"),
     ("environment", "network, clock or disk"),
@@ -45,6 +47,7 @@ pub fn write_page(setup: &Setup, report: &Report, time_series: &mut TimeSeries, 
 fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Markup {
     let period_us = setup.scenario.timing.period_ns as u64 / 1000;
     let verdict = &Verdict::new(report);
+    let legend = if setup.manifest.deployment.is_some() { DEPLOYMENT_LEGEND } else { SCENARIO_LEGEND };
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -63,7 +66,7 @@ fn render_page(setup: &Setup, report: &Report, time_series: &TimeSeries) -> Mark
                     (latency::draw_histogram(report, period_us))
                 }
                 section {
-                    h2 { "Timeline" small { @for (class, text) in LEGEND { i.(class) {} (text) } } }
+                    h2 { "Timeline" small { @for (class, text) in legend { i.(class) {} (text) } } }
                     (panels::draw_panels(setup, report, time_series))
                 }
                 section {

@@ -143,7 +143,7 @@ impl<'a> Panels<'a> {
             (draw_lane_frame(&lane.map_or("network".into(), |node| self.setup.get_node_name(node)), top))
             @for (_, Range { start, end }) in self.stops.iter().filter(|(node, _)| lane == Some(*node)) {
                 @let tooltip = format!("no records: {} to {} s", convert_to_seconds(*start), convert_to_seconds(*end));
-                (draw_bar("stop", self.map_time(*start)..self.map_time(*end), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
+                (draw_bar("unrecorded", self.map_time(*start)..self.map_time(*end), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
             }
             @for (index, group) in groups.iter().enumerate() {
                 @let next_start = groups.get(index + 1).map_or(self.end_time, |next| next[0].interval.start);
@@ -177,15 +177,21 @@ impl<'a> Panels<'a> {
         }
     }
 
-    /// A period without an application is missed, whether or not the actuator recorded that.
     fn draw_misses(&self, top: f64) -> Markup {
         let misses = self.buckets.iter().filter_map(|(periods, bucket)| {
             let deadline_count = (periods.end - periods.start) as u64 * self.report.loop_count as u64;
-            deadline_count.checked_sub(bucket.latency_us.count).filter(|&count| count > 0).map(|count| (periods, count))
+            deadline_count
+                .checked_sub(bucket.latency_us.count + bucket.unrecorded_count)
+                .filter(|&count| count > 0)
+                .map(|count| (periods, count))
         });
         html! {
             (draw_lane_frame("misses", top))
-            @if self.report.missed_count == 0 { text.tick x=(PLOT.start + 6.0) y=(top + 14.5) { "none" } }
+            @if self.report.missed_count + self.report.unrecorded_count == 0 { text.tick x=(PLOT.start + 6.0) y=(top + 14.5) { "none" } }
+            @for (periods, bucket) in self.buckets.iter().filter(|(_, bucket)| bucket.unrecorded_count > 0) {
+                @let tooltip = format!("no record of {} in periods {} to {}", format_count(bucket.unrecorded_count), periods.start, periods.end - 1);
+                (draw_bar("unrecorded", self.map_periods(periods), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))
+            }
             @for (periods, count) in misses {
                 @let tooltip = format!("{} missed in periods {} to {}", format_count(count), periods.start, periods.end - 1);
                 (draw_bar("missed", self.map_periods(periods), top + 2.0..top + LANE_HEIGHT - 2.0, &tooltip))

@@ -47,6 +47,8 @@ impl Envelope {
 pub struct Bucket {
     /// Of all loops. Its count is that of the applied setpoints.
     pub latency_us: Envelope,
+    /// Loop periods of which the actuator has no record.
+    pub unrecorded_count: u64,
     /// Of the plotted loop: each channel, then each setpoint as applied or held. The last ones may be missing.
     signals: Vec<Envelope>,
     /// Loops that rejoined, by replica node.
@@ -65,6 +67,7 @@ impl Bucket {
 
     fn merge(&mut self, other: &Self) {
         self.latency_us.merge(other.latency_us);
+        self.unrecorded_count += other.unrecorded_count;
         other.signals.iter().enumerate().for_each(|(index, &signal)| self.open_signal(index).merge(signal));
         other.rejoin_counts.iter().for_each(|(&node, count)| *self.rejoin_counts.entry(node).or_default() += count);
     }
@@ -157,6 +160,10 @@ impl TimeSeries {
             }),
             _ => {}
         }
+    }
+
+    pub fn count_unrecorded_period(&mut self, absolute_period: Period) {
+        self.update_bucket(absolute_period, |bucket| bucket.unrecorded_count += 1);
     }
 
     #[cold]

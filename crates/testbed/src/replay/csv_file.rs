@@ -90,7 +90,16 @@ impl<'a> CsvFile<'a> {
             Some(row.period.to_string()),
             Some(row.absolute_period.to_string()),
             Some((self.subject.setup.scenario.timing.get_tick(row.period) as f64 / 1e9).to_string()),
-            Some(if row.miss.is_some() { "missed" } else { "applied" }.into()),
+            Some(
+                if row.miss.is_some() {
+                    "missed"
+                } else if row.is_unrecorded() {
+                    "unrecorded"
+                } else {
+                    "applied"
+                }
+                .into(),
+            ),
             row.miss.map(|miss| get_variant_name(miss.cause)),
             actuation.and_then(|actuation| actuation.latency).map(|latency| (latency / 1000).to_string()),
             actuation.map(|actuation| self.subject.format_replicas(actuation.voters)),

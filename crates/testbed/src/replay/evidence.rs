@@ -6,7 +6,7 @@ use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
 use quorumloop_engine::{Clock, Decision, Record, RestartCause, truncate_digest};
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_wire::{Digest, NodeId, Period, ReplicaSet, SignedBatch, Time, decode_floats};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A faulty replica can cause any number of records.
@@ -45,6 +45,8 @@ pub struct Evidence<'a> {
     pub incidents: BTreeMap<IncidentKey, Event>,
     /// Each node's last start, stop or resumption between time 0 and the deadline.
     pub process_changes: BTreeMap<NodeId, Event>,
+    /// The nodes of a deployment that have no records at the deadline.
+    pub unrecorded_nodes: BTreeSet<NodeId>,
     /// The replica nodes that executed a slot for the period.
     pub deciders: Vec<NodeId>,
 }
@@ -76,6 +78,7 @@ impl<'a> Evidence<'a> {
             omitted_count,
             incidents,
             process_changes,
+            unrecorded_nodes: BTreeSet::new(),
             deciders,
         }
     }
@@ -105,15 +108,30 @@ impl<'a> Evidence<'a> {
     pub fn note_entry(&mut self, entry: Entry, periods: &Range<Period>) {
         self.first_period = periods.start;
         self.select_period(periods);
-        let (Entry::Process { node, change, at }, Some(tick)) = (entry, self.find_tick()) else { return };
+        let (Entry::Process { node, change, at }, Subject { setup, shard, .. }) = (entry, self.subject) else { return };
+        let is_later = self.find_tick().is_some_and(|tick| at >= tick + setup.scenario.timing.period_ns);
+        if is_later || shard.find_role(node).is_none() {
+            return;
+        }
         let text = match change {
+            // A merge marks with these where a node's records end and resume, which says nothing about its process.
+            ProcessChange::Killed if setup.manifest.deployment.is_some() => {
+                self.process_changes.remove(&node);
+                self.unrecorded_nodes.insert(node);
+                return;
+            }
+            ProcessChange::Resumed if setup.manifest.deployment.is_some() => {
+                self.unrecorded_nodes.remove(&node);
+                return;
+            }
             ProcessChange::Created => "was started",
             ProcessChange::Killed => "was killed",
             ProcessChange::Paused => "was paused",
             ProcessChange::Resumed => "was resumed",
             ProcessChange::DiskAlarm => return,
         };
-        if at < tick + self.subject.setup.scenario.timing.period_ns && self.subject.shard.find_role(node).is_some() {
+        self.unrecorded_nodes.remove(&node);
+        if let Some(tick) = self.find_tick() {
             self.process_changes.insert(node, Event { time: at - tick, node, text: text.into(), claim: None });
         }
     }

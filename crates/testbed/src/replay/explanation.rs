@@ -4,7 +4,7 @@ use super::Subject;
 use super::evidence::{Claim, Event, Evidence};
 use super::rows::Row;
 use crate::checker::{Miss, Reexecution, Step};
-use crate::report::get_variant_name;
+use crate::report::{MissCause, get_variant_name};
 use quorumloop_controller::Command;
 use quorumloop_wire::decode_floats;
 use std::fmt::{self, Formatter};
@@ -43,12 +43,19 @@ impl Explanation<'_> {
             .find_utc_time(self.row.absolute_period, self.row.shift)
             .map_or(format!("{time_s} s"), |time| time.to_string());
         write!(formatter, "loop {}, period {period} (at {time}): ", self.subject.loop_id)?;
+        if self.row.is_unrecorded() {
+            return writeln!(formatter, "the outcome is unknown, because the actuator has no record of it");
+        }
         let Some(Miss { cause, stage, node }) = self.row.miss else {
             let latency_us = self.row.actuation.as_ref().and_then(|actuation| actuation.latency).unwrap_or(0) / 1000;
             return writeln!(formatter, "applied after {latency_us} us of {deadline_us}");
         };
         writeln!(formatter, "missed its deadline of {deadline_us} us")?;
         writeln!(formatter, "  cause     {}: {}", get_variant_name(cause), cause.get_description())?;
+        // The checker would name a replica merely because it has no records.
+        if self.evidence.unrecorded_nodes.contains(&node) && cause != MissCause::FaultLimit {
+            return Ok(());
+        }
         writeln!(formatter, "  stage     {}, on {}", get_variant_name(stage), self.subject.get_name(node))
     }
 
@@ -78,7 +85,8 @@ impl Explanation<'_> {
     }
 
     fn write_events(&self, formatter: &mut Formatter) -> fmt::Result {
-        let Evidence { events, incidents, process_changes, deciders, omitted_count, .. } = self.evidence;
+        let Evidence { events, incidents, process_changes, unrecorded_nodes, deciders, omitted_count, .. } =
+            self.evidence;
         // Earlier incidents matter only if they can have caused a miss.
         let incidents = incidents.values().filter(|event| self.row.miss.is_some() || event.time >= 0);
         let mut events: Vec<&Event> = process_changes.values().chain(incidents).chain(events).collect();
@@ -88,13 +96,16 @@ impl Explanation<'_> {
             let (time_us, name) = (time.div_euclid(1000), self.subject.get_name(*node));
             writeln!(formatter, "{time_us:>12}  {name:<10} {text}{}", self.compare_claim(*claim))?;
         }
-        for &node in self.subject.shard.replicas.iter().filter(|node| !deciders.contains(node)) {
-            writeln!(
-                formatter,
-                "{:>12}  {:<10} recorded no decision for this period",
-                "",
-                self.subject.get_name(node)
-            )?;
+        let undecided = self
+            .subject
+            .shard
+            .replicas
+            .iter()
+            .filter(|node| !deciders.contains(node) && !unrecorded_nodes.contains(node));
+        let remarks = (undecided.map(|node| (node, "recorded no decision for this period")))
+            .chain(unrecorded_nodes.iter().map(|node| (node, "has no records of this time")));
+        for (&node, text) in remarks {
+            writeln!(formatter, "{:>12}  {:<10} {text}", "", self.subject.get_name(node))?;
         }
         if *omitted_count > 0 {
             writeln!(formatter, "{:>12}  and {omitted_count} more events", "")?;
@@ -130,6 +141,9 @@ impl fmt::Display for Explanation<'_> {
         self.write_events(formatter)?;
         match &self.row.step {
             Some(step) => self.write_step(formatter, step),
+            None if !self.evidence.unrecorded_nodes.is_empty() => {
+                writeln!(formatter, "\nno step is recorded for this period")
+            }
             None => writeln!(formatter, "\nno correct replica executed a step for this period"),
         }
     }

@@ -32,6 +32,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// The actuator's records of the period are missing, so its outcome is unknown.
+    pub fn is_unrecorded(&self) -> bool {
+        self.miss.is_none() && self.actuation.is_none()
+    }
+
     /// The operator command that was part of the decided input.
     pub fn find_command(&self) -> Option<Command> {
         Command::decode(&self.step.as_ref()?.readings[COMMAND_SOURCE])

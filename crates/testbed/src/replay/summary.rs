@@ -16,6 +16,8 @@ pub struct Summary {
     pub start_time: Option<UtcTime>,
     pub period_count: u64,
     pub missed_count: u64,
+    /// Periods of which the actuator has no record.
+    pub unrecorded_count: u64,
     /// The first runs of consecutive misses with one cause.
     pub miss_runs: Vec<(Range<Period>, MissCause)>,
     /// Steps whose setpoints and state are the recorded ones.
@@ -36,6 +38,7 @@ impl Summary {
     pub(super) fn note_row(&mut self, row: &Row) {
         let reexecution = row.step.as_ref().map(|step| step.reexecution);
         self.period_count += 1;
+        self.unrecorded_count += u64::from(row.is_unrecorded());
         self.reproduced_count += u64::from(reexecution == Some(Reexecution::Reproduced));
         self.skipped_count += u64::from(reexecution == Some(Reexecution::Skipped));
         if reexecution == Some(Reexecution::Differs) {
@@ -58,7 +61,12 @@ impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { loop_id, period_count, missed_count, reproduced_count, skipped_count, difference_count, .. } = *self;
         let start = self.start_time.map(|time| format!(" from {time}")).unwrap_or_default();
-        writeln!(formatter, "loop {loop_id}: {period_count} periods{start}, {missed_count} missed")?;
+        let unrecorded = (self.unrecorded_count > 0).then(|| format!(", {} without a record", self.unrecorded_count));
+        writeln!(
+            formatter,
+            "loop {loop_id}: {period_count} periods{start}, {missed_count} missed{}",
+            unrecorded.unwrap_or_default()
+        )?;
         let mut unlisted_count = missed_count;
         for (Range { start, end }, cause) in &self.miss_runs {
             let periods =

@@ -249,7 +249,8 @@ impl ShardChecker {
                 }
                 self.note_drop(visit, peer, reason);
             }
-            (Record::Heard { .. } | Record::SurplusVotes { .. }, _) => {}
+            (&Record::Heard { peer }, _) => self.note_heard_peer(visit, peer),
+            (Record::SurplusVotes { .. }, _) => {}
             (Record::Repeated, _) => {
                 statistics.repeat_count += u64::from(self.reporter.periods.contains(&visit.period))
             }
@@ -297,12 +298,14 @@ impl ShardChecker {
                 findings,
                 statistics,
             };
+            let earlier_count = context.statistics.unrecorded_count;
             for (shard, liveness) in &mut self.liveness {
                 liveness.check_period(setup, shard, period, &facts, context);
             }
             let applied_count = facts.applied.into_iter().count() as u64;
             context.statistics.applied_count += applied_count;
-            if let missed_count @ 1.. = self.shard.loops.len() as u64 - applied_count {
+            let unrecorded_count = context.statistics.unrecorded_count - earlier_count;
+            if let missed_count @ 1.. = self.shard.loops.len() as u64 - applied_count - unrecorded_count {
                 context.statistics.count_missed_period(period - context.periods.start, &setup.scenario, missed_count);
             }
         }

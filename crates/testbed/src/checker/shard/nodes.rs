@@ -12,7 +12,7 @@ use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::manifest::Driver;
 use crate::report::Check;
 use crate::scenario::FaultKind;
-use quorumloop_engine::{Clock, DropReason, Role};
+use quorumloop_engine::{Clock, DropReason, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
 use quorumloop_protocol::{LoopSet, RETURN_PERIODS, get_lag_tolerance};
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
@@ -30,8 +30,11 @@ impl ShardChecker {
         let Some(role) = find_role(&self.shard, node) else { return };
         self.advance_time(at, statistics);
         let (is_simulated, is_actuator) = (self.is_simulated(), split_role(role).0 == ACTUATOR_ROLE);
+        let is_deployment = self.reporter.setup.manifest.deployment.is_some();
         let state = &mut self.nodes[role];
         match change {
+            // Only its records end, and a miss that it has signalled has another cause.
+            ProcessChange::Killed if is_deployment && is_actuator => {}
             ProcessChange::Killed | ProcessChange::Paused => {
                 // A stall that the signal interrupts leaves no evidence, and a miss is signalled after its period.
                 let at = at.min(state.created_at.unwrap_or(if is_simulated { at } else { state.last_block_at }));
@@ -47,6 +50,23 @@ impl ShardChecker {
             }
             ProcessChange::DiskAlarm => {}
         }
+    }
+
+    /// A deployed node that has no records counts as stopped only once its peers have not heard it for this long.
+    fn get_silence_duration(&self) -> Option<Time> {
+        self.reporter.setup.manifest.deployment.as_ref().map(|_| self.timing.get_tick(2 * WITNESS_PERIODS))
+    }
+
+    pub(super) fn note_heard_peer(&mut self, visit: &Visit, peer: NodeId) {
+        let Some((duration, role)) = self.get_silence_duration().zip(find_role(&self.shard, peer)) else { return };
+        let (Some(down_since), now) = (self.nodes[role].down_since, visit.clock.now) else { return };
+        let first_period = self.timing.get_period(down_since).max(self.reporter.periods.start);
+        if now - self.timing.get_tick(first_period) > duration {
+            self.mark_stop(role, first_period..=visit.period);
+        } else if role < REPLICA_COUNT {
+            self.timeline.update_periods(first_period..=visit.period, |facts| facts.outputs[role] = LoopSet::ALL);
+        }
+        self.nodes[role].down_since = Some(now.max(down_since));
     }
 
     pub(super) fn mark_stop(&mut self, role: RoleIndex, periods: RangeInclusive<Period>) {
@@ -76,7 +96,8 @@ impl ShardChecker {
         let (deadline, now) = (self.timing.get_tick(period + 1), self.timing.get_tick(self.timeline.current_period));
         let roles = (0..self.shard.replicas.len()).chain(SENSOR_ROLE..self.nodes.len());
         for (role, state) in roles.map(|role| (role, &self.nodes[role])) {
-            let is_down = state.down_since.is_some_and(|down_since| down_since < deadline)
+            let is_silent = |since: Time| self.get_silence_duration().is_none_or(|duration| now - since > duration);
+            let is_down = state.down_since.is_some_and(|down_since| down_since < deadline && is_silent(down_since))
                 || split_role(role).0 == ACTUATOR_ROLE
                     && state.created_at.is_some_and(|at| at < deadline && now - at < HANG_TIME)
                 || self.suspended_periods.contains(&period);
@@ -84,7 +105,7 @@ impl ShardChecker {
             if !self.is_simulated() && state.last_block_at < deadline {
                 let has_hung = now - state.last_block_at.max(state.created_at.unwrap_or(0)) > HANG_TIME;
                 if role >= REPLICA_COUNT {
-                    facts.mark_stop(role, !has_hung);
+                    facts.mark_stop(role, !has_hung && state.down_since.is_none());
                 } else if state.down_since.is_none() && !(has_hung && state.created_at.is_some()) {
                     facts.timing_evidence.add_delay(Delay::NodeStall, select_replicas([role]));
                 }
