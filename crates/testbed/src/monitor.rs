@@ -12,10 +12,10 @@ use anyhow::{Context, Result};
 use quorumloop_controller::Registry;
 use quorumloop_engine::Shard;
 use quorumloop_files::compression::Compressor;
-use quorumloop_files::entry::Entry;
+use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
 use quorumloop_node::count_cores;
-use quorumloop_wire::{LoopId, Time};
+use quorumloop_wire::{LoopId, NodeId, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::collections::VecDeque;
@@ -262,14 +262,40 @@ pub fn write_page_of_directory(
     Ok(report)
 }
 
-fn read_recording(
+type CheckResult = (Report, Option<TimeSeries>);
+
+/// A deployment has no scenario that names its faulty replica. So if its records contradict each other, they are checked
+/// again without those of each suspect. The promises held if there is exactly one without which no violation remains.
+fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>) -> Result<CheckResult> {
+    let result = check_entries(directory, setup, plotted_loop, None)?;
+    let Some(violation) = result.0.violations.first().filter(|_| setup.manifest.deployment.is_some()) else {
+        return Ok(result);
+    };
+    let mut clean_results = Vec::new();
+    for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
+        let (report, time_series) = check_entries(directory, setup, plotted_loop, Some(suspect))?;
+        if report.violation_count == 0 {
+            clean_results.push((Report { faulty_replica: Some(setup.get_node_name(suspect)), ..report }, time_series));
+        }
+    }
+    Ok(clean_results.pop().filter(|_| clean_results.is_empty()).unwrap_or(result))
+}
+
+fn check_entries(
     directory: &Path,
     setup: &Setup,
     plotted_loop: Option<LoopId>,
-) -> Result<(Report, Option<TimeSeries>)> {
+    ignored_node: Option<NodeId>,
+) -> Result<CheckResult> {
     let mut reader = RecordingReader::open(directory)?;
     let mut monitor = Monitor::without_output(setup, plotted_loop, count_cores())?;
-    while reader.read_chunk(|entry| monitor.push_entry(entry))? {}
+    if let Some(node) = ignored_node {
+        monitor.push_entry(Entry::Process { node, change: ProcessChange::Killed, at: 0 })?;
+    }
+    while reader.read_chunk(|entry| match entry {
+        Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => Ok(()),
+        _ => monitor.push_entry(entry),
+    })? {}
     let (report, time_series) = monitor.finish_checks()?;
     Ok((Report { is_recording_over_budget: reader.is_over_budget, ..report }, time_series))
 }

@@ -67,6 +67,9 @@ pub struct Report {
     pub memory_growth_mib_max: f64,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
+    /// The replica node of a deployment whose records contradict the others'. The report leaves them out.
+    #[serde(default)]
+    pub faulty_replica: Option<String>,
     pub unverified_count: u64,
     pub lost_block_count: u64,
     /// The entries cover the whole scenario.

@@ -25,6 +25,13 @@ impl Verdict {
         let plural = if violation_count == 1 { "" } else { "s" };
         let findings = [
             (violation_count > 0, format!("{violation_count} violation{plural}")),
+            (
+                report.faulty_replica.is_some(),
+                format!(
+                    "{} was faulty, and the promises held: its records contradict those of all other nodes, and are left out",
+                    report.faulty_replica.as_deref().unwrap_or_default()
+                ),
+            ),
             (report.period_count == 0, "No period was checked".into()),
             (
                 missed_count > 0,

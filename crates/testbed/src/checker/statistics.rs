@@ -239,6 +239,7 @@ impl Statistics {
             memory_growth_mib_max: usage.memory_growth_mib_max,
             violation_count: self.violation_count,
             violations: self.violations,
+            faulty_replica: None,
             unverified_count: self.unverified_count,
             lost_block_count: coverage.lost_block_count,
             is_complete: coverage.is_complete(),

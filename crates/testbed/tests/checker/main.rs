@@ -5,6 +5,7 @@ mod clocks;
 mod commands;
 mod early_votes;
 mod export;
+mod faulty_replica;
 mod feedback;
 mod fixture;
 mod html;

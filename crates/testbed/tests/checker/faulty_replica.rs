@@ -1,0 +1,44 @@
+//! `check` on a deployment's recording, whose manifest names no fault.
+
+use crate::fixture::{Trace, create_registry, format_scenario};
+use quorumloop_files::recording::RecordingWriter;
+use quorumloop_testbed::manifest::Deployment;
+use quorumloop_testbed::monitor::check_directory;
+use quorumloop_testbed::report::Report;
+
+fn check_as_deployment(faults: &[&str]) -> Report {
+    let (trace, directory) = (Trace::simulate(200, faults), tempfile::tempdir().unwrap());
+    let mut manifest = trace.setup.manifest.clone();
+    let (node_names, alternative_keys, sites, incident) = Default::default();
+    let shards = trace.setup.cluster.shards.clone();
+    manifest.deployment = Some(Deployment { node_names, shards, sites, alternative_keys, incident });
+    (manifest.scenario, manifest.monotonic_offset) = (format_scenario(200, 1, &[]), None);
+    manifest.write_to(directory.path()).unwrap();
+    let mut writer = RecordingWriter::create(directory.path(), 64).unwrap();
+    trace.get_entries().iter().for_each(|entry| writer.push_entry(entry).unwrap());
+    writer.flush_chunk().unwrap();
+    check_directory(directory.path(), &create_registry()).unwrap()
+}
+
+fn format_corruption(name: &str) -> String {
+    format!("at_ms = 20, kind = 'corrupt_state', node = '{name}', interval_periods = 1")
+}
+
+#[test]
+fn one_faulty_replica_is_named_and_is_no_violation() {
+    for name in ["replica0", "replica2"] {
+        let report = check_as_deployment(&[&format_corruption(name)]);
+        assert_eq!(
+            (report.faulty_replica.as_deref(), report.violation_count, report.applied_count),
+            (Some(name), 0, 100)
+        );
+        assert!(report.to_string().contains(&format!("{name} was faulty, and the promises held")), "{report}");
+    }
+    assert_eq!(check_as_deployment(&[]).faulty_replica, None);
+}
+
+#[test]
+fn two_faulty_replicas_remain_violations() {
+    let report = check_as_deployment(&[&format_corruption("replica0"), &format_corruption("replica2")]);
+    assert!(report.faulty_replica.is_none() && report.violation_count > 0, "{report}");
+}
