@@ -84,14 +84,13 @@ fn missing_records_are_neither_kills_nor_misses_nor_causes() {
         text.contains(&format!("missed     {missed_count} of")) && text.contains("without a record of the actuator"),
         "{text}"
     );
-    println!("{text}");
 
     site.run_command("report data", 0);
     let page = fs::read_to_string(site.get_path("data/report.html")).unwrap();
     let bars =
         page.split("<title>").filter_map(|title| title.split_once(" missed in periods ")?.0.parse::<usize>().ok());
     assert_eq!(bars.sum::<usize>(), missed_count);
-    assert!(page.contains("no records: ") && !page.contains("stopped"));
+    assert!(page.contains("no records: ") && page.contains("</i>no records") && !page.contains("</i>stopped"));
 }
 
 #[test]

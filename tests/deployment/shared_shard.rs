@@ -39,7 +39,10 @@ fn sites_that_share_a_shard_are_controlled_judged_and_recorded_apart() {
     NODE_NAMES.into_iter().chain(FURTHER_NODE_NAMES).for_each(|name| site.stop_node(name, Signal::TERM));
     site.run_command("merge data --output-directory merged", 0);
     let report = site.run_command("check merged", 0);
-    assert!(report.contains("violations 0") && report.contains("actuator_down"), "{report}");
+    assert!(report.contains("violations 0") && report.contains("without a record of the actuator"), "{report}");
+    let is_recorded =
+        |loop_id| !site.run_command(&format!("replay merged --loop {loop_id}"), 0).contains("without a record");
+    assert_eq!([0, 5].map(is_recorded), [false, true]);
     let explanation = site.run_command("replay merged --loop 5 --period 10", 0);
     assert!(explanation.contains("actuator2") && !explanation.contains("actuator1"), "{explanation}");
 }
