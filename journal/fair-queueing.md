@@ -39,8 +39,10 @@ The changes were made together, and not measured one by one.
 
 - Counting datagrams instead of time needs no clock, but a datagram costs between 0.3 and 30 us.
 - Cumulative batches of outputs, of which the actuator verifies only the newest, need no wait at all. They need the socket read in reverse order.
-- I expected that rounds could simply wait for a flooding peer, since a silent one costs the same. The test of forged certificates then reached 1,161 us
-  against 938 without a fault, where 100 more are allowed. Postponing a forger's certificates for a period gave 1,095. Not waiting for it in a round, as before, passes.
+- The test of forged certificates reached 1,161 us against 938 without a fault, where 100 more are allowed. Postponing a forger's certificates for a period gave
+  1,095. Not waiting for it in a round, as rounds did not wait for a throttled peer, passed, and I committed that. It was wrong: the campaign's `FaultPerLoop`
+  seed 15 missed 14 deadlines, because the forger of one loop is a correct replica of the next. No rule may judge a peer by its link. Certificates now wait
+  until the period's slots are decided.
 
 ## Tests that changed
 

@@ -121,12 +121,6 @@ impl FairQueue {
         self.links[link_index].service.load(Relaxed) > self.get_share(link_index)
     }
 
-    /// True if the link has had twice its share. Correct peers send alike, so none of them gets there while another is timely.
-    #[inline]
-    pub fn is_far_over_share(&self, link_index: usize) -> bool {
-        self.links[link_index].service.load(Relaxed) > 2 * self.get_share(link_index)
-    }
-
     /// True if the link's input is served by the datagram. A device's costs little, and is served as it is read.
     #[inline]
     pub fn is_replica_link(&self, link_index: usize) -> bool {
@@ -142,8 +136,9 @@ impl FairQueue {
     /// True if a whole period's idle time has not emptied the link, and it has again had twice its share. What waits there would
     /// delay the peer's messages for dozens of periods after its repair, so it is discarded.
     pub fn is_flooded(&self, link_index: usize, now: Time) -> bool {
-        now - self.timing.period_ns > self.links[link_index].excess_since.load(Relaxed)
-            && self.is_far_over_share(link_index)
+        let link = &self.links[link_index];
+        now - self.timing.period_ns > link.excess_since.load(Relaxed)
+            && link.service.load(Relaxed) > 2 * self.get_share(link_index)
     }
 
     /// Returns the links with input, given those whose socket is readable.

@@ -19,9 +19,6 @@ pub struct Link {
     pub device_index: usize,
     /// In datagrams of replies to the peer's `FETCH`. See [`create_reply_budget`].
     pub reply_budget: Budget,
-    /// The monotonic time from which the peer's certificates are verified. An invalid signature, which only a faulty replica sends,
-    /// moves it a period ahead.
-    pub verify_at: AtomicI64,
     /// The monotonic time from which the next datagram is recorded as [`Record::Heard`].
     pub witness_at: AtomicI64,
     drop_counts: [AtomicU32; DropReason::ALL.len()],
@@ -76,7 +73,6 @@ impl Link {
             role: shard.find_role(peer).expect("a peer has a role in the shard"),
             device_index: shard.find_device_index(peer).unwrap_or(0),
             reply_budget: create_reply_budget(node, shard),
-            verify_at: AtomicI64::new(Time::MIN),
             witness_at: AtomicI64::new(Time::MIN),
             drop_counts: Default::default(),
         }

@@ -215,7 +215,7 @@ impl ReplicaService {
                 .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority).then_some(Task::ExecuteSteps),
             Purpose::Background if state.answer_requests(lane, clock, effects) => None,
-            Purpose::Background => (state.take_certificates(lane, verifier, clock).map(Task::VerifyCertificates))
+            Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };

@@ -10,7 +10,6 @@ use quorumloop_wire::{
     SignedBatch,
 };
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// Shortens the verification of the peers' checkpoints, which on a fully loaded worker delays another shard's votes.
 pub fn precompute_peer_keys(node: &Node) {
@@ -196,13 +195,7 @@ impl Verifier {
             let bytes = &self.certificate_bytes[received.bytes.clone()];
             match self.opener.open_certificate(node, loop_id, bytes, state, may_verify) {
                 Ok(opened) => received.opened = Some(opened),
-                Err(OpenError::Invalid(reason)) => {
-                    if reason == DropReason::InvalidSignature {
-                        link.verify_at
-                            .store(host.read_clock().monotonic + node.cluster.settings.timing.period_ns, Relaxed);
-                    }
-                    lane.count_drops(link, reason, 1);
-                }
+                Err(OpenError::Invalid(reason)) => lane.count_drops(link, reason, 1),
                 Err(OpenError::Discarded | OpenError::NotConverted(..)) => {
                     lane.count_drops(link, DropReason::OutOfRange, 1)
                 }

@@ -85,8 +85,6 @@ pub struct Replica {
     wake_at: Time,
     /// By peer: the monotonic time of its last `PREPARE`.
     voted_at: [Time; REPLICA_COUNT],
-    /// See [`Self::set_throttled_peers`].
-    throttled_peers: ReplicaSet,
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
@@ -166,7 +164,6 @@ impl Replica {
             sending_at: clock.monotonic,
             wake_at: clock.now,
             voted_at: [clock.monotonic; _],
-            throttled_peers: ReplicaSet::EMPTY,
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
             log: Log::new(frame_layout, loop_count),
@@ -223,10 +220,9 @@ impl Replica {
         self.loops - self.get_fenced_loops()
     }
 
-    /// The caller postpones input of `peers`, which flood it or forge signatures, so no round of a ballot waits for them.
-    #[inline]
-    pub fn set_throttled_peers(&mut self, peers: ReplicaSet) {
-        self.needs_agreement |= std::mem::replace(&mut self.throttled_peers, peers) != peers;
+    /// True if some loop has decided the last period, but not the current one.
+    pub fn has_timely_open_slot(&self) -> bool {
+        self.undecided_loops.into_iter().any(|index| self.log.heads[index].period + 1 == self.period)
     }
 
     /// Applies every enabled rule.
@@ -239,7 +235,7 @@ impl Replica {
             self.execute_decisions(effects);
             let context = Context {
                 now: self.clock.now,
-                awaited_peers: self.select_recent_voters(STALL_PERIODS).remove_replicas(self.throttled_peers),
+                awaited_peers: self.select_recent_voters(STALL_PERIODS),
                 lagging_loops: self.select_lagging_loops(2),
             };
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));

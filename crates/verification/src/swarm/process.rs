@@ -85,7 +85,6 @@ pub struct Process<'a> {
     pub finished_jobs: Vec<Job>,
     is_answering: [bool; REPLICA_COUNT],
     repeat_percent: u32,
-    throttle_percent: u32,
     disk: Disk,
 }
 
@@ -164,7 +163,6 @@ impl<'a> Process<'a> {
             finished_jobs: Vec::new(),
             is_answering: [false; _],
             repeat_percent: random.draw_item(&[0, 0, 0, 1]),
-            throttle_percent: random.draw_item(&[0, 0, 0, 0, 0, 10, 100]),
             disk,
             random,
         }
@@ -187,14 +185,9 @@ impl<'a> Process<'a> {
         self.paused_until.max(if has_input { Time::MIN } else { self.wake_at.min(signing_at) })
     }
 
-    /// The engine postpones the input of a `liar` that floods it.
-    pub fn poll(&mut self, now: Time, clock: Clock, liar: Option<usize>) {
+    pub fn poll(&mut self, now: Time, clock: Clock) {
         self.replica.set_clock(clock, &mut self.outbox);
         let mut has_input = !self.packets.is_empty();
-        if has_input {
-            let throttled = liar.filter(|_| self.random.draw_chance(self.throttle_percent));
-            self.replica.set_throttled_peers(throttled.into_iter().collect());
-        }
         self.store_packets();
         for job in std::mem::take(&mut self.finished_jobs) {
             has_input |= !matches!(job, Job::Answer(_));

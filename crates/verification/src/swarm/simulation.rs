@@ -332,7 +332,7 @@ impl<'a> Simulation<'a> {
             return Ok(());
         };
         self.clocks.prepare_process(replica, process, clock);
-        process.poll(now, clock, self.loops[0].adversary.as_ref().map(|adversary| adversary.index));
+        process.poll(now, clock);
         check_property!(process.get_due_time() > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, jobs) =
             (std::mem::take(&mut process.outbox.effects), std::mem::take(&mut process.outbox.started_jobs));

@@ -10,7 +10,6 @@ use crate::replica::steps::StepBatch;
 use crate::{DropReason, Host, Role, Work};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
-use std::sync::atomic::Ordering::Relaxed;
 
 impl ReplicaShard {
     /// Takes what the worker computed without the lock.
@@ -75,10 +74,6 @@ impl ReplicaShard {
             };
             host.note_work(Work::Messages(message_count));
         });
-        let throttled = lane.get_replica_links().filter(|&(index, _, link)| {
-            lane.queue.is_far_over_share(index) || clock.monotonic < link.verify_at.load(Relaxed)
-        });
-        self.replica.set_throttled_peers(throttled.map(|(_, peer, _)| peer).collect());
         self.deferral_count = if inbox.has_backlog(lane) { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
     }
 

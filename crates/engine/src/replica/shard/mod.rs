@@ -132,7 +132,7 @@ impl ReplicaShard {
         };
         backlog.busy_from.store(busy_from, Relaxed);
         let peer_times = lane.get_replica_links().flat_map(|(_, peer, link)| {
-            let verify_at = self.replica.has_unverified_certificate(peer).then(|| link.verify_at.load(Relaxed));
+            let verify_at = self.is_certificate_due(peer).then_some(Time::MIN);
             verify_at.into_iter().chain(self.replica.has_request(peer).then(|| link.reply_budget.get_ready_time()))
         });
         let background_at = peer_times.fold(self.replica.get_signing_time(), Time::min);

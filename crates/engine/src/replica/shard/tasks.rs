@@ -8,7 +8,6 @@ use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
 use quorumloop_protocol::{Clock, LoopSet, Priority};
 use quorumloop_wire::{BatchBuilder, Time};
-use std::sync::atomic::Ordering::Relaxed;
 
 impl ReplicaShard {
     /// The loops that may now execute a step of at least `priority_min`.
@@ -93,11 +92,14 @@ impl ReplicaShard {
         !batch.is_empty()
     }
 
+    /// A forged certificate takes several quanta to reject, so none is verified between the rounds of a timely slot.
+    pub(super) fn is_certificate_due(&self, peer: usize) -> bool {
+        self.replica.has_unverified_certificate(peer) && !self.replica.has_timely_open_slot()
+    }
+
     /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link. The peers take turns.
-    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier, clock: Clock) -> Option<usize> {
-        let links = lane.get_replica_links().filter(|&(_, peer, link)| {
-            self.replica.has_unverified_certificate(peer) && clock.monotonic >= link.verify_at.load(Relaxed)
-        });
+    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
+        let links = lane.get_replica_links().filter(|&(_, peer, _)| self.is_certificate_due(peer));
         let (link_index, peer, _) = links.min_by_key(|&(_, peer, _)| (peer <= self.certificate_sender, peer))?;
         self.certificate_sender = peer;
         while let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
