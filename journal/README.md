@@ -36,6 +36,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [wasted-work](wasted-work.md): retransmissions and a liar's excess are cut before they cost work.
 - [excess-input](excess-input.md): authentic input must also be recent and worth its cost.
 - [link-budget](link-budget.md): budgets per link bounded what a faulty replica can make a correct one do.
+- [fair-queueing](fair-queueing.md): fair queueing replaces those budgets, so that a flood gets only idle time.
 - [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
 - [hashing](hashing.md): how short messages are hashed and authenticated.
 - [system-calls](system-calls.md): what a send and a receive cost.
