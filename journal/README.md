@@ -52,7 +52,9 @@ describes the code at the time of writing, and later entries replace some of the
 - [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
 - [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.
 - [inverter-transitions](inverter-transitions.md): the inverter stands by without a command, and distrusts implausible readings.
+- [forgotten-trips](forgotten-trips.md): after lost state the inverter assumes a trip, and a controller can report conditions.
 - [sunspec](sunspec.md): a gateway on its own thread connects Modbus equipment by configuration.
+- [sunspec-field-equipment](sunspec-field-equipment.md): the gateway never undoes a local action, and rides through short errors.
 - [traces](traces.md): the trace importer refuses what is ambiguous.
 - [trace-channels](trace-channels.md): a trace can feed any controller, and can be a COMTRADE record.
 - [trace-selection](trace-selection.md): columns are selected only by exact names, and COMTRADE data must match its configuration.
@@ -64,6 +66,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [health-alarms](health-alarms.md): failures that were silent raise alarms.
 - [dispatch](dispatch.md): an operator's command is an agreed input for which no period waits.
 - [durable-commands](durable-commands.md): a command is confirmed once three replicas have saved it.
+- [pending-commands-and-stops](pending-commands-and-stops.md): no pending command evicts another, and `--safe-to-stop` counts lateness.
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
 - [compression](compression.md): recordings are compressed by predicting each field.
