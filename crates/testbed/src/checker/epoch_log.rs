@@ -248,12 +248,16 @@ impl EpochLog {
             self.executed.state = None;
             context.count_unverified();
         }
+        let conditions = context.cluster.program.get_conditions();
+        let list_conditions =
+            |state| conditions.list_conditions(conditions.read_mask(state)).map(ToString::to_string).collect();
         context.statistics.probe.note_step(context.loop_id, || Step {
             position: CheckpointId { epoch: self.epoch, slot: index },
             outcome: self.slots[position].outcome,
             readings: readings.unwrap_or_default().map(<[u8]>::to_vec),
             setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { setpoints.concat() },
             reexecution,
+            conditions: self.executed.state.as_deref().map(list_conditions).unwrap_or_default(),
         });
         // A reproduced slot is needed again only to reach a later one whose records came out of order.
         if reexecution == Reexecution::Reproduced && !context.findings.has_gaps() {

@@ -23,6 +23,8 @@ pub struct Step {
     /// Empty if re-execution was skipped.
     pub setpoints: Vec<u8>,
     pub reexecution: Reexecution,
+    /// The text of each condition that holds after the step. Empty if re-execution was skipped.
+    pub conditions: Vec<String>,
 }
 
 /// Why a period was missed, and the stage and the node that were last or absent.

@@ -28,6 +28,17 @@ pub struct Summary {
     pub difference_count: u64,
     pub first_difference: Option<Period>,
     pub is_complete: bool,
+    /// What the controller has reported, in the order of the first occurrences.
+    pub conditions: Vec<ConditionSpan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConditionSpan {
+    pub text: String,
+    pub first_period: Period,
+    pub last_period: Period,
+    /// The re-executed steps after which the condition held.
+    pub step_count: u64,
 }
 
 impl Summary {
@@ -44,6 +55,17 @@ impl Summary {
         if reexecution == Some(Reexecution::Differs) {
             self.difference_count += 1;
             self.first_difference.get_or_insert(row.period);
+        }
+        for text in row.step.iter().flat_map(|step| &step.conditions) {
+            match self.conditions.iter_mut().find(|span| span.text == *text) {
+                Some(span) => (span.last_period, span.step_count) = (row.period, span.step_count + 1),
+                None => self.conditions.push(ConditionSpan {
+                    text: text.clone(),
+                    first_period: row.period,
+                    last_period: row.period,
+                    step_count: 1,
+                }),
+            }
         }
         let Some(miss) = row.miss else { return };
         self.missed_count += 1;
@@ -76,6 +98,9 @@ impl fmt::Display for Summary {
         }
         if unlisted_count > 0 {
             writeln!(formatter, "  and {unlisted_count} more, which --csv lists")?;
+        }
+        for ConditionSpan { text, first_period, last_period, step_count } in &self.conditions {
+            writeln!(formatter, "condition in {step_count} of periods {first_period} to {last_period}: {text}")?;
         }
         write!(formatter, "re-execution: {reproduced_count} steps reproduced bit for bit, {difference_count} differ")?;
         if let Some(period) = self.first_difference {

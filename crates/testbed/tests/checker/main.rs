@@ -3,6 +3,7 @@
 mod clean_runs;
 mod clocks;
 mod commands;
+mod conditions;
 mod early_votes;
 mod export;
 mod faulty_replica;
