@@ -159,8 +159,12 @@ def equipment_in_local_control_gets_no_writes_and_ramps_afterwards(loop: Loop) -
 
 
 def a_command_during_local_control_does_not_reconnect(loop: Loop) -> None:
+    # Without local control, the gateway would undo this disconnection by itself.
+    loop.set_integer("701.VL1", HIGH_VOLTAGE)
+    loop.wait_for_integer("802.State", DISCONNECTED)
     loop.set_integer("802.LocRemCtl", 1)
-    loop.set_integer("802.SetOp", DISCONNECT)
+    loop.wait_for_alarm("in local control")
+    loop.set_integer("701.VL1", NORMAL_VOLTAGE)
     loop.dispatch_power()
     loop.set_integer("802.LocRemCtl", 0)
     loop.wait_for_alarm("waits for a new `dispatch`")
@@ -310,9 +314,45 @@ def create_deployment(directory: Path, loop_count: int) -> Deployment:
     return deployment
 
 
+def set_phase_voltages(equipment: FieldEquipment, integer: int) -> None:
+    for name in ["LNV", "VL1", "VL2", "VL3"]:
+        equipment.set_integer(f"701.{name}", integer)
+
+
+# What each piece of equipment has, and the pattern of its error.
+CHECKS: list[tuple[Callable[[FieldEquipment], None], str | None]] = [
+    (lambda _equipment: None, None),
+    (lambda equipment: set_phase_voltages(equipment, 2771), "reports tripped: .*voltage"),
+    (lambda equipment: equipment.set_integer("701.Hz", 50_000), "reports tripped: .*frequency"),
+    (lambda equipment: equipment.set_integer("802.V", 20_000), "2000 is implausible"),
+    (lambda equipment: equipment.set_integer("704.WSetMod", 0xFFFF), "704.WSetMod is not implemented"),
+    (lambda equipment: equipment.set_integer("802.LocRemCtl", 1), "802.LocRemCtl is 1"),
+    (lambda equipment: setattr(equipment, "connection_count_max", 1), "must accept 2 connections"),
+    (lambda equipment: setattr(equipment, "quiet_time_s", 10), "no response within timeout_ms"),
+    (lambda equipment: setattr(equipment, "quiet_time_s", 0.8), None),
+]
+
+
+def check_each_equipment(directory: Path) -> None:
+    deployment = create_deployment(directory, len(CHECKS))
+    # The cases have the first ports.
+    indexes = range(len(CASES), len(CASES) + len(CHECKS))
+    for loop_id, index in enumerate(indexes):
+        deployment.replace_text(f':{FIRST_PORT + loop_id}"', f':{FIRST_PORT + index}"')
+    with ExitStack() as stack:
+        all_equipment = [stack.enter_context(serve_equipment(FieldEquipment(), index)) for index in indexes]
+        for equipment, (configure, _) in zip(all_equipment, CHECKS, strict=True):
+            configure(equipment)
+        sections = deployment.run_command("check-sunspec", expected_status=1).split("site0/")[1:]
+    for section, (_, pattern) in zip(sections, CHECKS, strict=True):
+        assert re.search(f"error: .*{pattern}", section) if pattern else "error:" not in section, section
+    assert not any(equipment.writes for equipment in all_equipment)
+
+
 class Run(NamedTuple):
     loops: list[Loop]
     results: list[Future[None]]
+    check_result: Future[None]
 
 
 @pytest.fixture(scope="class")
@@ -333,15 +373,19 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
             stack.enter_context(serve_equipment(loop.equipment, loop.loop_id))
         stack.enter_context(deployment.run_nodes())
         deployment.run_command("dispatch", "--all", f"active_power_kw={POWER_KW}", "reactive_power_kvar=0", "mode=1")
-        with ThreadPoolExecutor(len(CASES)) as executor:
+        with ThreadPoolExecutor(len(CASES) + 1) as executor:
+            check_result = executor.submit(check_each_equipment, tmp_path_factory.mktemp("check"))
             results = [executor.submit(run_case, case, loop) for case, loop in zip(CASES, loops, strict=True)]
-        yield Run(loops, results)
+        yield Run(loops, results, check_result)
 
 
 class TestRunningNodes:
     @pytest.mark.parametrize("index", range(len(CASES)), ids=[case.__name__ for case in CASES])
     def test_case(self, run: Run, index: int) -> None:
         run.results[index].result()
+
+    def test_check_sunspec_reports_exactly_the_equipment_that_cannot_work(self, run: Run) -> None:
+        run.check_result.result()
 
     def test_a_restarted_actuator_node_ramps_and_does_not_undo_a_local_disconnection(self, run: Run) -> None:
         running, disconnected = run.loops[:2]
@@ -352,37 +396,6 @@ class TestRunningNodes:
             running.deployment.start_node("actuator0")
         disconnected.wait_for_alarm("waits for a new `dispatch`")
         assert disconnected.count_connect_writes() == 0
-
-
-def set_phase_voltages(equipment: FieldEquipment, integer: int) -> None:
-    for name in ["LNV", "VL1", "VL2", "VL3"]:
-        equipment.set_integer(f"701.{name}", integer)
-
-
-# What each piece of equipment has, and the pattern of its error.
-CHECKS: list[tuple[Callable[[FieldEquipment], None], str | None]] = [
-    (lambda _equipment: None, None),
-    (lambda equipment: set_phase_voltages(equipment, 2771), "reports tripped: .*voltage"),
-    (lambda equipment: equipment.set_integer("701.Hz", 50_000), "reports tripped: .*frequency"),
-    (lambda equipment: equipment.set_integer("802.V", 20_000), "2000 is implausible"),
-    (lambda equipment: equipment.set_integer("704.WSetMod", 0xFFFF), "704.WSetMod is not implemented"),
-    (lambda equipment: equipment.set_integer("802.LocRemCtl", 1), "802.LocRemCtl is 1"),
-    (lambda equipment: setattr(equipment, "connection_count_max", 1), "must accept 2 connections"),
-    (lambda equipment: setattr(equipment, "quiet_time_s", 10), "no response within timeout_ms"),
-    (lambda equipment: setattr(equipment, "quiet_time_s", 0.8), None),
-]
-
-
-def test_check_sunspec_reports_exactly_the_equipment_that_cannot_work(tmp_path: Path) -> None:
-    deployment = create_deployment(tmp_path, len(CHECKS))
-    with ExitStack() as stack:
-        all_equipment = [stack.enter_context(serve_equipment(FieldEquipment(), index)) for index in range(len(CHECKS))]
-        for equipment, (configure, _) in zip(all_equipment, CHECKS, strict=True):
-            configure(equipment)
-        sections = deployment.run_command("check-sunspec", expected_status=1).split("site0/")[1:]
-    for section, (_, pattern) in zip(sections, CHECKS, strict=True):
-        assert re.search(f"error: .*{pattern}", section) if pattern else "error:" not in section, section
-    assert not any(equipment.writes for equipment in all_equipment)
 
 
 @pytest.mark.skipif("SUNSPEC_LONG_TESTS" not in os.environ, reason="it waits 300 s for a trip to clear")
