@@ -118,6 +118,12 @@ impl Checkpoints {
         ReplicaSet::from_predicate(|replica| self.signatures[replica].as_ref().is_some_and(is_false))
     }
 
+    /// True if 2 replicas have signed a checkpoint after both `position` and the certified one.
+    pub fn has_signatures_after(&self, position: CheckpointId) -> bool {
+        let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
+        find_matching(&signed, WEAK_QUORUM_SIZE).is_some_and(|signed| signed.id > position.max(self.certified.id))
+    }
+
     pub fn get_certified_state(&self) -> &[u8] {
         &self.certified_state
     }

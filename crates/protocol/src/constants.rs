@@ -52,14 +52,16 @@ pub const LOG_REPLY_SLOT_COUNT: SlotIndex = 4;
 pub const FETCH_INTERVAL_PERIODS_MAX: Period = 4;
 /// Periods for which a message waits for its slot to open. Replies of 2 peers are at most a slow hop apart.
 pub const DEFERRAL_PERIODS: Period = 8;
-/// Each peer's waiting messages have room for this many logged slots of each loop, plus those of the loops below.
+/// Each peer's waiting messages have room for this many logged slots of each loop, and of [`TRANSFER_COUNT_MAX`] more.
 pub const DEFERRED_SLOT_COUNT: usize = 4;
-/// A small shard so catches up on its whole log with one reply.
-pub const DEFERRED_EXTRA_LOOP_COUNT: usize = 16;
 /// Groups of one loop each that can wait, per logged slot that can. A contested slot has about this many.
 pub const DEFERRED_GROUP_COUNT_PER_SLOT: usize = 8;
-/// Certificates that one peer can have in transfer. Each is verified within microseconds.
-pub const TRANSFER_COUNT_MAX: usize = 32;
+/// Loops that fetch a certificate and a log at once. With the largest state and frames, one peer's replies are 680 KiB,
+/// which leaves a third of its socket's buffer for votes.
+pub const TRANSFER_COUNT_MAX: usize = 16;
+/// Loops are answered together while their certificates and readings have at most this many bytes. One loop can have more,
+/// so a lower limit would not shorten the longest reply.
+pub const REPLY_SIZE_MAX: usize = 16 << 10;
 /// Periods within which 2 peers must offer a certificate. Their replies to one `FETCH` are at most a slow hop apart.
 pub const OFFER_PERIODS: Period = 8;
 /// After a larger backward step of the clock, the ballots that a replica has promised would block a slot for too long.

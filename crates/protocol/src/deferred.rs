@@ -1,8 +1,8 @@
 //! One peer's messages that came before their slot had opened, or before their ballot was due.
 
 use crate::{
-    DEFERRAL_PERIODS, DEFERRED_EXTRA_LOOP_COUNT, DEFERRED_GROUP_COUNT_PER_SLOT, DEFERRED_SLOT_COUNT, FrameLayout,
-    LOG_LENGTH, allocate_vector,
+    DEFERRAL_PERIODS, DEFERRED_GROUP_COUNT_PER_SLOT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, TRANSFER_COUNT_MAX,
+    allocate_vector,
 };
 use quorumloop_wire::{
     GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, Reader, SlotIndex,
@@ -35,15 +35,17 @@ pub struct DeferredMessages {
     limits: (usize, usize),
 }
 
-/// Returns how many logged slots a reply to `FETCH` may have, if it is for every loop.
+/// Returns how many logged slots a reply to `FETCH` may have, if it is for a full window of loops.
 pub fn get_reply_slot_count(loop_count: usize) -> SlotIndex {
-    LOG_LENGTH.min((DEFERRED_SLOT_COUNT * (loop_count + DEFERRED_EXTRA_LOOP_COUNT) / loop_count) as SlotIndex)
+    LOG_LENGTH.min(
+        (DEFERRED_SLOT_COUNT * (loop_count + TRANSFER_COUNT_MAX) / loop_count.min(TRANSFER_COUNT_MAX)) as SlotIndex,
+    )
 }
 
 impl DeferredMessages {
     pub fn new(layout: FrameLayout, loop_count: usize) -> Self {
-        let slot_count = DEFERRED_SLOT_COUNT * (loop_count + DEFERRED_EXTRA_LOOP_COUNT);
-        let entry_count = DEFERRED_GROUP_COUNT_PER_SLOT * DEFERRED_SLOT_COUNT * DEFERRED_EXTRA_LOOP_COUNT + loop_count;
+        let slot_count = DEFERRED_SLOT_COUNT * (loop_count + TRANSFER_COUNT_MAX);
+        let entry_count = DEFERRED_GROUP_COUNT_PER_SLOT * DEFERRED_SLOT_COUNT * TRANSFER_COUNT_MAX + loop_count;
         let size = slot_count * (layout.get_total_size() + ROW_OVERHEAD) + 2 * PAYLOAD_SIZE_MAX;
         Self {
             entries: Vec::with_capacity(entry_count),

@@ -10,6 +10,7 @@ mod deferred;
 mod effects;
 mod executor;
 mod fence;
+mod fetch_window;
 mod frame_layout;
 mod late_joins;
 mod log;

@@ -36,14 +36,14 @@ impl Transfers {
         self.transfers.iter().position(|transfer| transfer.parts != 0 && transfer.key.0 == index)
     }
 
-    /// Returns false if every buffer holds another loop's certificate that is complete or has had a part in `period`.
+    /// Drops `part` if every buffer holds another loop's certificate that is complete or has had a part in `period`.
     /// Otherwise loops whose parts arrive interleaved would displace each other in every reply.
-    pub fn store_part(&mut self, index: usize, part: &CheckpointPart, period: Period) -> Result<bool, Rejection> {
+    pub fn store_part(&mut self, index: usize, part: &CheckpointPart, period: Period) -> Result<(), Rejection> {
         let is_free = |transfer: &Transfer| {
             transfer.parts == 0 || (transfer.period != period && !self.complete_loops.contains(transfer.key.0))
         };
         let Some(position) = self.find_position(index).or_else(|| self.transfers.iter().position(is_free)) else {
-            return Ok(false);
+            return Ok(());
         };
         let (transfer, total_size) = (&mut self.transfers[position], usize::from(part.total_size));
         let whole = transfer.bytes.get_mut(..total_size).ok_or(Rejection::Malformed)?;
@@ -56,7 +56,7 @@ impl Transfers {
         (transfer.parts, transfer.period) = (if is_same { transfer.parts } else { 0 } | 1 << part.index, period);
         self.complete_loops
             .set_member(index, transfer.parts.count_ones() as usize == total_size.div_ceil(CHECKPOINT_PART_SIZE));
-        Ok(true)
+        Ok(())
     }
 
     /// Returns a complete certificate once, with its loop's index.

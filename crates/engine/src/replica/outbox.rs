@@ -29,7 +29,7 @@ fn push_group(buffers: &mut [DatagramBuffer], sender: usize, recipients: Replica
 impl Outbox {
     pub fn new(settings: &Settings, shard_size: usize) -> Self {
         // Every loop can send its readings and a recovery round in one visit.
-        let datagram_count = 48 + shard_size * (600 + settings.frame_layout.get_total_size()) / PAYLOAD_SIZE_MAX;
+        let datagram_count = 64 + shard_size * (600 + settings.frame_layout.get_total_size()) / PAYLOAD_SIZE_MAX;
         Self {
             writer: GroupWriter::default(),
             recipients: ReplicaSet::EMPTY,

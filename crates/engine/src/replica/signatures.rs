@@ -1,10 +1,10 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
-use crate::constants::{CERTIFICATE_COUNT_MAX, PRECOMPUTED_SHARD_COUNT_MIN};
+use crate::constants::PRECOMPUTED_SHARD_COUNT_MIN;
 use crate::lane::{Lane, Link};
 use crate::link::{Datagram, Inbox};
 use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
-use quorumloop_protocol::{OpenedCertificate, Settings, allocate_vector};
+use quorumloop_protocol::{OpenedCertificate, Settings, TRANSFER_COUNT_MAX, allocate_vector};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Certificate, Checkpoint, DatagramBuffer, Kind, LoopId, PROOF_SIZE_MAX, REPLICA_COUNT, ReplicaSet,
     SignedBatch,
@@ -59,13 +59,13 @@ impl Verifier {
         Self {
             signature_count_max,
             opener: CertificateOpener::default(),
-            states: vec![vec![0; settings.state_size].into(); CERTIFICATE_COUNT_MAX],
+            states: vec![vec![0; settings.state_size].into(); TRANSFER_COUNT_MAX],
             signatures: Vec::with_capacity(REPLICA_COUNT * signature_count_max),
             signature_counts: [0; _],
             proof_bytes: allocate_vector(REPLICA_COUNT * signature_count_max * PROOF_SIZE_MAX),
             certificate_sender: 0,
-            certificates: Vec::with_capacity(CERTIFICATE_COUNT_MAX),
-            certificate_bytes: allocate_vector(CERTIFICATE_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
+            certificates: Vec::with_capacity(TRANSFER_COUNT_MAX),
+            certificate_bytes: allocate_vector(TRANSFER_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
         }
     }
 
@@ -166,7 +166,7 @@ impl Verifier {
             });
             verified.count() >= certificate.checkpoint.get_quorum()
         };
-        self.certificates.len() < CERTIFICATE_COUNT_MAX && Certificate::parse(certificate).is_ok_and(is_verified)
+        self.certificates.len() < TRANSFER_COUNT_MAX && Certificate::parse(certificate).is_ok_and(is_verified)
     }
 
     /// Opens the certificates that came from one link.

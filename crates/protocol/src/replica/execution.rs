@@ -3,10 +3,8 @@
 use super::Replica;
 use crate::agreement::get_loop_index;
 use crate::executor::Speculation;
-use crate::{
-    CHECKPOINT_PERIODS, Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob,
-};
-use quorumloop_wire::{BATCH_SIZE_MAX, Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex, Value};
+use crate::{Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob};
+use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex, Value};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +34,7 @@ impl Replica {
     /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.
     #[inline]
     pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
-        self.executor.get_waiting_loops(priority_min)
+        self.executor.get_waiting_loops(priority_min) - self.backlog.skipping_loops
     }
 
     /// Copies the loop's best waiting step into `job`. Returns false if there is none, or if its readings are gone.
@@ -165,9 +163,7 @@ impl Replica {
         let entry = self.log.find_entry(index, position.slot).expect("the log holds every slot that is not executed");
         let is_voted = entry.is_voted && self.is_voting(index);
         self.executor.loops[index].has_output = is_voted && failure.is_none();
-        // Each batch of signatures has its own period, so that a large shard does not take them all at once.
-        let phase = self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period;
-        let is_new_interval = (period + phase) / CHECKPOINT_PERIODS > (previous_period + phase) / CHECKPOINT_PERIODS;
+        let is_new_interval = self.get_checkpoint_period(index, period) > previous_period;
         let evidence = (is_new_interval && is_voted).then(|| {
             let mut evidence = std::mem::take(&mut self.progress[index].evidence);
             evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());

@@ -5,7 +5,8 @@ use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_REPLY_SLOT_COUNT, LoopSet, SHARD_SIZE_MAX, SlotSet,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_LENGTH, LOG_REPLY_SLOT_COUNT, LoopSet,
+    REPLY_SIZE_MAX, SHARD_SIZE_MAX, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
@@ -56,14 +57,6 @@ impl Replica {
         loops.into_iter().for_each(|index| self.progress[index].fetch_at = fetch_at.max(self.progress[index].fetch_at));
     }
 
-    /// Call when a reply has found no room. With the backoff, a large shard would get one set of buffers' worth of
-    /// certificates per [`FETCH_INTERVAL_PERIODS_MAX`].
-    pub(super) fn advance_fetch(&mut self, index: usize) {
-        let fetch_at = &mut self.progress[index].fetch_at;
-        *fetch_at = (*fetch_at).min(self.clock.monotonic + self.settings.timing.period_ns);
-        self.fetch_check_at = Time::MIN;
-    }
-
     /// Call when a slot opens. Only a timely decision shows that the network has recovered, and ends the backoff. After a
     /// late one, more messages are probably on their way.
     #[inline]
@@ -73,13 +66,21 @@ impl Replica {
             true => (Time::MIN, 2 * self.settings.timing.delay_bound_ns),
             false => (fetch_at, progress.fetch_interval),
         };
-        if self.log.heads[index].period < self.period {
+        let is_answered = self.fetch_window.admitted_loops.contains(index) && !self.needs_certificate(index);
+        if is_answered {
+            self.fetch_window.release_loops(LoopSet::from_iter([index]));
+        }
+        if is_answered || self.log.heads[index].period < self.period {
             self.fetch_check_at = Time::MIN;
         }
     }
 
-    /// Sends `FETCH` from 2Δ into a loop's first undecided period, at intervals that double. A contested slot waits until its
-    /// ballot is due, because its peers are waiting too, and would repeat every message of the shard.
+    fn needs_certificate(&self, index: usize) -> bool {
+        self.backlog.lasting_loops.contains(index) && self.has_newer_signatures(index)
+    }
+
+    /// Sends `FETCH` from 2Δ into a loop's first undecided period, or once it needs a certificate, at intervals that double. A
+    /// contested slot waits until its ballot is due, because its peers are waiting too, and would repeat every message of the shard.
     pub(super) fn send_fetches(&mut self, effects: &mut impl Effects) {
         let (timing, clock) = (self.settings.timing, self.clock);
         if clock.now < self.fetch_check_at {
@@ -88,17 +89,30 @@ impl Replica {
         // The wake time is rounded up to a multiple of Δ. Half of Δ keeps jitter from moving it to the next one.
         let offset = clock.get_offset() - timing.delay_bound_ns / 2;
         self.fetch_check_at = Time::MAX;
-        for index in self.undecided_loops {
-            let (head, progress) = (self.log.heads[index], &mut self.progress[index]);
-            let slot = self.agreement.get_open_slot(index);
+        let outdated_loops = self.backlog.lasting_loops.select_members(|index| self.needs_certificate(index));
+        let overtaken_loops = self.undecided_loops & self.fetch_window.get_overtaken_loops();
+        let windowed_loops =
+            outdated_loops | overtaken_loops.select_members(|index| self.log.heads[index].period + 1 < self.period);
+        self.fetch_window.release_loops(self.loops - windowed_loops);
+        let (loops, waiting_loops) =
+            (self.undecided_loops | outdated_loops, windowed_loops - self.fetch_window.admitted_loops);
+        for index in waiting_loops.rotate_members(self.fetch_window.next_index).chain(loops - waiting_loops) {
+            let (head, slot) = (self.log.heads[index], self.agreement.get_open_slot(index));
             let hop_count = if self.agreement.is_contested(slot) { BALLOT_START_HOP_COUNT } else { 2 };
-            let get_due_time =
-                |fetch_at: Time| timing.get_hop_time(head.period + 1, hop_count).max(fetch_at.saturating_add(offset));
-            if clock.now >= get_due_time(progress.fetch_at) {
+            let first_time = if outdated_loops.contains(index) {
+                Time::MIN
+            } else {
+                timing.get_hop_time(head.period + 1, hop_count)
+            };
+            let get_due_time = |fetch_at: Time| first_time.max(fetch_at.saturating_add(offset));
+            if clock.now >= get_due_time(self.progress[index].fetch_at) {
+                if windowed_loops.contains(index) && !self.fetch_window.admit_request(index) {
+                    continue;
+                }
+                let (progress, recovery) = (&mut self.progress[index], &self.recoveries[index]);
                 progress.fetch_at = clock.monotonic + progress.fetch_interval;
                 progress.fetch_interval =
                     (2 * progress.fetch_interval).min(FETCH_INTERVAL_PERIODS_MAX * timing.period_ns);
-                let recovery = &self.recoveries[index];
                 let missing_value =
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let (certified, stored_votes) =
@@ -135,17 +149,22 @@ impl Replica {
     /// Replies to the last `FETCH` of `peer` in at most `loop_count_max` loops. The caller decides when, so that replies
     /// never delay a deadline.
     pub fn answer_requests(&mut self, peer: usize, loop_count_max: usize, effects: &mut impl Effects) {
-        let (recipient, requests) = (ReplicaSet::from_replica(peer), &mut self.requests[peer]);
-        let indexes = requests.unanswered_loops.rotate_members(requests.next_index).take(loop_count_max);
-        let loops: LoopSet = indexes.inspect(|index| requests.next_index = index + 1).collect();
-        requests.unanswered_loops -= loops;
+        let (recipient, mut loops, mut size) = (ReplicaSet::from_replica(peer), LoopSet::EMPTY, 0);
+        let Requests { unanswered_loops, next_index, .. } = self.requests[peer];
+        for index in unanswered_loops.rotate_members(next_index).take(loop_count_max) {
+            size += self.estimate_reply_size(peer, index);
+            if size > REPLY_SIZE_MAX && !loops.is_empty() {
+                break;
+            }
+            loops.add_member(index);
+            self.requests[peer].next_index = index + 1;
+        }
+        self.requests[peer].unanswered_loops -= loops;
         for index in loops {
             self.recoveries[index].checkpoints.repeat_signature(self.period);
             self.note_checkpoint_change(index);
-            let checkpoints = &self.recoveries[index].checkpoints;
-            let is_newer = checkpoints.certified.id > self.requests[peer].requests[index].1.certified;
-            let certificate = checkpoints.find_certificate().filter(|_| is_newer).unwrap_or_default();
-            for part in split_certificate(checkpoints.certified.id, certificate) {
+            let id = self.recoveries[index].checkpoints.certified.id;
+            for part in split_certificate(id, self.get_reply_certificate(peer, index)) {
                 self.send_message(recipient, index, Body::Checkpoint(part), effects);
             }
         }
@@ -173,6 +192,21 @@ impl Replica {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];
             if open_slot == self.agreement.get_slot_id(slot) { request } else { Request::default() }
         });
+    }
+
+    /// Returns the loop's certificate if it is newer than that of `peer`, and otherwise no bytes.
+    fn get_reply_certificate(&self, peer: usize, index: usize) -> &[u8] {
+        let checkpoints = &self.recoveries[index].checkpoints;
+        let is_newer = checkpoints.certified.id > self.requests[peer].requests[index].1.certified;
+        checkpoints.find_certificate().filter(|_| is_newer).unwrap_or_default()
+    }
+
+    /// Returns the bytes of the certificate and the logged readings that `peer` needs.
+    fn estimate_reply_size(&self, peer: usize, index: usize) -> usize {
+        let open_slot = self.log.heads[index].position.slot + 1;
+        let slot_count = self.find_first_reply_slot(peer, index).map_or(0, |first_slot| open_slot - first_slot);
+        self.get_reply_certificate(peer, index).len()
+            + slot_count.min(LOG_LENGTH) as usize * self.settings.frame_layout.get_total_size()
     }
 
     /// Returns the index of the first slot that `peer` needs, unless it is ahead or has stalled on an earlier epoch.

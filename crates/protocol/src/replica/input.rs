@@ -53,7 +53,10 @@ impl Replica {
                 let index = first_index + bit as usize;
                 match self.agreement.find_slot(index, id) {
                     Some(slot) => *result = self.agreement.store_message(sender, slot, &body).and(*result),
-                    None if id > self.log.heads[index].get_open_slot_id() => early_mask |= 1 << bit,
+                    None if id > self.log.heads[index].get_open_slot_id() => {
+                        self.fetch_window.note_later_vote(sender, index);
+                        early_mask |= 1 << bit
+                    }
                     None => *result = Err(Rejection::OutOfRange),
                 }
             },
@@ -86,10 +89,7 @@ impl Replica {
                 self.store_request(sender, index, slot, request);
             }
             Body::Checkpoint(part) if part.id > checkpoints.certified.id => {
-                let has_room = self.transfers[sender].store_part(index, part, self.period)?;
-                if !has_room {
-                    self.advance_fetch(index);
-                }
+                self.transfers[sender].store_part(index, part, self.period)?
             }
             Body::Report(report) => self.store_report(sender, index, slot, report),
             _ => {}

@@ -1,5 +1,6 @@
 //! One replica of the loops of one shard: its state, and the order in which its rules apply.
 
+mod backlog;
 mod decisions;
 mod epoch_change;
 mod execution;
@@ -15,10 +16,12 @@ use crate::checkpoints::Checkpoints;
 use crate::deferred::DeferredMessages;
 use crate::executor::Executor;
 use crate::fence::Fence;
+use crate::fetch_window::FetchWindow;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, Evidence, LoopSet, STALL_PERIODS, Settings, allocate_vector};
+use backlog::Backlog;
 use epoch_change::EpochChange;
 use fetch::Requests;
 use quorumloop_wire::{
@@ -89,6 +92,8 @@ pub struct Replica {
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
     executor: Executor,
+    backlog: Backlog,
+    fetch_window: FetchWindow,
     progress: Box<[Progress]>,
     recoveries: Box<[Recovery]>,
     requests: [Requests; REPLICA_COUNT],
@@ -168,6 +173,8 @@ impl Replica {
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
             log: Log::new(frame_layout, loop_count),
             executor: Executor::new(settings, loop_count),
+            backlog: Backlog::default(),
+            fetch_window: FetchWindow::new(),
             progress: vec![Progress::default(); loop_count].into(),
             recoveries: loop_ids.map(create_recovery).collect(),
             requests: std::array::from_fn(|peer| Requests::new(get_loop_count(peer))),
@@ -236,12 +243,13 @@ impl Replica {
             let context = Context {
                 now: self.clock.now,
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
-                lagging_loops: self.select_lagging_loops(2),
+                lagging_loops: self.select_lagging_loops(2) | self.backlog.lasting_loops,
             };
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
             self.postpone_fetches(self.agreement.select_open_loops(voted));
             self.needs_agreement |= !voted.is_empty();
         }
+        self.update_backlog();
         self.schedule_candidates();
         self.send_fetches(effects);
         self.report_rejoins(effects);

@@ -15,12 +15,18 @@ impl Replica {
         let checkpoints = &self.recoveries[index].checkpoints;
         if checkpoints.has_unsigned_checkpoint() {
             if self.unsigned_loops.is_empty() {
-                // Late in the period, when neither signing nor the peers' verification delays an output.
-                self.signing_at = self.clock.monotonic + self.settings.timing.period_ns / 2;
+                // After the outputs, and 3 hops before the tick: the signature, a lagging peer's `FETCH`, and the certificate
+                // then reach that peer in time for its next step. Checkpoints within Δ of each other share a signature.
+                let timing = self.settings.timing;
+                let delay = timing.get_hop_time(self.period + 1, -3) - self.clock.now;
+                self.signing_at = self.clock.monotonic + delay.max(timing.delay_bound_ns);
             }
             self.unsigned_loops.add_member(index);
         }
         self.unsaved_loops.set_member(index, checkpoints.is_unsaved);
+        if self.backlog.lasting_loops.contains(index) {
+            self.fetch_check_at = Time::MIN;
+        }
         if checkpoints.has_diverged || checkpoints.certified.id > self.executor.loops[index].position {
             self.rejoining_loops.add_member(index);
         }

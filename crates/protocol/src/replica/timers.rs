@@ -46,8 +46,11 @@ impl Replica {
         });
         regressed_loops.into_iter().for_each(|index| self.restart_loop(index, RestartCause::ClockSteppedBack, effects));
 
+        self.backlog.enter_period(self.unexecuted_loops);
+        self.fetch_window.enter_period(period != last_period + 1);
+
         let behind_loops = self.undecided_loops.select_members(|index| self.log.heads[index].period + 1 < period);
-        if !behind_loops.is_empty() {
+        if !(behind_loops | self.backlog.lasting_loops).is_empty() {
             self.fetch_check_at = Time::MIN;
         }
         let lagging_loops = behind_loops.select_members(|index| period - self.log.heads[index].period > FRAME_PERIODS);
@@ -94,7 +97,8 @@ impl Replica {
         let (timing, now) = (self.settings.timing, self.clock.now);
         let next_tick = timing.get_tick(self.period + 1);
         let wake_at = self.agreement.find_next_timer(now).map_or(next_tick, |time| time.min(next_tick));
-        let may_fetch = self.fetch_check_at < wake_at && !self.undecided_loops.is_empty();
+        let may_fetch =
+            self.fetch_check_at < wake_at && !(self.undecided_loops | self.backlog.lasting_loops).is_empty();
         if may_fetch { timing.get_next_boundary(now.max(self.fetch_check_at.saturating_sub(1))) } else { wake_at }
     }
 }

@@ -10,6 +10,7 @@ mod documented_trace;
 mod early_votes;
 mod epochs;
 mod evidence;
+mod fetch_window;
 mod fixture;
 mod leftovers;
 mod observed_votes;

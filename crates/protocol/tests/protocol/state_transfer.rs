@@ -43,19 +43,6 @@ fn a_transfer_keeps_its_buffer_for_one_period() {
 }
 
 #[test]
-fn a_loop_whose_certificate_found_no_buffer_fetches_without_backoff() {
-    let (last_loop_id, certificate) = (TRANSFER_COUNT_MAX as u32, create_certificate(16));
-    let mut node = Node::start_voting_shard(0..last_loop_id + 1, 0);
-    (1..=5).for_each(|count| node.advance_time(EPOCH + 4 * count, 4));
-    let (id, total_size) = (create_checkpoint(16).id, certificate.len() as u16);
-    node.receive_message(&[3], 1, Body::Checkpoint(CheckpointPart { id, index: 0, total_size, bytes: &certificate }));
-    node.recorder.sent.clear();
-    node.advance_time(EPOCH + 21, 4);
-    let fetches = node.get_sent_messages().filter(|message| matches!(message.body, Body::Fetch(_)));
-    assert_eq!(Vec::from_iter(fetches.map(|message| message.loop_id)), [last_loop_id]);
-}
-
-#[test]
 fn a_certificate_for_another_loop_or_state_is_rejected() {
     let (mut node, checkpoint) = (Node::start_at(0, EPOCH + 20, 0), create_checkpoint(16));
     let other_loop = encode_certificate(&Checkpoint { loop_id: 1, ..checkpoint }, &16_i64.to_le_bytes());

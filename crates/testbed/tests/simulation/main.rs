@@ -18,6 +18,7 @@ mod overload;
 mod plan;
 mod random_faults;
 mod rejoin;
+mod rejoin_limits;
 mod retransmission;
 mod scenario_file;
 mod selective_lies;

@@ -1,0 +1,54 @@
+//! A loop whose steps leave little idle time cannot execute a backlog. It installs its peers' next checkpoint instead.
+//! See `journal/rejoin-limits.md`.
+
+use super::Replica;
+use crate::{CHECKPOINT_PERIODS, LoopSet, OFFER_PERIODS};
+use quorumloop_wire::{BATCH_SIZE_MAX, Period};
+
+/// The loops whose execution lags behind their log.
+#[derive(Clone, Default)]
+pub struct Backlog {
+    /// They have had a decided slot to execute ever since the last tick.
+    recent_loops: LoopSet,
+    /// They had one throughout the last period, which a backlog of quick steps does not last. They propose no value in
+    /// this period. If their peers lag too, the loop so skips periods until a step can start at its tick.
+    pub lasting_loops: LoopSet,
+    /// They start no step, so that a worker is free when the certificate arrives.
+    pub skipping_loops: LoopSet,
+}
+
+impl Backlog {
+    pub fn enter_period(&mut self, unexecuted_loops: LoopSet) {
+        self.lasting_loops = std::mem::replace(&mut self.recent_loops, unexecuted_loops);
+    }
+}
+
+impl Replica {
+    /// Returns the last period up to `period` in which a checkpoint of the loop is due. Each batch of signatures has its own,
+    /// so that a large shard does not take them all at once.
+    #[inline]
+    pub(super) fn get_checkpoint_period(&self, index: usize, period: Period) -> Period {
+        period - (period + self.checkpoint_phase + (index / BATCH_SIZE_MAX) as Period) % CHECKPOINT_PERIODS
+    }
+
+    /// True if 2 replicas have signed a checkpoint that the loop has neither computed nor adopted.
+    pub(super) fn has_newer_signatures(&self, index: usize) -> bool {
+        self.recoveries[index].checkpoints.has_signatures_after(self.executor.loops[index].position)
+    }
+
+    /// True if a certificate is about to replace the loop's next step. Peers that keep their deadlines have signed by the
+    /// end of the period after the checkpoint's. If they lag too, no certificate comes.
+    fn expects_certificate(&self, index: usize) -> bool {
+        let checkpoint_period = self.get_checkpoint_period(index, self.log.heads[index].period);
+        let age_max = if self.has_newer_signatures(index) { OFFER_PERIODS } else { 1 };
+        checkpoint_period > self.executor.loops[index].period && self.period - checkpoint_period <= age_max
+    }
+
+    /// Call after the decisions have been logged and their finished steps applied.
+    #[inline]
+    pub(super) fn update_backlog(&mut self) {
+        self.backlog.recent_loops &= self.unexecuted_loops;
+        let loops = self.backlog.lasting_loops & self.backlog.recent_loops;
+        self.backlog.skipping_loops = loops.select_members(|index| self.expects_certificate(index));
+    }
+}

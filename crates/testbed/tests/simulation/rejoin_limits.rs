@@ -1,0 +1,161 @@
+//! A replica rejoins within 50 periods at the documented limits of step time, state size, frame size and shard size.
+
+use crate::fixture::{NO_FAULT, REJOIN_PERIODS_MAX, Run, format_scenario};
+use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
+use std::sync::LazyLock;
+
+/// Each step changes the first word of the state, and one other.
+struct SizedController<const WORD_COUNT: usize> {
+    name: &'static str,
+    source_count: usize,
+    source_channel_count: usize,
+}
+
+impl<const WORD_COUNT: usize> Controller for SizedController<WORD_COUNT> {
+    type State = [u32; WORD_COUNT];
+
+    fn get_description(&self) -> Description {
+        let channel_count = self.source_count * self.source_channel_count;
+        let create_source = |index: usize| {
+            let first_channel = index * self.source_channel_count;
+            Source::new(format!("source{index}"), first_channel..first_channel + self.source_channel_count)
+        };
+        Description {
+            name: self.name.into(),
+            version: 1,
+            channels: (0..channel_count).map(|index| Channel::new(format!("channel{index}"), "")).collect(),
+            sources: (0..self.source_count).map(create_source).collect(),
+            setpoints: vec![Setpoint::new("hash", "", 0.0)],
+            command_fields: Vec::new(),
+        }
+    }
+
+    fn get_initial_state(&self, loop_id: u32) -> Self::State {
+        [loop_id; _]
+    }
+
+    fn step(&self, words: &mut Self::State, input: &Input, setpoints: &mut [f32]) {
+        words[0] = words[0].wrapping_mul(31).wrapping_add(input.get_value(0).to_bits());
+        words[words[0] as usize % WORD_COUNT] ^= 1;
+        setpoints[0] = (words[0] % 1000) as f32;
+    }
+}
+
+struct CountingPlant(f32);
+
+impl Plant for CountingPlant {
+    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {
+        self.0 += 1.0;
+    }
+
+    fn sample(&mut self, channels: &mut [f32]) {
+        channels.fill(self.0);
+    }
+
+    fn start_event(&mut self, _kind: &str) {}
+}
+
+/// `small` has a state of 16 bytes. `large_state` and `largest` have 16,384 with the 6 bytes per channel.
+static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let (mut registry, create_plant) = (Registry::default(), |_: &_| CountingPlant(0.0));
+    let small = SizedController::<4> { name: "small", source_count: 1, source_channel_count: 4 };
+    let large_state = SizedController::<4090> { name: "large_state", source_count: 1, source_channel_count: 4 };
+    let largest = SizedController::<3736> { name: "largest", source_count: 4, source_channel_count: 60 };
+    registry.register(small, create_plant, &[]).unwrap();
+    registry.register(large_state, create_plant, &[]).unwrap();
+    registry.register(largest, create_plant, &[]).unwrap();
+    registry
+});
+
+/// Replica 1 is absent until a checkpoint phase that depends on the seed: it restarts with an empty disk if `pause_periods`
+/// is 0. Replica 2 crashes 50 periods later, so that every loop then depends on the one that has rejoined.
+#[track_caller]
+fn check_rejoin(keys: &str, period_ms: f64, step_us: u32, seed: u32, pause_periods: f64) {
+    let (at_ms, pause_ms) = (f64::from(seed) * 5.3 % 16.0 * period_ms, pause_periods * period_ms);
+    let crash_at_ms = at_ms + pause_ms + REJOIN_PERIODS_MAX as f64 * period_ms;
+    let absence = match pause_periods {
+        0.0 => "kind = 'restart', disk = 'empty'".into(),
+        _ => format!("kind = 'pause', duration_ms = {pause_ms}"),
+    };
+    let faults = [
+        format!("{absence}, node = 'replica1', at_ms = {at_ms}"),
+        format!("kind = 'crash', node = 'replica2', at_ms = {crash_at_ms}"),
+    ];
+    let (period_us, duration_ms) = (1000.0 * period_ms, crash_at_ms + 4.0 * period_ms);
+    let keys = format!(
+        "shard_count = 1; shard_size = 512; {keys}; seed = {seed}; period_us = {period_us}; duration_ms = {duration_ms}; \
+         load = [{{ extra_step_us = {step_us} }}]"
+    );
+    let run = Run::simulate_with_registry(&REGISTRY, format_scenario(&keys, &faults), false, |_| ()).expect_no_miss();
+    assert!((1..=REJOIN_PERIODS_MAX).contains(&run.report.rejoin_periods_max), "{run}");
+}
+
+/// Three restarts, and pauses that leave a lag of part of a period, a backlog, and no log to catch up from.
+#[track_caller]
+fn check_rejoins(keys: &str, period_ms: f64, step_us: u32) {
+    for (seed, pause_periods) in (1..).zip([0.0, 0.0, 0.0, 1.8, 7.5, 30.6]) {
+        check_rejoin(keys, period_ms, step_us, seed, pause_periods);
+    }
+}
+
+/// The period minus 4Δ, and minus 10 us for the step itself.
+fn get_step_limit_us(period_ms: f64) -> u32 {
+    (1000.0 * period_ms) as u32 - 810
+}
+
+#[test]
+fn a_replica_rejoins_with_the_longest_step_of_any_period() {
+    for period_ms in [2.0, 10.0, 100.0] {
+        check_rejoins("controller = 'largest'", period_ms, get_step_limit_us(period_ms));
+    }
+}
+
+#[test]
+fn a_replica_rejoins_when_its_steps_leave_no_worker_free() {
+    check_rejoins("controller = 'small'; worker_count = 1", 100.0, get_step_limit_us(100.0));
+    check_rejoins("controller = 'small'; loop_count = 4", 10.0, 4500);
+    check_rejoins("controller = 'small'; loop_count = 20", 10.0, 850);
+}
+
+#[test]
+fn a_replica_rejoins_with_the_longest_step_in_several_loops() {
+    check_rejoins("controller = 'small'; loop_count = 3; worker_count = 4", 10.0, get_step_limit_us(10.0));
+}
+
+#[test]
+fn a_replica_rejoins_with_large_states_in_100_loops() {
+    for (seed, pause_periods) in [(3, 0.0), (4, 20.3)] {
+        check_rejoin("controller = 'large_state'; loop_count = 100", 2.0, 0, seed, pause_periods);
+    }
+}
+
+#[test]
+fn a_replica_rejoins_with_the_largest_states_and_frames_in_the_largest_shard() {
+    check_rejoin("controller = 'largest'; loop_count = 512", 10.0, 0, 1, 0.0);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_replica_rejoins_at_every_shard_size_and_state_size() {
+    for (loop_count, period_ms) in [(16, 2.0), (17, 2.0), (64, 2.0), (129, 2.0), (200, 2.0), (512, 10.0)] {
+        for controller in ["small", "large_state", "largest"] {
+            check_rejoins(&format!("controller = '{controller}'; loop_count = {loop_count}"), period_ms, 0);
+        }
+    }
+    check_rejoins("controller = 'largest'; loop_count = 512; worker_count = 4", 10.0, 40);
+}
+
+/// Each step gains only 4Δ on the clock, so the replicas would stay late for hundreds of periods unless they skipped some.
+#[test]
+fn replicas_that_all_lag_with_the_longest_step_skip_periods() {
+    for seed in 1..=16 {
+        let keys = format!(
+            "controller = 'small'; seed = {seed}; period_us = 100000; duration_ms = 3000; step_timeout_us = 1000000; load = \
+             [{{ extra_step_us = {} }}, {{ extra_step_us = 170000, at_ms = {}, duration_ms = 100 }}]",
+            get_step_limit_us(100.0),
+            100 * seed
+        );
+        let run = Run::simulate_with_registry(&REGISTRY, format_scenario(&keys, NO_FAULT), false, |_| ());
+        assert!((1..=6).contains(&run.report.missed_count), "{run}");
+    }
+}
