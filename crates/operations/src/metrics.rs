@@ -1,4 +1,4 @@
-//! A node's report in the Prometheus text format, and the HTTP endpoint for it. `docs/operations.md` lists the metrics.
+//! A node's report in the Prometheus text format, and the HTTP endpoint for it.
 
 mod families;
 
