@@ -1,7 +1,9 @@
-//! Which replicas `status` and the metrics name when the loops have lost their quorum.
+//! Which replicas `status`, the metrics and `check` name when some have failed.
 
 use super::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
+use std::fs;
+use std::process::Command;
 
 impl Site {
     /// Returns the replicas for which the node at `host` has a sample of `metric` above 0.
@@ -40,4 +42,34 @@ fn the_survivors_of_two_and_of_three_failed_replicas_are_not_blamed() {
     wait_until("1 replica waits", || {
         site.fetch_replica_states() == ["unreachable", "unreachable", "unreachable", "waiting"]
     });
+}
+
+#[test]
+fn check_names_a_replica_that_computes_wrong_results_and_finds_no_violation() {
+    let mut site = Site::new(1);
+    let fault = r#"if (getenv("IS_FAULTY") && access("fault", F_OK) == 0) state->integral = 0.123f;"#;
+    let source =
+        include_str!("../../examples/c/pressure.c").replace("    float error_bar", &format!("{fault} float error_bar"));
+    fs::write(site.get_path("pressure.c"), format!("#include <stdlib.h>\n#include <unistd.h>\n{source}")).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-ffp-contract=off", "-shared", "-fPIC", "pressure.c", "-o", "libpressure.so", "-I"]);
+    assert!(
+        compiler
+            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/include"))
+            .current_dir(&site.directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
+    NODE_NAMES.into_iter().filter(|&name| name != "replica1").for_each(|name| site.start_node(name));
+    let mut command = site.create_command("replica replica1");
+    command.env("IS_FAULTY", "1").stderr(fs::File::create(site.get_path("replica1.log")).unwrap());
+    site.processes.insert("replica1", command.spawn().unwrap());
+    site.run_command("status --wait-s 60", 0);
+    fs::write(site.get_path("fault"), "").unwrap();
+    wait_until("replica1 has failed", || site.fetch_node_status("replica1")["state"] == "disagreeing");
+    NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    let text = site.run_command("check data --controller-library libpressure.so", 0);
+    assert!(text.contains("replica1 was faulty, and the promises held") && text.contains("violations 0"), "{text}");
 }
