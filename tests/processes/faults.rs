@@ -181,9 +181,10 @@ fn the_loops_signal_misses_under_an_overload_and_recover_after_it() {
 }
 
 #[test]
-fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes() {
+fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes_and_one_that_floods() {
     let faults = [
         "kind = 'crash', node = 'actuator3', at_ms = 200, duration_ms = 400",
+        "kind = 'flood', node = 'sensor2', at_ms = 100, rate_per_s = 5000",
         "kind = 'equivocate', node = 'replica1', withholds_commits = true",
     ];
     let workspace = create_workspace(1500, &faults, "device_count = 16");
@@ -191,6 +192,7 @@ fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes() {
     let (report, missed_count) = (&outcome.report, outcome.get_count("/missed_count"));
     assert!(missed_count >= 8 && missed_count == outcome.get_count("/miss_causes/actuator_down"), "{report:#}");
     assert!(report["missed_periods"].as_array().unwrap().iter().all(|missed| missed["loop_count"] == 1), "{report:#}");
+    assert!(outcome.get_count("/dropped/malformed") > 0 && outcome.get_count("/unverified_count") == 0, "{report:#}");
     let memory = std::fs::read_to_string(workspace.get_path().join("output/memory.csv")).unwrap();
     assert!(
         memory.contains("sensors_mib,actuators_mib,replica0_mib") && memory.contains(",actuator3_mib,"),
@@ -198,17 +200,4 @@ fn devices_that_share_a_process_are_not_disturbed_by_one_that_crashes() {
     );
     let explanation = workspace.run_binary("replay output --loop 3 --period 8", 0);
     assert!(explanation.contains("crash on actuator3") && !explanation.contains("sensor2"), "{explanation}");
-}
-
-/// A flood rules out real-time priority, so the simulation of this fault is what requires the deadlines.
-#[test]
-fn the_frames_that_a_device_sends_for_other_devices_are_dropped() {
-    let flood = "kind = 'flood', node = 'sensor2', at_ms = 100, rate_per_s = 5000";
-    let outcome = create_workspace(1000, &[flood], "device_count = 16").run_scenario();
-    assert!(
-        outcome.get_count("/dropped/malformed") > 0 && outcome.get_count("/unverified_count") == 0,
-        "{:#}",
-        outcome.report
-    );
-    outcome.expect_service_after(500, 0..4);
 }

@@ -21,6 +21,8 @@ const DEVICE_WEIGHT: usize = 4;
 const DEVICE_CORE_DIVISOR: usize = 7;
 /// The loops at 500 Hz that sleeping workers can run on each core with time to spare.
 const LOOP_COUNT_PER_SHARED_CORE: usize = 4;
+/// In datagrams per second. Sending and dropping so many takes under a tenth of a core.
+const LIGHT_FLOOD_RATE_MAX: f64 = 10_000.0;
 /// The loops of the built-in scenario on a machine with enough cores.
 pub const DEFAULT_LOOP_COUNT_MAX: usize = 200;
 
@@ -55,8 +57,10 @@ fn count_useful_workers(loop_count: usize) -> usize {
 
 /// False if the nodes may saturate the cores. Real-time workers would then starve each other and the checker.
 fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
-    let has_flood = scenario.faults.iter().any(|fault| {
-        matches!(fault.kind, FaultKind::Flood { .. } | FaultKind::VoteFlood { .. } | FaultKind::BudgetFlood { .. })
+    let has_flood = scenario.faults.iter().any(|fault| match fault.kind {
+        FaultKind::Flood { rate_per_s } => rate_per_s > LIGHT_FLOOD_RATE_MAX,
+        FaultKind::VoteFlood { .. } | FaultKind::BudgetFlood { .. } => true,
+        _ => false,
     });
     let loop_count = scenario.loop_count + DEVICE_WEIGHT * (scenario.device_count - 1);
     let step_rate_hz = loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
