@@ -1,17 +1,21 @@
 //! The first seeds of the full-stack campaign.
 
 use clap::ValueEnum;
-use quorumloop_verification::campaign::{Family, run_cases};
+use quorumloop_verification::campaign::{Case, Family, run_cases, run_generated_cases};
 
 const SEED_COUNT: u64 = 20;
-/// A case of this family has about 50 times the loops.
+/// A case of these families has 50 to 200 times the loops.
 const LARGE_SHARD_SEED_COUNT: u64 = 3;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
     let thread_count = std::thread::available_parallelism().map_or(2, usize::from);
     for &family in Family::value_variants() {
-        let seed_count = if family == Family::LargeShard { LARGE_SHARD_SEED_COUNT } else { SEED_COUNT };
+        let seed_count = if matches!(family, Family::LargeShard | Family::LargestShard) {
+            LARGE_SHARD_SEED_COUNT
+        } else {
+            SEED_COUNT
+        };
         let summary = run_cases(family, 0..seed_count, thread_count);
         assert!(
             summary.failures.is_empty(),
@@ -28,14 +32,16 @@ fn every_family_passes_its_first_seeds() {
 #[test]
 fn the_most_loaded_large_shards_miss_nothing() {
     for seed in [403, 1758, 1842, 2145, 3647, 4678] {
-        let summary = run_cases(Family::LargeShard, seed..seed + 1, 1);
-        assert_eq!((summary.case_count, summary.failures.get(&seed)), (1, None), "seed={seed}");
+        let generate_case = |mode| Case::generate_with_delivery(Family::LargeShard, seed, mode == 0);
+        let summary = run_generated_cases(generate_case, 0..2, 2);
+        assert_eq!((summary.case_count, summary.failures.values().next()), (2, None), "seed={seed}");
     }
 }
 
 /// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.
 #[test]
 fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {
-    let summary = run_cases(Family::ExcessInput, 799..800, 1);
+    let summary =
+        run_generated_cases(|seed| Case::generate_with_delivery(Family::ExcessInput, seed, true), 799..800, 1);
     assert_eq!((summary.case_count, summary.failures.get(&799)), (1, None));
 }

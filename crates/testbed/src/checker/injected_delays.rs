@@ -89,13 +89,17 @@ impl InjectedDelays {
                 if timeouts.iter().any(is_hung) { HUNG_STEP_TIME } else { step_times.max().unwrap_or(0) }
             };
             let shards = setup.cluster.shards.iter().filter(|shard| shard.replicas.contains(&node));
-            let step_times = shards.flat_map(|shard| shard.loops.clone()).map(get_step_time).collect();
-            let wait_time = compute_wait_time(step_times, scenario.get_simulated_worker_count());
+            let step_times: Vec<_> = shards.flat_map(|shard| shard.loops.clone()).map(get_step_time).collect();
+            // A step of a period or more is suspended after one time slice. Its rest competes only with slow steps.
+            let slice = |&time: &Time| if time < timing.period_ns { time } else { timing.delay_bound_ns / 2 };
+            let [quick_wait_time, slow_wait_time] = [step_times.iter().map(slice).collect(), step_times]
+                .map(|step_times| compute_wait_time(step_times, scenario.get_simulated_worker_count()));
             let involved = ReplicaSet::from_replica(replica);
             for (evidence, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
                 let hop_count = if faults.has_inconsistent_sources(scenario, loop_id) { 8 } else { 4 };
                 let (step_time, step_time_max) =
                     (get_step_time(loop_id), timing.period_ns - timing.get_hop_time(0, hop_count));
+                let wait_time = if step_time == 0 { quick_wait_time } else { slow_wait_time };
                 if step_time > step_time_max {
                     evidence.add_delay(Delay::SlowStep, involved);
                 } else if wait_time

@@ -58,17 +58,6 @@ fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
     loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
 }
 
-/// A controller's own crashes and timeouts are in no scenario. Returns the delay of replicas that have one per worker.
-fn find_hung_steps(scenario: &Scenario, facts: &PeriodFacts) -> TimingEvidence {
-    let mut evidence = TimingEvidence::default();
-    for (replica, &failed_steps) in facts.failed_steps.iter().enumerate() {
-        if (failed_steps & facts.aborted_steps).into_iter().count() >= scenario.get_simulated_worker_count() {
-            evidence.add_delay(Delay::Overload, ReplicaSet::from_replica(replica));
-        }
-    }
-    evidence
-}
-
 fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
     shard.replicas.iter().any(|node| !command.recipients.contains(node))
 }
@@ -160,8 +149,6 @@ impl Liveness {
         }
         let has_delay = evidence != TimingEvidence::default();
         let needs_injection = has_delay && setup.manifest.driver == Driver::Simulate;
-        let hung_steps =
-            if needs_injection { find_hung_steps(&setup.scenario, facts) } else { TimingEvidence::default() };
         let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
         for (index, loop_id) in shard.loops.clone().enumerate() {
             let shard_index = self.first_index + index;
@@ -171,8 +158,8 @@ impl Liveness {
             let (recorded, mut evidence) = (evidence, evidence);
             if needs_injection {
                 let is_recorded = recorded.find_cause(condition.suspects).is_some();
-                let injected = self.injected_delays.get_evidence(index).unite_evidence(hung_steps);
-                evidence = if is_recorded { injected } else { TimingEvidence::default() };
+                evidence =
+                    if is_recorded { self.injected_delays.get_evidence(index) } else { TimingEvidence::default() };
             }
             let loop_period = LoopPeriod {
                 period,

@@ -2,7 +2,9 @@
 
 use crate::fixture::*;
 use quorumloop_engine::{DropReason, Record};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_testbed::report::{Check, MissCause};
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
+use quorumloop_testbed::simulator::Simulator;
 
 /// With one replica down, every batch of outputs and checkpoints of the others is needed.
 #[test]
@@ -21,4 +23,14 @@ fn correct_replicas_of_a_large_shard_stay_within_all_budgets() {
             }
         }
     }
+}
+
+#[test]
+fn a_shard_that_cannot_hold_its_period_is_reported_as_an_overload_and_a_violation() {
+    let keys = "loop_count = 512; shard_size = 512; shard_count = 1; duration_ms = 20";
+    let (text, registry) = (format_scenario(keys, &["kind = 'divergent_sensor'"]), create_registry());
+    let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+    let report = simulator.run_and_check(None, |_| ()).unwrap();
+    assert_eq!(Vec::from_iter(report.miss_causes.keys()), [&MissCause::Overload], "{report}");
+    assert_eq!((report.violation_count, report.violations[0].check), (report.missed_count, Check::Overload));
 }

@@ -81,6 +81,8 @@ fn a_frame_that_reaches_two_replicas_is_still_used() {
     let run = Run::simulate_with_probe("duration_ms = 100", &[fault]).expect_no_miss();
     assert!(run.get_datagrams(SENSOR_NODE).all(|(delivery, ..)| delivery.recipient != get_replica_node(0)));
     assert_eq!(run.report.stale_input_count, 0, "{run}");
+    let setpoints = |run: &Run| Vec::from_iter(run.get_setpoints(0).into_iter().take(50));
+    assert_eq!(setpoints(&run), setpoints(&Run::simulate("duration_ms = 100", NO_FAULT)), "{run}");
 }
 
 #[test]

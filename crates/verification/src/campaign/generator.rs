@@ -4,10 +4,13 @@ use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, StepFailure};
 use quorumloop_protocol::EVIDENCE_PERIODS;
-use quorumloop_wire::{LoopId, Period, REPLICA_COUNT};
+use quorumloop_wire::{BATCH_SIZE_MAX, LoopId, Period, REPLICA_COUNT};
 use std::ops::Range;
 
 const PERIOD_US: i64 = 2000;
+/// The loops per shard and [`PERIOD_US`] for which `docs/scenarios.md` says that the simulated workers suffice.
+const LOOP_CAPACITY: usize = 128;
+const LOOP_CAPACITY_WITHOUT_OFFLOAD: usize = 80;
 /// Periods without a fault at the start of some scenarios, so that their faults meet a steady state.
 const LEAD_PERIODS: Period = 264;
 /// Between the end of one replica's fault and the start of another's.
@@ -55,8 +58,11 @@ pub enum Family {
     SeveralDevices,
     /// One replica spends the budgets of its links and lies, and then another stops. No deadline may be missed.
     BudgetFlood,
-    /// One liar per loop, which treats each peer and each loop differently. No deadline may be missed.
+    /// One liar per loop, which treats each peer and each loop differently, and then a stop. No deadline may be missed.
     SelectiveLiar,
+    /// As `single-fault` or `selective-liar`, on one shard of any size above a signed batch, at the shortest period
+    /// that the manual gives for that size.
+    LargestShard,
 }
 
 impl Family {
@@ -72,6 +78,7 @@ impl Family {
                 | ExcessInput
                 | BudgetFlood
                 | SelectiveLiar
+                | LargestShard
         )
     }
 }
@@ -92,6 +99,7 @@ struct Generator {
     reliable_loops: Vec<LoopId>,
     worker_count: usize,
     sensor_delay_us: i64,
+    receive_offload: bool,
     replica_node_count_max: usize,
     faults: Vec<String>,
     loads: Vec<String>,
@@ -103,9 +111,13 @@ struct Generator {
 
 impl Case {
     pub fn generate(family: Family, seed: u64) -> Self {
+        Self::generate_with_delivery(family, seed, seed % 4 < 2)
+    }
+
+    pub fn generate_with_delivery(family: Family, seed: u64, receive_offload: bool) -> Self {
         let random = Random::new(seed ^ (family as u64) << 56);
-        let mut generator = Generator::new(random, family);
-        let has_lead_periods = seed % 3 == 2 && family != Family::LargeShard;
+        let mut generator = Generator { receive_offload, ..Generator::new(random, family) };
+        let has_lead_periods = seed % 3 == 2 && !matches!(family, Family::LargeShard | Family::LargestShard);
         generator.lead_periods = if has_lead_periods { LEAD_PERIODS } else { 0 };
         match family {
             Family::SingleFault | Family::LargeShard => generator.add_single_faults(),
@@ -120,6 +132,8 @@ impl Case {
             Family::ExcessInput => generator.add_excess_input(),
             Family::BudgetFlood => generator.add_budget_flood(),
             Family::SelectiveLiar => generator.add_selective_liars(),
+            Family::LargestShard if seed.is_multiple_of(2) => generator.add_single_faults(),
+            Family::LargestShard => generator.add_selective_liars(),
             Family::LastingFault => generator.add_lasting_fault(),
             Family::FaultyDevice => generator.add_faulty_device(),
             Family::SeveralDevices => generator.add_several_devices(),
@@ -146,10 +160,14 @@ impl Generator {
     fn new(mut random: Random, family: Family) -> Self {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = match family {
-            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, quorumloop_wire::BATCH_SIZE_MAX]),
+            Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, BATCH_SIZE_MAX]),
             Family::FaultyDevice | Family::SeveralDevices => random.draw_item(&[2, 2, 3, 4, 4, 7]),
             Family::BudgetFlood => random.draw_item(&[1, 2, 3, 16, 64]),
             Family::SelectiveLiar => random.draw_item(&[1, 2, 3, 8, 8, 16, 33, 64]),
+            Family::LargestShard => {
+                let any_size = BATCH_SIZE_MAX + 1 + random.draw_index(SHARD_SIZE_MAX - BATCH_SIZE_MAX);
+                random.draw_item(&[BATCH_SIZE_MAX + 1, 256, SHARD_SIZE_MAX, SHARD_SIZE_MAX, any_size, any_size])
+            }
             _ if random.draw_chance(4) => random.draw_item(&[16, 64]),
             _ => few_loops,
         };
@@ -161,6 +179,7 @@ impl Generator {
             reliable_loops: Vec::new(),
             worker_count,
             sensor_delay_us: 0,
+            receive_offload: true,
             replica_node_count_max: usize::MAX,
             faults: Vec::new(),
             loads: Vec::new(),
@@ -191,10 +210,17 @@ impl Generator {
         start_us..start_us + self.random.draw_number(period_count * PERIOD_US / 3..=period_count * PERIOD_US)
     }
 
+    /// Stretches the times of a shard that has more loops than [`PERIOD_US`] holds.
+    fn scale_time(&self, time_us: i64) -> i64 {
+        let capacity = if self.receive_offload { LOOP_CAPACITY } else { LOOP_CAPACITY_WITHOUT_OFFLOAD };
+        time_us * (self.loop_count.max(capacity) * 100).div_ceil(capacity) as i64 / 100
+    }
+
     fn format_times(&mut self, interval_us: Range<i64>) -> String {
         self.end_period = self.end_period.max(interval_us.end / PERIOD_US + 1);
         let start_us = self.lead_periods * PERIOD_US + interval_us.start;
-        let [at_ms, duration_ms] = [start_us, interval_us.end - interval_us.start].map(|x| x as f64 / 1e3);
+        let [at_ms, duration_ms] =
+            [start_us, interval_us.end - interval_us.start].map(|x| self.scale_time(x) as f64 / 1e3);
         format!("at_ms = {at_ms}, duration_ms = {duration_ms}")
     }
 
@@ -298,6 +324,8 @@ impl Generator {
                 self.faults.push(format!("{keys}, {times}"));
             }
         }
+        let (start, next) = (self.end_period + LIE_HANDOVER_PERIODS, &format_replica(self.draw_replicas()[0]));
+        self.add_fault(start..start + 1, |random| draw_stop(random, next));
     }
 
     fn add_excess_input(&mut self) {
@@ -499,13 +527,14 @@ impl Generator {
     }
 
     fn format_scenario(&mut self, seed: u64, period_count: Period) -> String {
+        let period_us = self.scale_time(PERIOD_US);
         let (random, is_large) = (&mut self.random, self.loop_count > DEFAULT_SHARD_SIZE);
         let commands: Vec<_> = (0..random.draw_index(3)).map(|_| draw_command(random)).collect();
         let keys = [
             ("seed", seed.to_string()),
-            ("duration_ms", (period_count * PERIOD_US / 1000).to_string()),
-            ("period_us", PERIOD_US.to_string()),
-            ("delay_bound_us", (PERIOD_US / 10).to_string()),
+            ("duration_ms", (period_count * period_us / 1000).to_string()),
+            ("period_us", period_us.to_string()),
+            ("delay_bound_us", (period_us / 10).to_string()),
             ("loop_count", self.loop_count.to_string()),
             ("device_count", self.device_count.to_string()),
             ("worker_count", self.worker_count.to_string()),
@@ -517,17 +546,13 @@ impl Generator {
             ("replica_node_count", random.draw_item(&[4, 4, 4, 4, 5, 6]).min(self.replica_node_count_max).to_string()),
             ("shard_count", random.draw_item(if is_large { &[1] } else { &[1, 1, 2] }).to_string()),
             ("shard_size", SHARD_SIZE_MAX.to_string()),
+            ("receive_offload", self.receive_offload.to_string()),
             ("command", format_tables(&commands)),
             ("load", format_tables(&self.loads)),
             ("fault", format_tables(&self.faults)),
         ];
         let ride_through = random.draw_chance(33).then(|| ("ride_through", "{}".into()));
-        let receive_offload = ("receive_offload", random.draw_chance(50).to_string());
-        keys.into_iter()
-            .chain(ride_through)
-            .chain([receive_offload])
-            .map(|(key, value)| format!("{key} = {value}\n"))
-            .collect()
+        keys.into_iter().chain(ride_through).map(|(key, value)| format!("{key} = {value}\n")).collect()
     }
 }
 

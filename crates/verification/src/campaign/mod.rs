@@ -31,11 +31,19 @@ pub struct Summary {
 
 /// Runs one case of `family` per seed.
 pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summary {
+    run_generated_cases(|seed| Case::generate(family, seed), seeds, thread_count)
+}
+
+pub fn run_generated_cases(
+    generate_case: impl Fn(u64) -> Case + Sync,
+    seeds: Range<u64>,
+    thread_count: usize,
+) -> Summary {
     let mut registry = Registry::default();
     quorumloop_inverter::register_controllers(&mut registry);
     let mut summary = Summary::default();
     let run_seed = |seed| {
-        let case = Case::generate(family, seed);
+        let case = generate_case(seed);
         (run_case(&case, &registry), case)
     };
     run_seeds(seeds, thread_count, run_seed, |seed, (result, case)| {

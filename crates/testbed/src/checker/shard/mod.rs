@@ -170,8 +170,10 @@ impl ShardChecker {
         self.timeline.open_periods = self.reporter.periods.clone();
         // The timeline has facts from its first open period to its current one.
         self.timeline.current_period = self.timeline.current_period.min(first_period);
-        // The driver sets time 0 after a timeout even if some replicas are not voting yet.
-        if let Some(facts) = self.timeline.find_facts(first_period) {
+        // The driver sets time 0 after a timeout even if some replicas are not voting yet. In virtual time that is no fault.
+        if !self.is_simulated()
+            && let Some(facts) = self.timeline.find_facts(first_period)
+        {
             for (index, state) in self.loops.iter().enumerate() {
                 let replicas = facts.restarts.iter_mut().zip(&state.replicas).take(self.shard.replicas.len());
                 replicas

@@ -22,7 +22,7 @@ use std::ops::RangeInclusive;
 const HANG_TIME: Time = 2_000_000_000;
 
 impl ShardChecker {
-    fn is_simulated(&self) -> bool {
+    pub(super) fn is_simulated(&self) -> bool {
         self.reporter.setup.manifest.driver == Driver::Simulate
     }
 
