@@ -14,6 +14,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [late-decisions](late-decisions.md): a budget of late joins stops a liar from keeping one replica out of every period.
 - [epoch-change](epoch-change.md): a new epoch with three signers replaces the degraded mode.
 - [expiring-evidence](expiring-evidence.md): whatever a peer leaves behind expires, so successive liars do not add up.
+- [rejoin-limits](rejoin-limits.md): a rejoin takes at most 50 periods at any step time, state size and shard size.
 - [mechanisms](mechanisms.md): a heuristic stays only if switching it off costs deadlines.
 
 ## Time and devices
@@ -69,6 +70,10 @@ describes the code at the time of writing, and later entries replace some of the
 - [pending-commands-and-stops](pending-commands-and-stops.md): no pending command evicts another, and `--safe-to-stop` counts lateness.
 - [loop-identity](loop-identity.md): stored state is bound to a loop, a controller and a period.
 - [flight-recorder](flight-recorder.md): nodes keep their records in memory, and save only incidents.
+- [incident-retention](incident-retention.md): incidents are limited by bytes, and the more severe one stays.
+- [missing-evidence](missing-evidence.md): a missing record or vote is reported as missing, not as an event.
+- [log-thread](log-thread.md): a thread writes the log, so that it never blocks or ends a node.
+- [crafted-recordings](crafted-recordings.md): reading a recording has a memory limit.
 - [compression](compression.md): recordings are compressed by predicting each field.
 - [replay](replay.md): `replay` and the HTML report reuse the checker.
 
