@@ -8,28 +8,23 @@ from collections import Counter, defaultdict
 from cryptography.exceptions import InvalidSignature, InvalidTag
 
 from node import ACTUATOR_ID, REPLICA_IDS, SENSOR_ID, Node, open_node
-from timeline import OwnedTimeline
-from wire import CLOCK, FEEDBACK, OUTPUTS, ClockMessage, Sample, Vote, decode_floats, has_kind, verify_outputs
+from timeline import Timeline
+from wire import CLOCK, FEEDBACK, OUTPUTS, Sample, Vote, decode_floats, has_kind, read_timeline_id, verify_outputs
 
 QUORUM = 2
 SAFE_SETPOINTS = (0.0,)
 # Per replica and period: 12 batches, each in up to 2 datagrams.
 VERIFICATION_COUNT_MAX = 24
-# Per peer and period.
-ANSWER_COUNT_MAX = 4
 
 
 class Actuator:
     def __init__(self, node: Node):
         self.node = node
-        self.timeline = OwnedTimeline(node.period_ns)
-        # A sensor node gets clock messages only once it has sent one.
-        self.follower_ids = set(REPLICA_IDS)
-        self.answer_counts: Counter[int] = Counter()
+        self.timeline = Timeline(node.period_ns, node.delay_bound_ns, is_actuator=True)
         # The offset of the timeline on which `period` counts.
         self.offset = self.timeline.offset
-        # The process before a restart may have applied the current period.
-        self.period = self.read_period() + 1
+        self.period = self.read_period()
+        self.applied_periods = dict.fromkeys(node.loop_ids, 0)
         self.open_loops = set(node.loop_ids)
         # By period and loop: each replica's first vote.
         self.votes: defaultdict[int, defaultdict[int, dict[int, Vote]]] = defaultdict(lambda: defaultdict(dict))
@@ -39,43 +34,28 @@ class Actuator:
         return self.timeline.read_time() // self.node.period_ns
 
     def run_period(self) -> None:
+        self.node.send_clock_request(self.timeline)
         while self.follow_timeline() <= self.period:
             self.apply_agreed_setpoints()
-            for peer_id, datagram in self.node.receive_datagrams([SENSOR_ID, *REPLICA_IDS], self.timeline, self.period):
+            for peer_id, datagram in self.node.receive_datagrams(REPLICA_IDS, self.timeline, self.period):
                 with contextlib.suppress(InvalidTag, InvalidSignature, ValueError, struct.error):
                     if has_kind(datagram, CLOCK):
-                        self.serve_request(peer_id, self.node.open_clock_message(peer_id, datagram))
-                    elif peer_id != SENSOR_ID:
+                        self.timeline.store_message(peer_id, self.node.open_clock_message(peer_id, datagram))
+                    else:
                         self.store_votes(peer_id, datagram)
                 self.apply_agreed_setpoints()
         self.send_feedback([self.write_output("missed", loop_id, SAFE_SETPOINTS) for loop_id in self.open_loops])
-        if self.open_loops:
-            self.timeline.note_miss()
         self.votes.pop(self.period, None)
         self.verification_counts.clear()
-        self.answer_counts.clear()
         self.period, self.open_loops = self.period + 1, set(self.node.loop_ids)
 
     def follow_timeline(self) -> int:
-        """Announces a move of the timeline, gives the open period its new number, and returns the current period."""
-        now = self.timeline.read_time()
-        if self.timeline.needs_announcement:
-            self.timeline.needs_announcement = False
-            self.node.send_clock_message(self.follower_ids, ClockMessage(now))
-        if (period_count := (self.timeline.offset - self.offset) // self.node.period_ns) > 0:
+        """Gives the open period its new number after a move of the timeline, and returns the current period."""
+        if period_count := round((self.timeline.offset - self.offset) / self.node.period_ns):
             self.period += period_count
             self.votes.clear()
         self.offset = self.timeline.offset
-        return now // self.node.period_ns
-
-    def serve_request(self, peer_id: int, request: ClockMessage) -> None:
-        self.follower_ids.add(peer_id)
-        if peer_id in REPLICA_IDS:
-            self.timeline.store_report(peer_id, request)
-        self.follow_timeline()
-        self.answer_counts[peer_id] += 1
-        if request.token and self.timeline.has_heard_quorum() and self.answer_counts[peer_id] <= ANSWER_COUNT_MAX:
-            self.node.send_clock_message([peer_id], ClockMessage(self.timeline.read_time(), request.token))
+        return self.read_period()
 
     def store_votes(self, replica_id: int, datagram: bytes) -> None:
         replica = self.node.peers[replica_id]
@@ -83,17 +63,24 @@ class Actuator:
         self.verification_counts[replica_id] += 1
         if self.verification_counts[replica_id] > VERIFICATION_COUNT_MAX:
             return
+        if not self.timeline.check_voter(replica_id, read_timeline_id(datagram)):
+            return
         for vote in verify_outputs(payload, self.node.cluster_id, replica_id, replica.signing_key):
             if vote.period in (self.period, self.period + 1) and vote.loop_id in self.node.loop_ids:
                 self.votes[vote.period][vote.loop_id].setdefault(replica_id, vote)
 
     def apply_agreed_setpoints(self) -> None:
+        # The process before a restart may have applied each period that had begun by then.
+        started_at = self.timeline.started_at + self.node.delay_bound_ns + self.timeline.offset
         feedback = []
         for loop_id in sorted(self.open_loops):
+            if self.period <= max(self.applied_periods[loop_id], started_at // self.node.period_ns):
+                continue
             for vote, count in Counter(self.votes[self.period][loop_id].values()).items():
                 # The clock is read last, so that a late value is never applied.
                 if count >= QUORUM and self.read_period() == self.period:
                     self.open_loops.remove(loop_id)
+                    self.applied_periods[loop_id] = self.period
                     feedback.append(self.write_output("applied", loop_id, decode_floats(vote.setpoints)))
                     break
         self.send_feedback(feedback)

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from cryptography.exceptions import InvalidTag
 
 from node import ACTUATOR_ID, REPLICA_IDS, SENSOR_ID, Node, open_node
-from timeline import FollowedTimeline
-from wire import CLOCK, FEEDBACK, FRAMES, SHIFTED_FLAG, Sample, decode_samples, has_kind
+from timeline import Timeline
+from wire import FEEDBACK, FRAMES, SHIFTED_FLAG, Sample, decode_samples
 
 FEEDBACK_AGE_MAX = 4
 FULL_LEVEL_M, TIME_CONSTANT_S = 4.0, 1.0
@@ -42,23 +42,25 @@ def store_feedback(node: Node, tanks: dict[int, Tank], period: int, datagram: by
 
 def run_sensor(node: Node) -> None:
     tanks = {loop_id: Tank() for loop_id in node.loop_ids}
-    timeline = FollowedTimeline(node.period_ns)
-    # The process before a restart may have sent other readings for the current period.
+    timeline = Timeline(node.period_ns, node.delay_bound_ns, is_actuator=False)
     period = timeline.read_time() // node.period_ns
     while True:
-        if request := timeline.take_request():
-            node.send_clock_message([ACTUATOR_ID], request)
-        for _, datagram in node.receive_datagrams([ACTUATOR_ID], timeline, period):
+        node.send_clock_request(timeline)
+        # The process before a restart may have sent other readings for the period in which this one learns the time.
+        was_confirmed = timeline.is_confirmed
+        for peer_id, datagram in node.receive_datagrams([ACTUATOR_ID, *REPLICA_IDS], timeline, period):
             with contextlib.suppress(InvalidTag, ValueError, struct.error):
-                if has_kind(datagram, CLOCK):
-                    timeline.store_message(node.open_clock_message(ACTUATOR_ID, datagram))
-                else:
+                if peer_id == ACTUATOR_ID:
                     store_feedback(node, tanks, period, datagram)
+                else:
+                    timeline.store_message(peer_id, node.open_clock_message(peer_id, datagram))
         sampled_period, period = period, timeline.read_time() // node.period_ns
-        if period > sampled_period:
-            period_s, kind = node.period_ns / 1e9, FRAMES | (SHIFTED_FLAG if timeline.is_shifted() else 0)
+        if period > sampled_period and was_confirmed:
+            period_s = node.period_ns / 1e9
             frames = [Sample(index, period, 0, tank.read_channels(period, period_s)) for index, tank in tanks.items()]
-            node.send_samples(REPLICA_IDS, kind, period * node.period_ns, frames)
+            node.send_samples(REPLICA_IDS, FRAMES | SHIFTED_FLAG, period * node.period_ns, frames)
+        elif period == sampled_period - 1:
+            period = sampled_period  # A small correction has crossed the tick.
 
 
 if __name__ == "__main__":

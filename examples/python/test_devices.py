@@ -16,6 +16,7 @@ import pytest
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+import timeline
 import wire
 
 EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
@@ -23,15 +24,13 @@ BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.par
 TANK, STDIO_DEVICES = BINARY_DIRECTORY / "tank", BINARY_DIRECTORY / "stdio-devices"
 TIMEOUT_S = 60
 
-# Runs a device whose wall clock is off by argv[1] ns, and steps by argv[2] ns on SIGUSR1. argv[3] is executed first.
+# Runs a device whose wall clock is off by argv[1] ns.
 WRONG_CLOCK_PROGRAM = """
-import os, runpy, signal, sys, time
-errors, step, patch = [int(sys.argv[1])], int(sys.argv[2]), sys.argv[3]
-signal.signal(signal.SIGUSR1, lambda *_: errors.append(step))
-time.time_ns = lambda read_time=time.time_ns: read_time() + sum(errors)
-del sys.argv[:4]
+import os, runpy, sys, time
+error = int(sys.argv[1])
+time.time_ns = lambda read_time=time.time_ns: read_time() + error
+del sys.argv[:2]
 sys.path.insert(0, os.path.dirname(sys.argv[0]))
-exec(patch)
 runpy.run_path(sys.argv[0], run_name="__main__")
 """
 HOUR_NS = 3600 * 10**9
@@ -107,22 +106,17 @@ def test_python_devices_close_the_loop_and_signal_misses(cluster):
     cluster.wait_until(63, lambda output: output.outcome == "missed", period_count=20)
 
 
-def create_wrong_clock_command(name, error_ns, step_ns, patch=""):
-    arguments = [str(error_ns), str(step_ns), patch, EXAMPLE_DIRECTORY / name, "quorumloop.toml"]
-    return [sys.executable, "-c", WRONG_CLOCK_PROGRAM, *arguments]
+def create_wrong_clock_command(name, error_ns):
+    return [sys.executable, "-c", WRONG_CLOCK_PROGRAM, str(error_ns), EXAMPLE_DIRECTORY / name, "quorumloop.toml"]
 
 
-@pytest.mark.parametrize("sensor_follows", [True, False])
-def test_the_replicas_follow_an_actuator_whose_clock_was_ahead(cluster, sensor_follows):
+def test_devices_with_wrong_clocks_follow_the_replicas(cluster):
     replicas = cluster.start_replicas(loop_count=1)
-    patch = "" if sensor_follows else "import timeline; timeline.FollowedTimeline.take_request = lambda _: None"
-    sensor = cluster.start_process(*create_wrong_clock_command("sensor.py", 0, -HOUR_NS, patch))
-    actuator = cluster.start_actuator(*create_wrong_clock_command("actuator.py", HOUR_NS, -HOUR_NS))
+    cluster.start_process(*create_wrong_clock_command("sensor.py", -HOUR_NS))
+    cluster.start_actuator(*create_wrong_clock_command("actuator.py", HOUR_NS))
     cluster.wait_until(0, lambda output: output.valve > 0)
-    assert abs(cluster.last_periods[0] * 50_000_000 - time.time_ns() - HOUR_NS) < HOUR_NS // 10
+    assert abs(cluster.last_periods[0] * 50_000_000 - time.time_ns()) < HOUR_NS // 60
 
-    for process in [actuator, sensor] if sensor_follows else [actuator]:
-        process.send_signal(signal.SIGUSR1)
     # From here on the loop needs the votes of a process that has to learn the timeline.
     replicas[0].kill()
     replicas[0].wait()
@@ -130,9 +124,20 @@ def test_the_replicas_follow_an_actuator_whose_clock_was_ahead(cluster, sensor_f
     cluster.wait_until(0, lambda output: output.valve > 0, period_count=40)
     replicas[1].kill()
     cluster.wait_until(0, lambda output: output.valve > 0)
-    if sensor_follows:
-        cluster.run_tank("dispatch", "--loop=0", "level_m=3")
-        cluster.wait_until(0, lambda output: abs(output.valve - 0.75) < 0.02)
+    cluster.run_tank("dispatch", "--loop=0", "level_m=3")
+    cluster.wait_until(0, lambda output: abs(output.valve - 0.75) < 0.02)
+
+
+def test_an_actuator_counts_votes_only_after_3_answers_to_its_own_requests():
+    earlier, follower = (timeline.Timeline(50_000_000, 6_000_000, is_actuator=True) for _ in range(2))
+    old_token, token = earlier.take_request().token, follower.take_request().token
+    for replica_id, answer_token in [(2, token), (3, token), (4, old_token)]:
+        follower.store_message(replica_id, wire.ClockMessage(HOUR_NS, answer_token, 0, 7))
+    assert not follower.check_voter(2, 7)
+    follower.store_message(4, wire.ClockMessage(HOUR_NS, token, 0, 7))
+    follower.store_message(5, wire.ClockMessage(2 * HOUR_NS, token, 0, 7))
+    assert [follower.check_voter(*voter) for voter in [(2, 7), (2, 8), (5, 7)]] == [True, False, False]
+    assert HOUR_NS <= follower.read_time() < HOUR_NS + 10**10
 
 
 def test_a_simulated_sensor_does_not_drive_the_python_actuator_which_stops_safely(cluster):

@@ -1,4 +1,4 @@
-//! Real processes whose wall clocks are behind their shard's timeline.
+//! Real processes whose wall clocks differ from their shard's timeline. A test cannot set those clocks, so it changes the disks.
 
 use super::{NODE_NAMES, Site, wait_until};
 use quorumloop_engine::Node;
@@ -10,8 +10,10 @@ use quorumloop_wire::{
 };
 use std::fs;
 
+const YEAR_2099: i64 = 4_070_908_800_000_000_000;
+const PERIOD_NS: i64 = 20_000_000;
 const HOUR_PERIODS: Period = 180_000;
-/// 5 s. That exceeds the 2 s and 16 periods that a restarted actuator node adds, and the epoch change after them.
+/// 5 s. That exceeds the 2 s and 16 periods that a booted replica adds, and the epoch change after them.
 const CHECKPOINT_AGE_PERIODS: Period = 250;
 
 impl Site {
@@ -47,6 +49,37 @@ impl Site {
         }
     }
 
+    /// Makes each stopped replica's host seem to have booted, with a wall clock that has stepped forward by `step`.
+    fn simulate_boots(&self, step: i64) {
+        for name in &NODE_NAMES[2..] {
+            let path = self.get_path(&format!("data/{name}/periods"));
+            let mut bytes = fs::read(&path).unwrap();
+            for copy in bytes.chunks_mut(4096) {
+                let shift = i64::from_le_bytes(copy[72..80].try_into().unwrap());
+                copy[44..52].fill(0);
+                copy[72..80].copy_from_slice(&(shift + step).to_le_bytes());
+                let checksum = xxhash_rust::xxh3::xxh3_64(&copy[8..]);
+                copy[..8].copy_from_slice(&checksum.to_le_bytes());
+            }
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    /// Returns how far the last applied period is ahead of the wall clock, once one follows `period`.
+    fn wait_for_lead(&self, period: Period) -> Period {
+        wait_until("a later application", || self.read_applied_periods().last().is_some_and(|last| last[1] > period));
+        let wall_period = read_system_clock().now / PERIOD_NS;
+        self.read_applied_periods().last().unwrap()[1] - wall_period
+    }
+
+    /// Kills all nodes, removes the actuator node's recording, and returns its last applied period.
+    fn kill_nodes(&mut self) -> Period {
+        self.stop_sites();
+        let [_, last_period] = *self.read_applied_periods().last().unwrap();
+        fs::remove_dir_all(self.get_path("data/actuator0/recording")).unwrap();
+        last_period
+    }
+
     /// Returns the epoch and the period of each application in the actuator node's recording.
     fn read_applied_periods(&self) -> Vec<[Period; 2]> {
         // `export` fails and prints no line while the recording has no application.
@@ -67,9 +100,8 @@ fn no_period_repeats_after_all_nodes_are_killed_with_old_checkpoints_and_clocks_
         let last_period = site.read_applied_periods().last().map_or(0, |[_, period]| *period);
         NODE_NAMES[2..].iter().all(|name| site.read_saved_period(name) + CHECKPOINT_AGE_PERIODS < last_period)
     });
-    site.stop_sites();
-    let [_, last_period] = *site.read_applied_periods().last().unwrap();
-    fs::remove_dir_all(site.get_path("data/actuator0/recording")).unwrap();
+    let last_period = site.kill_nodes();
+    site.simulate_boots(-HOUR_PERIODS * PERIOD_NS);
 
     site.start_nodes();
     wait_until("an application after the restart", || !site.read_applied_periods().is_empty());
@@ -89,4 +121,46 @@ fn an_unusable_periods_file_raises_the_disk_alarm_and_blocks_no_start() {
     fs::remove_dir(path).unwrap();
     site.wait_for_alarm("replica0", "cannot save checkpoints", false);
     assert!(path.is_file());
+}
+
+#[test]
+fn a_timed_command_expires_in_an_outage_on_a_shifted_timeline() {
+    let mut site = Site::new(1);
+    site.write_future_checkpoints(HOUR_PERIODS);
+    site.start_nodes();
+    site.run_command("dispatch --loop 0 --duration-ms 6000 active_power_kw=300 reactive_power_kvar=0 mode=1", 0);
+    let last_period = site.kill_nodes();
+    site.simulate_boots(0);
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    NODE_NAMES.into_iter().for_each(|name| site.start_node(name));
+    site.wait_for_lead(last_period);
+    // Without the outage the timeline would resume after 2 s, and the new epoch would start 2 s later.
+    let [epoch, _] = site.read_applied_periods()[0];
+    assert!((300..HOUR_PERIODS / 10).contains(&(epoch - last_period)), "epoch {epoch} follows period {last_period}");
+    let export = site.run_command("export data/actuator0", 0);
+    let lines = export.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert!(lines.filter(|line| line["type"] == "applied").all(|line| line["setpoints"][0] == 0.0), "{export}");
+}
+
+#[test]
+fn a_boot_with_clocks_in_the_year_2099_does_not_move_the_timeline() {
+    let mut site = Site::new(1);
+    site.start_nodes();
+    wait_until("the timeline is saved", || {
+        NODE_NAMES[2..].iter().all(|name| site.get_path(&format!("data/{name}/checkpoints")).exists())
+    });
+    site.wait_for_lead(0);
+    let last_period = site.kill_nodes();
+    site.simulate_boots(YEAR_2099 - read_system_clock().now);
+    site.start_nodes();
+    assert!(site.wait_for_lead(last_period).abs() < HOUR_PERIODS / 10);
+}
+
+#[test]
+fn a_shard_whose_saved_periods_are_in_the_year_2099_resumes() {
+    let mut site = Site::new(1);
+    site.write_future_checkpoints((YEAR_2099 - read_system_clock().now) / PERIOD_NS);
+    site.start_nodes();
+    let status: serde_json::Value = serde_json::from_str(&site.run_command("status --wait-s 60 --json", 0)).unwrap();
+    assert!(status["sites"][0]["timeline_shift_s"].as_f64() > Some(1e9), "{status}");
 }

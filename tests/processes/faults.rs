@@ -108,11 +108,11 @@ fn check_pause_partition_and_clock_step() {
     }
     assert!(outcome.get_count("/dropped/backlog") > 0, "{:#}", outcome.report);
     outcome.expect_rejoin(0, 1900);
-    outcome.expect_rejoin(2, 5700);
+    assert!(outcome.get_times_ms("decision", Some(2)).iter().any(|time_ms| (5300..5600).contains(time_ms)));
     outcome.expect_continuous_service(&[], 0..4);
 }
 
-/// A leap second costs no deadline, and an hour's error and its correction only those around the jump.
+/// Neither a leap second nor an hour's error and its correction costs a deadline.
 fn check_restart_after_steps_of_all_clocks() {
     let steps =
         ["offset_us = -1e6, at_ms = 520, duration_ms = 1e6", "offset_us = 3600e6, at_ms = 1520, duration_ms = 500"];
@@ -122,7 +122,7 @@ fn check_restart_after_steps_of_all_clocks() {
     let outcome = run_faults(4500, &Vec::from_iter(steps.as_flattened().iter().map(String::as_str).chain([restart])));
     assert_eq!(outcome.get_count("/epoch_change_count"), 0, "{:#}", outcome.report);
     outcome.expect_rejoin(0, 2500);
-    outcome.expect_continuous_service(&Vec::from_iter(std::iter::once(1520..1520 + RESUMPTION_MS)), 0..4);
+    outcome.expect_continuous_service(&[], 0..4);
 }
 
 fn check_corrupt_state_failed_steps_and_failing_disks() {

@@ -5,11 +5,11 @@ use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
-use crate::timeline::{ClockOutbox, OwnedTimeline};
+use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::vote_verifier::{SharedLane, VoteVerifier};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::HeldSetpoints;
-use quorumloop_protocol::{Action, Actuator, Clock, Timing, allocate_vector};
+use quorumloop_protocol::{Action, Actuator, Clock, Timeline, Timing, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, Sample, SignedBatch, Time, decode_floats,
     encode_floats,
@@ -20,9 +20,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The outputs of one loop. It is called under the shard's lock, so it must return within microseconds.
 ///
-/// It gets one call in every period of elapsed time, whatever the wall clocks do. Period numbers increase strictly, and
-/// jump ahead when the replicas' clocks do. In a shard with several devices, those of misses can go back after this
-/// node's clock was ahead, but never to an applied period.
+/// It gets one call in every period of elapsed time, whatever the wall clocks do. The numbers of applied periods increase
+/// strictly. Those of misses can jump either way while the node learns the time from the replicas.
 pub trait ActuatorDevice: Send {
     /// Called at most once per period, in increasing order and before the deadline, with setpoints that a quorum
     /// signed.
@@ -50,7 +49,7 @@ struct Loop {
 
 struct ActuatorShard {
     loops: Vec<Loop>,
-    timeline: OwnedTimeline,
+    timeline: LaneTimeline,
     /// The clock's offset when the lane's timer was set.
     timer_offset: Time,
 }
@@ -80,7 +79,7 @@ pub fn create_actuator_workers(
             device: create_device(loop_id),
             held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
         });
-        let timeline = OwnedTimeline::new(&node, clock);
+        let timeline = LaneTimeline::new(&node, shard, clock);
         Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset: clock.get_offset() })
     };
     let lanes = node.get_shards().map(create_lane).collect();
@@ -140,7 +139,8 @@ impl ActuatorService {
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
         let ActuatorShard { loops, timeline, timer_offset } = &mut *state;
-        let clock = timeline.serve_requests(lane, inbox, wall, &mut self.clock_outbox);
+        let clock = timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
+        let timeline = &mut timeline.timeline;
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let has_moved = std::mem::replace(timer_offset, clock.get_offset()) != clock.get_offset();
@@ -152,11 +152,11 @@ impl ActuatorService {
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
         let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
         inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
-            if let Err(reason) = store_votes(lane, loops, datagram, clock, block, host) {
+            if let Err(reason) = store_votes(lane, (loops, timeline), datagram, clock, block, host) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         });
-        let visit = &mut Visit { lane, is_refusing, has_miss: false, clock, latest_clock: clock, block, host };
+        let visit = &mut Visit { lane, is_refusing, clock, latest_clock: clock, block, host };
         if is_due {
             let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
             node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
@@ -170,16 +170,11 @@ impl ActuatorService {
             }
             self.shared[lane_index].demand.publish_needed_replicas(period);
         }
-        if visit.has_miss {
-            timeline.owner.note_miss();
-            if node.cluster.shards[usize::from(lane.shard.id)].devices.len() > 1 {
-                let applied_period = loops.iter().map(|state| state.actuator.get_applied_period()).max();
-                timeline.owner.return_to_replicas(applied_period.unwrap_or(0), wall);
-            }
-        }
         if is_due {
             let wake_times = loops.iter().map(|state| state.actuator.get_wake_time(clock));
-            lane.wake_at.store(wake_times.min().expect("a shard has a loop"), Relaxed);
+            lane.wake_at.store(wake_times.fold(timeline.get_request_time(), Time::min), Relaxed);
+        } else if timeline.get_request_time() < lane.wake_at.load(Relaxed) {
+            lane.wake_at.store(timeline.get_request_time(), Relaxed);
         }
         lane.record_block(block, host);
         drop(state);
@@ -254,7 +249,6 @@ impl ActuatorService {
                     }
                 }
                 Some(Action::SignalMiss { first_period, period_count }) => {
-                    visit.has_miss = true;
                     self.signal_miss(loop_id, state, first_period, period_count, visit)
                 }
             }
@@ -315,8 +309,6 @@ struct Visit<'a> {
     lane: &'a Lane<ActuatorShard>,
     /// A sensor node of the shard is or may be simulated, and this node is real.
     is_refusing: bool,
-    /// A period has ended without a quorum.
-    has_miss: bool,
     clock: Clock,
     latest_clock: Clock,
     block: &'a mut BlockWriter,
@@ -337,13 +329,16 @@ impl Visit<'_> {
 /// Stores the votes of a verified batch.
 fn store_votes(
     lane: &Lane<ActuatorShard>,
-    loops: &mut [Loop],
+    (loops, timeline): (&mut [Loop], &mut Timeline),
     datagram: Datagram,
     clock: Clock,
     block: &mut BlockWriter,
     host: &mut dyn Host,
 ) -> Result<(), DropReason> {
     let Role::Replica(replica) = lane.links[datagram.link_index].role else { return Err(DropReason::Malformed) };
+    if !timeline.check_voter(replica, datagram.timeline_id, clock.monotonic) {
+        return Err(DropReason::OutOfRange);
+    }
     block.push_record(&Record::Votes { replica, payload: datagram.payload });
     let statements = SignedBatch::parse(datagram.payload)?.get_statements();
     host.note_work(Work::Messages(statements.len()));

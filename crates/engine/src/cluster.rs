@@ -5,8 +5,7 @@ use crate::{CommandMailbox, DEVICE_COUNT_MAX, EarlierLayouts, PublishedTimeline,
 use quorumloop_controller::{Program, Retention, RideThrough};
 use quorumloop_protocol::{ExecutionMode, FrameLayout, Settings, Timing};
 use quorumloop_wire::{
-    ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, Period, PublicKey, REPLICA_COUNT, SecretKey, ShardId,
-    Time,
+    ClusterId, Fingerprint, KeyError, Keyring, LoopId, NodeId, PublicKey, REPLICA_COUNT, SecretKey, ShardId, Time,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -206,9 +205,8 @@ pub struct Node {
     pub command_mailbox: Arc<CommandMailbox>,
     /// [`Self::new`] gives none.
     pub earlier_layouts: Arc<EarlierLayouts>,
-    /// The newest certified period of each shard that the disk held at the start, beside its checkpoints. [`Self::new`]
-    /// gives none.
-    pub saved_periods: Arc<BTreeMap<ShardId, Period>>,
+    /// What the disk held of each shard's timeline at the start. [`Self::new`] gives none.
+    pub saved_timelines: Arc<BTreeMap<ShardId, crate::SavedTimeline>>,
     /// Set it some periods before an orderly stop. The node's replicas then stop voting, and certify their last slots.
     pub is_stopping: Arc<AtomicBool>,
     /// By shard id. Only the entries of this node's shards change.
@@ -241,7 +239,7 @@ impl Node {
             device_kind,
             is_stopping,
             earlier_layouts: Arc::default(),
-            saved_periods: Arc::default(),
+            saved_timelines: Arc::default(),
             command_mailbox,
         })
     }

@@ -23,7 +23,7 @@ pub const VISIT_PAYLOAD_COUNT_MAX: usize = VISIT_DATAGRAM_COUNT + 128;
 pub struct Postponed {
     pub bytes: Vec<u8>,
     /// The kind and the size of each.
-    pub payloads: Vec<(Kind, usize)>,
+    pub payloads: Vec<((Kind, u32), usize)>,
 }
 
 struct LinkQueue {
@@ -158,14 +158,14 @@ impl FairQueue {
     }
 
     /// Returns false if there is no room, which takes two workers that read the link at once.
-    pub fn postpone_payload(&self, link_index: usize, kind: Kind, payload: &[u8]) -> bool {
+    pub fn postpone_payload(&self, link_index: usize, header: (Kind, u32), payload: &[u8]) -> bool {
         let link = &self.links[link_index];
         let Some(mut postponed) = link.postponed.try_lock() else { return false };
         let Postponed { bytes, payloads } = &mut *postponed;
         let has_room = bytes.len() + payload.len() <= bytes.capacity() && payloads.len() < payloads.capacity();
         if has_room {
             bytes.extend_from_slice(payload);
-            payloads.push((kind, payload.len()));
+            payloads.push((header, payload.len()));
             link.has_postponed.store(true, Relaxed);
             self.has_excess.store(true, Relaxed);
         }

@@ -38,8 +38,8 @@ pub use placement::{
     split_evenly,
 };
 pub use quorumloop_protocol::{
-    Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, Settings, StepFailure, Timing,
-    allocate_vector,
+    Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, SavedTimeline, Settings, StepFailure,
+    Timing, allocate_vector,
 };
 pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state, truncate_digest};
 pub use replica::{classify_step_error, create_replica_workers};
@@ -54,5 +54,5 @@ pub mod service {
     pub use crate::link::Datagram;
     pub use crate::output_sender::send_outputs;
     pub use crate::schedule::{Service, WorkerContext, create_workers};
-    pub use crate::timeline::{ClockOutbox, follow_timeline};
+    pub use crate::timeline::{ClockOutbox, LaneTimeline};
 }

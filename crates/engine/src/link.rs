@@ -17,6 +17,8 @@ pub struct Datagram<'a> {
     pub index: usize,
     pub link_index: usize,
     pub kind: Kind,
+    /// The sender's, if the recipient is a device node.
+    pub timeline_id: u32,
     pub payload: &'a [u8],
 }
 
@@ -24,6 +26,7 @@ pub struct Datagram<'a> {
 struct Entry {
     link_index: usize,
     kind: Kind,
+    timeline_id: u32,
     payload: Range<usize>,
     /// It has gone back to its link's queue.
     is_postponed: bool,
@@ -43,8 +46,7 @@ pub struct Inbox {
     pub polled_at: Time,
     /// Links that have more datagrams than the visit read.
     pub unfinished_links: LinkSet,
-    /// Links with a datagram whose sender counts periods on its wall clock, and those with one whose sender does not.
-    pub unshifted_links: LinkSet,
+    /// Links with a datagram whose sender follows the timeline, and not its wall clock.
     pub shifted_links: LinkSet,
     pub has_clock_messages: bool,
     /// The worker has nothing else to do, so it also reads one link that is over its share.
@@ -66,7 +68,6 @@ impl Inbox {
             caused_at: vec![Time::MAX; link_count].into(),
             polled_at: 0,
             unfinished_links: 0,
-            unshifted_links: 0,
             shifted_links: 0,
             has_clock_messages: false,
             is_idle: false,
@@ -80,7 +81,7 @@ impl Inbox {
         (self.used_size, self.unfinished_links) = (0, 0);
         self.read_counts.fill(0);
         self.caused_at.fill(Time::MAX);
-        (self.unshifted_links, self.shifted_links, self.has_clock_messages) = (0, 0, false);
+        (self.shifted_links, self.has_clock_messages) = (0, false);
         self.datagrams.clear();
     }
 
@@ -93,8 +94,8 @@ impl Inbox {
 
     #[inline]
     fn get_datagram(&self, index: usize) -> Datagram<'_> {
-        let Entry { link_index, kind, payload, .. } = self.datagrams[index].clone();
-        Datagram { index, link_index, kind, payload: &self.bytes[payload] }
+        let Entry { link_index, kind, timeline_id, payload, .. } = self.datagrams[index].clone();
+        Datagram { index, link_index, kind, timeline_id, payload: &self.bytes[payload] }
     }
 
     /// Passes the datagrams that `is_selected` accepts to `serve`, and charges the time to their links. After one quantum, a
@@ -142,7 +143,11 @@ impl Inbox {
     fn postpone_pending<State>(&mut self, lane: &Lane<State>) {
         for entry in self.datagrams.iter_mut().filter(|entry| entry.is_pending) {
             entry.is_postponed = true;
-            if !lane.queue.postpone_payload(entry.link_index, entry.kind, &self.bytes[entry.payload.clone()]) {
+            if !lane.queue.postpone_payload(
+                entry.link_index,
+                (entry.kind, entry.timeline_id),
+                &self.bytes[entry.payload.clone()],
+            ) {
                 lane.count_drops(&lane.links[entry.link_index], DropReason::Overflow, 1);
             }
         }
@@ -229,16 +234,16 @@ impl Inbox {
         self.bytes.len() - self.used_size >= VISIT_SIZE_MAX
             && lane.queue.take_postponed(link_index, |Postponed { bytes, payloads }| {
                 self.bytes[self.used_size..][..bytes.len()].copy_from_slice(bytes);
-                for &(kind, size) in payloads {
-                    self.push_entry(link_index, kind, self.used_size..self.used_size + size);
+                for &(header, size) in payloads {
+                    self.push_entry(link_index, header, self.used_size..self.used_size + size);
                     self.used_size += size;
                 }
             })
     }
 
     #[inline]
-    fn push_entry(&mut self, link_index: usize, kind: Kind, payload: Range<usize>) {
-        self.datagrams.push(Entry { link_index, kind, payload, is_postponed: false, is_pending: false });
+    fn push_entry(&mut self, link_index: usize, (kind, timeline_id): (Kind, u32), payload: Range<usize>) {
+        self.datagrams.push(Entry { link_index, kind, timeline_id, payload, is_postponed: false, is_pending: false });
     }
 
     /// After a long pause a checkpoint is both newer and cheaper than what the sockets hold.
@@ -293,8 +298,8 @@ impl Inbox {
             return Err(DropReason::Malformed);
         }
         let start = payload.as_ptr().addr() - self.bytes.as_ptr().addr();
-        self.push_entry(link_index, kind, start..start + payload.len());
-        *if header.is_shifted { &mut self.shifted_links } else { &mut self.unshifted_links } |= 1 << link_index;
+        self.push_entry(link_index, (kind, header.fingerprint.controller), start..start + payload.len());
+        self.shifted_links |= LinkSet::from(header.is_shifted) << link_index;
         self.has_clock_messages |= kind == Kind::Clock;
         // No deadline depends on these kinds, so their delay explains no miss.
         if !matches!(kind, Kind::Feedback | Kind::Simulated | Kind::EarlyOutputs | Kind::Clock) {
@@ -380,11 +385,12 @@ impl Sender {
         host: &mut dyn Host,
         links: LinkSet,
     ) {
-        let (sender, shard, fingerprint) = (node.get_id(), lane.shard.id, node.cluster.fingerprint);
-        let has_shift = lane.timeline.is_shifted() && sender != lane.shard.devices[0].actuator;
+        let (sender, shard) = (node.get_id(), lane.shard.id);
         let overflow_count = buffer.take_overflow_count();
         for (_, link) in select_links(lane, links) {
-            let is_shifted = has_shift && matches!(link.role, Role::Replica(_));
+            let is_to_replica = matches!(link.role, Role::Replica(_));
+            let is_shifted = is_to_replica && !lane.shard.replicas.contains(&sender) && lane.timeline.is_confirmed();
+            let fingerprint = if is_to_replica { node.cluster.fingerprint } else { lane.timeline.get_fingerprint() };
             let header = Header { sender, shard, fingerprint, caused_at, is_shifted };
             let datagrams = buffer.seal_datagrams(&header, node.keyring.get_outgoing_key(link.peer), &mut self.nonces);
             host.send_datagrams(lane.shard.id, link.peer, datagrams);

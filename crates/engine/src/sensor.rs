@@ -5,10 +5,10 @@ use crate::lane::Lane;
 use crate::link::Datagram;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::{DeviceKind, push_announcement};
-use crate::timeline::{ClockOutbox, follow_timeline};
+use crate::timeline::{ClockOutbox, LaneTimeline};
 use crate::{DropReason, Host, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::Description;
-use quorumloop_protocol::{FRAME_PERIODS, FollowerKind, TimelineFollower, Timing};
+use quorumloop_protocol::{Clock, FRAME_PERIODS, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Period, Reader, ReplicaSet, Sample, Time, decode_floats};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,7 +28,7 @@ struct Loop {
 }
 
 struct SensorShard {
-    timeline: TimelineFollower,
+    timeline: LaneTimeline,
     sampling_plan: SamplingPlan,
     loops: Vec<Loop>,
     /// The setpoints of all loops, in loop order.
@@ -94,7 +94,7 @@ struct SensorService {
 
 pub fn create_sensor_workers(
     node: Node,
-    started_at: Time,
+    wall: Clock,
     mut create_device: impl FnMut(LoopId) -> Box<dyn SensorDevice>,
 ) -> Vec<Box<dyn Worker>> {
     let (program, timing) = (&node.cluster.program, node.cluster.settings.timing);
@@ -106,13 +106,13 @@ pub fn create_sensor_workers(
         };
         let sampling_plan = SamplingPlan::new(&node, shard);
         let state = SensorShard {
-            timeline: TimelineFollower::new(timing, FollowerKind::Sensor),
+            timeline: LaneTimeline::new(&node, shard, wall),
             loops: shard.loops.clone().map(create_loop).collect(),
             applied: program.get_default_setpoints().repeat(shard.loops.len()),
             channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
             sampling_plan,
             // The process before a restart may have sent other readings for the current period.
-            sampled_period: timing.get_period(started_at),
+            sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
         };
         Lane::new(&node, shard, state)
@@ -212,8 +212,7 @@ impl Service for SensorService {
             return false;
         }
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return true };
-        let clock = follow_timeline(&mut state.timeline, lane, inbox, wall);
-        self.clock_outbox.push_request(lane, state.timeline.take_request(clock, || 0));
+        let clock = state.timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
         block.start_shifted_block(clock, clock.now - wall.now);
         let (period, is_repeat) = (timing.get_period(clock.now), lane.take_repeat(block));
         for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind != Kind::Clock) {
@@ -222,7 +221,7 @@ impl Service for SensorService {
             }
         }
         let next_tick = timing.get_tick(period + 1) - clock.get_offset();
-        lane.wake_at.store(next_tick.min(state.timeline.get_request_time()), Relaxed);
+        lane.wake_at.store(next_tick.min(state.timeline.timeline.get_request_time()), Relaxed);
         // After a small backward clock step, replicas still hold the frames that were sent for these periods.
         let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period);
         if is_new_period {

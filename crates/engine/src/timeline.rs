@@ -3,20 +3,20 @@
 use crate::constants::CLOCK_ANSWER_RATE;
 use crate::lane::Lane;
 use crate::link::{Inbox, Sender};
-use crate::{DropReason, Host, LinkSet, Node, Role};
-use quorumloop_protocol::{Clock, TimelineFollower, TimelineOwner};
-use quorumloop_wire::{ClockMessage, DatagramBuffer, Kind, REPLICA_COUNT, SOURCE_COUNT_MAX, Time};
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
-
-/// The links of an actuator node.
-const DEVICE_LINK_COUNT_MAX: usize = REPLICA_COUNT + SOURCE_COUNT_MAX;
+use crate::{DropReason, Host, LinkSet, Node, Role, Shard};
+use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+use quorumloop_wire::{ClockMessage, DatagramBuffer, Fingerprint, Kind, Period, Time};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One shard's timeline on this node as of the lane's last visit, for threads that do not hold the lane's lock.
 #[derive(Default)]
 pub struct PublishedTimeline {
     shift: AtomicI64,
     offset: AtomicI64,
-    may_be_shifted: AtomicBool,
+    id: AtomicU32,
+    is_confirmed: AtomicBool,
 }
 
 impl PublishedTimeline {
@@ -32,24 +32,21 @@ impl PublishedTimeline {
         self.offset.load(Relaxed)
     }
 
-    /// True unless the shard's time is known to be the wall clock.
+    /// True once enough replicas have confirmed this process's time.
     #[inline]
-    pub(crate) fn is_shifted(&self) -> bool {
-        self.get_shift() != 0 || self.may_be_shifted.load(Relaxed)
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.load(Acquire)
     }
 
-    /// See [`quorumloop_protocol::FenceGuard::may_be_shifted`].
-    pub(crate) fn publish_doubt(&self, may_be_shifted: bool) {
-        self.may_be_shifted.store(may_be_shifted, Relaxed);
+    /// Returns what a replica saves beside its newest certified `period`.
+    pub fn find_saved_timeline(&self, period: Period) -> Option<SavedTimeline> {
+        self.is_confirmed().then(|| SavedTimeline { period, shift: self.get_shift(), offset: Some(self.get_offset()) })
     }
 
-    /// A store would invalidate the cache line on the other cores, so only a change is stored.
+    /// Returns the fingerprint for a datagram to a device node, which holds the timeline id.
     #[inline]
-    fn publish_clock(&self, clock: Clock, wall: Clock) {
-        if (self.get_shift(), self.get_offset()) != (clock.now - wall.now, clock.get_offset()) {
-            self.shift.store(clock.now - wall.now, Relaxed);
-            self.offset.store(clock.get_offset(), Relaxed);
-        }
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        Fingerprint { controller: self.id.load(Relaxed), ..Fingerprint::default() }
     }
 }
 
@@ -60,17 +57,10 @@ pub struct ClockOutbox {
 }
 
 impl ClockOutbox {
+    /// It has room for an answer on every link, a request and an announcement.
     #[expect(clippy::new_without_default, reason = "it allocates")]
     pub fn new() -> Self {
-        Self { messages: Vec::with_capacity(DEVICE_LINK_COUNT_MAX + 1), buffer: DatagramBuffer::new(1) }
-    }
-
-    /// Queues a follower's request, if there is one.
-    #[inline]
-    pub fn push_request<State>(&mut self, lane: &Lane<State>, request: Option<(u32, ClockMessage)>) {
-        if let Some((devices, request)) = request {
-            self.messages.push((lane.select_actuators(devices), request));
-        }
+        Self { messages: Vec::with_capacity(LinkSet::BITS as usize + 2), buffer: DatagramBuffer::new(1) }
     }
 
     #[inline]
@@ -88,101 +78,107 @@ pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> boo
     lane.links.iter().enumerate().map(|(index, link)| LinkSet::from(is_selected(link.role)) << index).sum()
 }
 
-/// Passes each clock message of `inbox` to `store`, with the index of its link. `store` returns false if the link's
-/// role sends none.
-#[cold]
-fn read_messages<State>(lane: &Lane<State>, inbox: &Inbox, mut store: impl FnMut(usize, &ClockMessage) -> bool) {
-    for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Clock) {
-        if !ClockMessage::parse(datagram.payload).is_ok_and(|message| store(datagram.link_index, &message)) {
-            lane.count_drops(&lane.links[datagram.link_index], DropReason::Malformed, 1);
-        }
-    }
-}
-
-/// Gives `follower` the clock messages of `inbox`, and returns the shard's clock for the reading `wall`.
-#[inline]
-pub fn follow_timeline<State>(
-    follower: &mut TimelineFollower,
-    lane: &Lane<State>,
-    inbox: &Inbox,
-    wall: Clock,
-) -> Clock {
-    if inbox.has_clock_messages {
-        read_messages(lane, inbox, |link_index, message| {
-            let link = &lane.links[link_index];
-            let is_from_actuator = link.role == Role::Actuator;
-            is_from_actuator.then(|| follower.store_message(link.device_index, message, wall)).is_some()
-        });
-    }
-    let clock = follower.convert_clock(wall);
-    lane.timeline.publish_clock(clock, wall);
-    clock
-}
-
-/// The actuator node's side.
-pub struct OwnedTimeline {
-    pub owner: TimelineOwner,
+/// The timeline of a lane in any role.
+pub struct LaneTimeline {
+    pub timeline: Timeline,
+    published: Arc<PublishedTimeline>,
+    /// The id and the shift that were published last.
+    published_state: (u32, Time),
     answer_interval: Time,
     /// By link: the monotonic time from which a request is answered.
-    answer_times: [Time; DEVICE_LINK_COUNT_MAX],
-    /// The replicas, and the sensor nodes that have sent a request. Other sensor nodes may not know the message.
-    follower_links: LinkSet,
+    answer_times: Box<[Time]>,
 }
 
-impl OwnedTimeline {
-    pub fn new(node: &Node, wall: Clock) -> Self {
-        Self {
-            owner: TimelineOwner::new(&node.cluster.settings, wall),
-            answer_interval: node.cluster.settings.timing.period_ns / CLOCK_ANSWER_RATE,
-            answer_times: [Time::MIN; _],
-            follower_links: 0,
+impl LaneTimeline {
+    /// `wall` must have been read in this process.
+    pub fn new(node: &Node, shard: &Shard, wall: Clock) -> Self {
+        let (settings, node_id) = (&node.cluster.settings, node.get_id());
+        let role = match shard.find_role(node_id).expect("the node has a role in the shard") {
+            Role::Replica(index) => TimelineRole::Replica(index),
+            Role::Sensor => TimelineRole::Sensor,
+            Role::Actuator => TimelineRole::Actuator,
+        };
+        let seed = xxh3_64_with_seed(&node.nonce_seed.to_le_bytes(), shard.id.into());
+        let mut timeline = Timeline::new(settings, role, wall, seed, Period::from(node_id) + Period::from(shard.id));
+        if let TimelineRole::Replica(_) = role {
+            timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
         }
+        let mut lane_timeline = Self {
+            timeline,
+            published: node.timelines[usize::from(shard.id)].clone(),
+            published_state: (0, 0),
+            answer_interval: settings.timing.period_ns / CLOCK_ANSWER_RATE,
+            answer_times: vec![Time::MIN; shard.get_peers(node_id).len()].into(),
+        };
+        lane_timeline.publish_clock(wall);
+        lane_timeline
     }
 
-    /// Handles the requests of `inbox`, and returns the shard's clock for the reading `wall`.
+    /// Handles the clock messages of `inbox`, queues those that are due, and returns the shard's clock for the reading
+    /// `wall`. Only a replica's timeline calls `get_used_periods`.
     #[inline]
-    pub fn serve_requests<State>(
+    pub fn update_clock<State>(
+        &mut self,
+        (lane, inbox): (&Lane<State>, &Inbox),
+        wall: Clock,
+        outbox: &mut ClockOutbox,
+        get_used_periods: impl Fn() -> UsedPeriods,
+    ) -> Clock {
+        if inbox.has_clock_messages {
+            self.read_messages(lane, inbox, wall, outbox, &get_used_periods);
+        }
+        if let Some(message) = self.timeline.take_announcement(wall) {
+            outbox.messages.push((select_roles(lane, |role| may_receive(role, &message)), message));
+        }
+        if let Some((replicas, request)) = self.timeline.take_request(wall) {
+            let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
+            outbox.messages.push((links, request));
+        }
+        self.publish_clock(wall)
+    }
+
+    #[cold]
+    fn read_messages<State>(
         &mut self,
         lane: &Lane<State>,
         inbox: &Inbox,
         wall: Clock,
         outbox: &mut ClockOutbox,
-    ) -> Clock {
-        if inbox.has_clock_messages {
-            read_messages(lane, inbox, |link_index, request| {
-                self.serve_request(link_index, lane.links[link_index].role, request, wall, outbox);
-                true
-            });
+        get_used_periods: &dyn Fn() -> UsedPeriods,
+    ) {
+        for datagram in inbox.get_datagrams().filter(|datagram| datagram.kind == Kind::Clock) {
+            let (link, answer_at) = (&lane.links[datagram.link_index], &mut self.answer_times[datagram.link_index]);
+            match (ClockMessage::parse(datagram.payload), link.role) {
+                (Ok(request), _) if request.is_request() => {
+                    let answer = self.timeline.create_answer(&request, wall);
+                    if may_receive(link.role, &answer) && wall.monotonic >= *answer_at {
+                        *answer_at = wall.monotonic + self.answer_interval;
+                        outbox.messages.push((1 << datagram.link_index, answer));
+                    }
+                }
+                (Ok(message), Role::Replica(replica)) => {
+                    self.timeline.store_message(replica, &message, wall, get_used_periods)
+                }
+                _ => lane.count_drops(link, DropReason::Malformed, 1),
+            }
         }
-        let clock = self.owner.convert_clock(wall);
-        if let Some(announcement) = self.owner.take_announcement(clock) {
-            self.follower_links |= select_roles(lane, |role| matches!(role, Role::Replica(_)));
-            outbox.messages.push((self.follower_links, announcement));
-            // The followers react at once.
-            self.answer_times = [Time::MIN; _];
-        }
-        lane.timeline.publish_clock(clock, wall);
-        clock
     }
 
-    fn serve_request(
-        &mut self,
-        link_index: usize,
-        role: Role,
-        request: &ClockMessage,
-        wall: Clock,
-        outbox: &mut ClockOutbox,
-    ) {
-        self.follower_links |= 1 << link_index;
-        if let Role::Replica(replica) = role {
-            self.owner.store_report(replica, request, wall);
+    /// A store would invalidate the cache line on the other cores, so only a change is stored.
+    #[inline]
+    fn publish_clock(&mut self, wall: Clock) -> Clock {
+        let clock = self.timeline.convert_clock(wall);
+        let state @ (id, shift) = (self.timeline.get_id(), clock.now - wall.now);
+        if std::mem::replace(&mut self.published_state, state) != state {
+            self.published.shift.store(shift, Relaxed);
+            self.published.offset.store(clock.get_offset(), Relaxed);
+            self.published.id.store(id, Relaxed);
+            self.published.is_confirmed.store(!self.timeline.is_tentative(), Release);
         }
-        let clock = self.owner.convert_clock(wall);
-        if let Some(answer) = self.owner.create_answer(request, clock)
-            && wall.monotonic >= self.answer_times[link_index]
-        {
-            self.answer_times[link_index] = wall.monotonic + self.answer_interval;
-            outbox.messages.push((1 << link_index, answer));
-        }
+        clock
     }
+}
+
+fn may_receive(role: Role, message: &ClockMessage) -> bool {
+    !message.is_tentative || matches!(role, Role::Replica(_))
 }

@@ -58,7 +58,7 @@ pub(crate) fn save_certificates(
         let collection = store.collect_certificates(&mut file);
         has_unsaved_changes |= collection.has_changes;
         let mut request = WriteRequest { periods: None, checkpoints: None };
-        if has_alarm || is_last || collected_at >= periods_due_at {
+        if has_alarm || is_last || collection.is_requested || collected_at >= periods_due_at {
             periods_due_at = collected_at + PERIOD_SAVE_INTERVAL - SAVE_INTERVAL / 8;
             let periods = SavedPeriods::collect_periods(node, &file);
             if has_alarm || periods != saved_periods {

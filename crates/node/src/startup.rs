@@ -69,7 +69,7 @@ impl OpenNode {
         if node.get_shards().any(|shard| shard.replicas.contains(&node_id)) {
             stored = load_stored_state(&mut node, data_directory, settings.list_recorded_layouts)
                 .map_err(|cause| StartupError::Storage { path: checkpoint_path.clone(), cause })?;
-            node.saved_periods = Arc::new(SavedPeriods::read_shard_periods(&periods_path, &node));
+            node.saved_timelines = Arc::new(SavedPeriods::read_timelines(&periods_path, &node));
         }
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
         Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, checkpoint_path, period_writer })

@@ -14,7 +14,7 @@ pub enum Action<'a> {
 
 /// Call [`store_vote`](Self::store_vote) for verified votes, then [`poll_action`](Self::poll_action) with a fresh
 /// clock reading until it returns `None`. Poll again at [`get_wake_time`](Self::get_wake_time). Every clock reading
-/// must come from a [`TimelineOwner`](crate::TimelineOwner), so that no period number recurs.
+/// must come from a [`Timeline`](crate::Timeline), and every vote must have passed its `check_voter`.
 #[derive(Clone)]
 pub struct Actuator {
     timing: Timing,
@@ -22,6 +22,8 @@ pub struct Actuator {
     open_period: Period,
     /// No period up to this one is ever applied.
     applied_period: Period,
+    /// The monotonic time up to which a tick may have been that of a period that the earlier process applied.
+    excluded_until: Time,
     /// The clock's offset at the last poll.
     offset: Time,
     /// At most one replica.
@@ -39,6 +41,7 @@ impl Actuator {
             timing: settings.timing,
             open_period: period + 1,
             applied_period: 0,
+            excluded_until: clock.monotonic + settings.timing.delay_bound_ns,
             offset: clock.get_offset(),
             suspects: ReplicaSet::EMPTY,
             suspected_until: 0,
@@ -69,7 +72,7 @@ impl Actuator {
     pub fn poll_action(&mut self, clock: Clock) -> Option<Action<'_>> {
         if clock.get_offset() != self.offset {
             // Periods that the timeline jumps over took no time, so the open period only gets a new number.
-            self.open_period += (clock.get_offset() - self.offset) / self.timing.period_ns;
+            self.open_period += self.timing.round_to_periods(clock.get_offset() - self.offset);
             self.offset = clock.get_offset();
         }
         let period = self.timing.get_period(clock.now);
@@ -79,7 +82,9 @@ impl Actuator {
             return Some(Action::SignalMiss { first_period, period_count: period - first_period });
         }
         let tally = &self.tallies[period as usize % 2];
-        if period != self.open_period || tally.period != period {
+        let is_new =
+            period > self.applied_period && self.timing.get_tick(period) - clock.get_offset() > self.excluded_until;
+        if period != self.open_period || tally.period != period || !is_new {
             return None;
         }
         let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;

@@ -98,26 +98,16 @@ pub const RESET_STATE_COUNT_MAX: usize = 8;
 
 // Timeline
 
-/// Periods between a follower's requests while nothing changes. A follower asks at once after a step of its own clock, so
-/// these requests can be rare. `docs/wire-format.md` specifies the value.
+/// Periods between requests for a replica's time. A replica announces each change, so they only have to detect drift.
+/// `docs/wire-format.md` specifies the value.
 pub const CLOCK_REQUEST_PERIODS: Period = 16;
-/// Periods for which a replica's request counts. One of them may be lost.
-pub const CLOCK_REPORT_PERIODS: Period = 5 * CLOCK_REQUEST_PERIODS / 2;
-/// Periods without a move or an application, after which one of several actuator nodes may go back to the replicas. It
-/// exceeds [`CLOCK_REPORT_PERIODS`], so the requests that caused the last move have expired.
-pub const RETURN_PERIODS: Period = 64;
-/// Periods for which a new process repeats its request in every period, and accepts no evidence but the answer. That
-/// tolerates lost requests, and delays a rejoin only while the actuator node is down.
-pub const CLOCK_STARTUP_PERIODS: Period = 8;
+/// Requests in a row without an answer, after which a replica's last answer is dropped. They outlast the slowest round trip.
+pub const UNANSWERED_REQUEST_COUNT_MAX: i64 = 8;
 /// How much older than the last decision the newest period on a working disk can be, beside [`CHECKPOINT_PERIODS`].
-/// Safety depends on this after a restart of all nodes with clocks that are behind.
+/// Safety depends on this after all replicas' hosts have booted with clocks that are behind.
 pub const CHECKPOINT_AGE_MAX: Time = 2_000_000_000;
-/// An actuator node that has ignored this many requests, while another was heard, has no influence until it is heard. Fewer
-/// may be lost datagrams.
-pub const IGNORED_REQUEST_COUNT_MAX: u32 = 4;
-/// Missed periods after which a timeline whose ticks differ from those of the wall clock takes the latter. Without misses,
-/// its ticks still match those of the other nodes.
-pub const ALIGNMENT_MISS_COUNT: u32 = 16;
+/// The year 2079. A replica ignores a later wall clock, which would leave too little room below the largest time.
+pub const START_TIME_MAX: Time = 3 << 60;
 
 // Defaults
 

@@ -36,4 +36,4 @@ pub use memory::{allocate_bytes, allocate_vector};
 pub use replica::{Output, Replica};
 pub use settings::*;
 pub use step::{StepFailure, StepJob};
-pub use timeline::{FenceGuard, FollowerKind, TimelineFollower, TimelineOwner, get_lag_tolerance};
+pub use timeline::{FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};

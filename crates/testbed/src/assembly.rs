@@ -122,7 +122,7 @@ pub fn assemble_workers(
     };
     let mut workers =
         injector.wrap_workers(injector.with_faulty_host(host, |host| match scenario.find_device(node.get_id()) {
-            Some((Role::Sensor, _)) => create_sensor_workers(node.clone(), host.read_clock().now, create_sensors),
+            Some((Role::Sensor, _)) => create_sensor_workers(node.clone(), host.read_clock(), create_sensors),
             Some(_) => create_actuator_workers(node.clone(), host.read_clock(), create_actuator),
             _ if scenario.is_unreplicated() => {
                 create_unreplicated_workers(node.clone(), host.read_clock(), !scenario.commands.is_empty())

@@ -117,7 +117,7 @@ impl Stage {
 #[serde(rename_all = "snake_case")]
 pub enum MissCause {
     ActuatorDown,
-    /// The clocks of most replicas stepped together.
+    /// These two occur only in reports that version 0.2.0 wrote.
     ClockStep,
     ActuatorClock,
     /// The ride-through policy waits for an operator's reset.

@@ -3,13 +3,12 @@
 
 use quorumloop_controller::{COMMAND_SOURCE, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::service::{
-    Budget, ClockOutbox, Datagram, Lane, Service, WorkerContext, create_workers, follow_timeline, send_outputs,
+    Budget, ClockOutbox, Datagram, Lane, LaneTimeline, Service, WorkerContext, create_workers, send_outputs,
 };
 use quorumloop_engine::{
     BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, SHARD_SIZE_MAX, Shard,
     Timing, Work, Worker, classify_step_error, hash_state, truncate_digest,
 };
-use quorumloop_protocol::{FollowerKind, TimelineFollower};
 use quorumloop_wire::{
     BatchBuilder, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, OutputStatement, Period, Reader, ReplicaSet,
     SOURCE_COUNT_MAX, Sample, SlotIndex, Time, encode_floats,
@@ -95,7 +94,7 @@ impl Loop {
 }
 
 struct UnreplicatedShard {
-    timeline: TimelineFollower,
+    timeline: LaneTimeline,
     loops: Vec<Loop>,
     frame_sizes: Vec<usize>,
     /// In visits that sign outputs.
@@ -145,7 +144,7 @@ pub fn create_unreplicated_workers(node: Node, wall: Clock, has_commands: bool) 
         Loop { id, state, setpoints, slot: 0, period, inputs: Default::default() }
     };
     let create_lane = |shard: &Shard| {
-        let timeline = TimelineFollower::new(settings.timing, FollowerKind::Replica(shard.devices.len()));
+        let timeline = LaneTimeline::new(&node, shard, wall);
         let (loops, frame_sizes) = (shard.loops.clone().map(create_loop).collect(), program.get_frame_sizes().to_vec());
         let root_budget = Budget::new(BATCH_RATE, settings.timing.period_ns, BATCH_RATE / 2);
         Lane::new(&node, shard, UnreplicatedShard { timeline, loops, frame_sizes, root_budget })
@@ -250,8 +249,7 @@ impl Service for UnreplicatedService {
             return false;
         }
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return true };
-        let clock = follow_timeline(&mut state.timeline, lane, inbox, wall);
-        self.clock_outbox.push_request(lane, state.timeline.take_request(clock, || 0));
+        let clock = state.timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         lane.take_repeat(block);
@@ -266,7 +264,7 @@ impl Service for UnreplicatedService {
             wake_at = self.execute_steps(node, &mut state.loops, clock, block, host);
         }
         state.root_budget.spend_tokens(self.results.len().min(1), clock.monotonic);
-        lane.wake_at.store(wake_at.min(state.timeline.get_request_time()), Relaxed);
+        lane.wake_at.store(wake_at, Relaxed);
         lane.record_block(block, host);
 
         // A decision has the time of its block, which must be after the step.

@@ -1,25 +1,31 @@
-//! The message with which the nodes of a shard keep their period numbers equal.
+//! The message with which a node learns its shard's time from the replicas.
 
-use crate::{DatagramBuffer, DecodeError, Kind, NUMBER_MAX, Period, Reader, Time};
+use crate::{DatagramBuffer, DecodeError, Kind, NUMBER_MAX, Reader, Time};
 
-/// The payload of a [`Kind::Clock`] datagram: a request to the actuator node, its answer, or its announcement.
+/// The payload of a [`Kind::Clock`] datagram: a request, its answer, or an announcement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockMessage {
     /// The sender's shard time.
     pub time: Time,
     /// Identifies a request, and is repeated in the answer. 0 in an announcement.
     pub token: i64,
-    /// From a replica: how far its shard time is ahead of its wall clock. Otherwise 0.
+    /// The sender's shard time minus its wall clock.
     pub shift: Time,
-    /// From a replica: the highest period in its logs and certificates. Otherwise 0.
-    pub log_period: Period,
+    /// Changes when the sender restarts or moves its shard time. It is 0 in a request, and only there.
+    pub timeline_id: u32,
+    /// The sender's time is only a proposal, which no other replicas have confirmed.
+    pub is_tentative: bool,
 }
 
 impl ClockMessage {
+    pub fn is_request(&self) -> bool {
+        self.timeline_id == 0
+    }
+
     pub fn encode_in_buffer(&self, buffer: &mut DatagramBuffer) {
-        let numbers = [self.time, self.token, self.shift, self.log_period];
-        buffer
-            .push_datagram(Kind::Clock, numbers.map(|number| number.clamp(0, NUMBER_MAX).to_le_bytes()).as_flattened());
+        let [time, token] = [self.time, self.token].map(|number| number.clamp(0, NUMBER_MAX));
+        let status = i64::from(self.timeline_id) | i64::from(self.is_tentative) << 32;
+        buffer.push_datagram(Kind::Clock, [time, token, self.shift, status].map(i64::to_le_bytes).as_flattened());
     }
 
     pub fn parse(payload: &[u8]) -> Result<Self, DecodeError> {
@@ -27,8 +33,12 @@ impl ClockMessage {
         let message = Self {
             time: reader.read_number("time")?,
             token: reader.read_number("token")?,
-            shift: reader.read_number("shift")?,
-            log_period: reader.read_number("log_period")?,
+            shift: Time::from_le_bytes(reader.read_array()?),
+            timeline_id: reader.read_u32()?,
+            is_tentative: match reader.read_u32()? {
+                value @ 2.. => return Err(DecodeError::InvalidField { name: "tentative", value: value.into() }),
+                value => value == 1,
+            },
         };
         reader.check_end().map(|()| message)
     }

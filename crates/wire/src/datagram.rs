@@ -55,7 +55,8 @@ impl Kind {
     }
 }
 
-/// Hashes of the settings that replicas must share. They refuse each other's datagrams if one differs.
+/// Hashes of the settings that replicas must share. They refuse each other's datagrams if one differs. Towards a
+/// device node, `controller` holds the sender's [timeline id](crate::ClockMessage::timeline_id) instead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprint {
     pub controller: u32,
@@ -71,7 +72,7 @@ pub struct Header {
     /// When the input or timer that led to this datagram was handled or due, on the sender's shared clock. It serves
     /// only to measure hops.
     pub caused_at: Time,
-    /// The sender's periods differ from those of its wall clock, or a new replica cannot tell yet. Set only in datagrams to a replica node.
+    /// The sender is a device node whose periods are those of the timeline. Set only in datagrams to a replica node.
     pub is_shifted: bool,
 }
 

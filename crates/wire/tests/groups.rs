@@ -34,7 +34,7 @@ fn check_groups(messages: &[Message]) -> Vec<u32> {
     MessageGroup::decode_all(&payload).map(|group| group.mask.count_ones()).collect()
 }
 
-/// The example of `docs/wire-format.md`.
+/// The example of this crate's README.
 #[test]
 fn commits_of_the_observations_take_only_the_header() {
     let groups = write_groups(&[7, 8, 10].map(|loop_id| create_message(loop_id, Body::CommitObserved)));

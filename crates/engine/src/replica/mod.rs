@@ -66,7 +66,7 @@ pub fn create_replica_workers<'a>(
     let states = map_in_parallel(&shards, node.worker_count, create_state);
     let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
         let replica = &mut state.replica;
-        replica.set_saved_period(node.saved_periods.get(&shard.id).copied().unwrap_or(0));
+        replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
         replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
         for loop_id in shard.loops.clone() {
             let may_verify = &mut || {
@@ -199,13 +199,13 @@ impl ReplicaService {
         verifier.verify_signature_batches(node, lane, inbox, host);
 
         let (mut state, wall) = lane.lock_state(inbox.polled_at, host)?;
-        let clock = state.update_clock(lane, inbox, wall);
+        let clock = state.update_clock((lane, inbox), wall, clock_outbox, host);
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
         outbox.sender = state.replica_index;
         let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster);
-        state.set_clock(lane, inbox, clock, effects);
+        state.set_clock(clock, effects);
         state.store_results(steps, verifier, clock, effects);
         state.store_datagrams(lane, inbox, clock, effects, host);
         state.advance_loops(is_repeat, clock, effects, host);
@@ -219,7 +219,6 @@ impl ReplicaService {
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
                 .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
         };
-        clock_outbox.push_request(lane, state.take_clock_request(clock));
         state.publish_status(lane, &self.backlogs.lanes[lane_index], clock);
         lane.record_block(block, host);
         Some((task.unwrap_or(Task::None), caused_at))

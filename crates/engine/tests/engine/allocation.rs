@@ -44,8 +44,6 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
         is_restarted(RestartCause::StateDiverged),
     );
     run_phase(cluster, 10, Faults { failing: Some(0), ..Faults::default() }, is_restarted(RestartCause::StepFailed));
-    run_phase(cluster, 20, Faults { clock_ahead: Some(0), ..Faults::default() }, is_applied);
-    run_phase(cluster, 20, Faults::default(), is_restarted(RestartCause::ClockSteppedBack));
 
     run_phase(
         cluster,
@@ -63,4 +61,6 @@ fn neither_the_steady_state_nor_a_fault_allocates() {
         matches!(record, Record::Stalled { .. })
     });
     run_phase(cluster, 60, Faults::default(), is_applied);
+    let is_clock_corrected = is_restarted(RestartCause::ClockSteppedBack);
+    run_phase(cluster, 80, Faults { clock_ahead: Some(0), ..Faults::default() }, is_clock_corrected);
 }

@@ -75,7 +75,7 @@ struct TestHost<'a> {
 impl Host for TestHost<'_> {
     fn read_clock(&mut self) -> Clock {
         let error = if self.faults.clock_ahead == Some(self.node_id) { HOUR } else { 0 };
-        Clock { now: self.world.now + 1000 * HOUR + error, monotonic: self.world.now }
+        Clock { now: self.world.now + 1000 * HOUR + error, monotonic: self.world.now + error }
     }
 
     fn poll_links(&mut self, _: ShardId) -> LinkSet {
@@ -200,7 +200,7 @@ impl TestCluster {
             })))
         };
         self.workers[usize::from(node_id)] = match node_id {
-            SENSORS => create_sensor_workers(node, host.read_clock().now, create_sensors),
+            SENSORS => create_sensor_workers(node, host.read_clock(), create_sensors),
             ACTUATOR => create_actuator_workers(node, host.read_clock(), |_| Box::new(IdleActuator)),
             _ => create_replica_workers(node, host, |_| None),
         };

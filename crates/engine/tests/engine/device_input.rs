@@ -9,6 +9,7 @@ use std::mem::take;
 use std::sync::{Arc, Mutex};
 
 const FIRST_PERIOD: Period = 1000;
+const TIMELINE_ID: u32 = 7;
 
 fn create_cluster(loop_count: usize) -> Arc<Cluster> {
     let mut registry = Registry::default();
@@ -25,8 +26,9 @@ fn create_node(cluster: &Arc<Cluster>, node_id: NodeId) -> Node {
 }
 
 fn seal_buffer(mut buffer: DatagramBuffer, sender: &Node, recipient: NodeId) -> Vec<u8> {
-    let header =
-        Header { sender: sender.get_id(), shard: 0, fingerprint: sender.cluster.fingerprint, ..Header::default() };
+    let timeline_fingerprint = Fingerprint { controller: TIMELINE_ID, ..Fingerprint::default() };
+    let fingerprint = if recipient == ACTUATOR { timeline_fingerprint } else { sender.cluster.fingerprint };
+    let header = Header { sender: sender.get_id(), shard: 0, fingerprint, ..Header::default() };
     buffer.seal_datagrams(&header, sender.keyring.get_outgoing_key(recipient), &mut NonceSequence::new(7)).to_vec()
 }
 
@@ -39,6 +41,8 @@ struct QueueHost {
     hash_count: usize,
     verification_count: usize,
     message_count: usize,
+    /// They answer the clock requests of an actuator node.
+    replicas: Vec<Node>,
 }
 
 impl QueueHost {
@@ -73,7 +77,16 @@ impl Host for QueueHost {
         Some(Reception { size: datagrams.len(), segment_size: DATAGRAM_SIZE_MAX })
     }
 
-    fn send_datagrams(&mut self, _: ShardId, _: NodeId, _: &[u8]) {}
+    fn send_datagrams(&mut self, _: ShardId, peer: NodeId, datagrams: &[u8]) {
+        if let (Some(replica), Ok((_, Kind::Clock, payload))) =
+            (self.replicas.get(usize::from(peer)), parse_datagram(datagrams))
+        {
+            let mut buffer = DatagramBuffer::new(1);
+            ClockMessage { time: self.now, timeline_id: TIMELINE_ID, ..ClockMessage::parse(payload).unwrap() }
+                .encode_in_buffer(&mut buffer);
+            self.push_datagrams(peer, &seal_buffer(buffer, replica, ACTUATOR));
+        }
+    }
 
     fn record_block(&mut self, _: ShardId, _: &[u8]) {}
 
@@ -109,7 +122,8 @@ fn read_feedback(get_report_periods: impl Fn(Period) -> Vec<Period>) -> Vec<f32>
     let (cluster, applied) = (create_cluster(1), Arc::new(Mutex::new(f32::NAN)));
     let (actuator, host) = (create_node(&cluster, ACTUATOR), &mut QueueHost::new(&cluster, SENSORS));
     let create_device = |_| Box::new(FeedbackReader(applied.clone())) as _;
-    let worker = &mut *create_sensor_workers(create_node(&cluster, SENSORS), host.now, create_device).remove(0);
+    let worker =
+        &mut *create_sensor_workers(create_node(&cluster, SENSORS), host.read_clock(), create_device).remove(0);
     let run_period = |period| {
         host.poll_until_idle(worker, TIMING.get_tick(period));
         for report_period in get_report_periods(period) {
@@ -173,6 +187,8 @@ fn an_actuator_serves_correct_replicas_before_the_flood_of_a_faulty_one() {
         let (host, applied_count) = (&mut QueueHost::new(&cluster, ACTUATOR), Arc::new(Mutex::new(0)));
         let create_device = |_| Box::new(ApplicationCounter(applied_count.clone())) as _;
         let mut workers = create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device);
+        host.replicas = replicas.to_vec();
+        host.poll_until_idle(&mut *workers[0], host.now);
         for period in (FIRST_PERIOD..).take(PERIOD_COUNT) {
             for epoch in 2..40 {
                 let buffer = sign_votes(&replicas[signer], epoch, period + 1);

@@ -218,7 +218,7 @@ impl Daemon {
     pub fn run_sensor(mut self, create_device: impl FnMut(LoopId) -> Result<Box<dyn SensorDevice>>) -> Result<()> {
         self.check_kind(NodeKind::Sensor)?;
         let take_device = self.create_devices(create_device)?;
-        let started_at = self.open_node.host.read_clock().now;
+        let started_at = self.open_node.host.read_clock();
         let workers = create_sensor_workers(self.create_device_node(), started_at, take_device);
         self.run_workers(workers)
     }

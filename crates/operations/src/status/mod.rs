@@ -95,7 +95,7 @@ impl FleetStatus {
             match node.kind {
                 NodeKind::Replica => status.evaluate_replica(configuration, node.id, node_reports),
                 NodeKind::Sensor => status.evaluate_sensor(configuration, node.id, node_reports),
-                NodeKind::Actuator => status.evaluate_actuator(configuration, node.id, node_reports),
+                NodeKind::Actuator => {}
             }
             if node.kind != NodeKind::Replica {
                 status.add_device_refusals(configuration, node.id, node_reports);
@@ -197,18 +197,6 @@ impl NodeStatus {
         let (own, other) = if self.is_simulated { ("simulated", "real") } else { ("real", "simulated") };
         let warnings = configuration.get_peers(node_id).filter(is_refused);
         self.warnings.splice(..0, warnings.map(|peer| format!("it is {own} and refuses the {other} {}", peer.name)));
-    }
-
-    /// The replicas do not follow one of several actuator nodes that is ahead. It goes back once the clocks agree.
-    fn evaluate_actuator(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {
-        let cluster = &configuration.cluster;
-        let shards =
-            cluster.get_shards_of(node_id).filter(|shard| cluster.shards[usize::from(shard.id)].devices.len() > 1);
-        let lead = shards.filter_map(|shard| node_reports.find_timeline_lead(shard)).max();
-        if let Some(lead) = lead.filter(|&lead| lead > cluster.settings.timing.period_ns / 2) {
-            let lead_s = lead as f64 / 1e9;
-            self.warnings.insert(0, format!("its timeline is {lead_s:.3} s ahead of its shard, so it applies nothing"));
-        }
     }
 
     fn evaluate_sensor(&mut self, configuration: &Configuration, node_id: NodeId, node_reports: NodeReports) {

@@ -3,7 +3,7 @@
 use crate::alarm::{Alarm, AlarmKind};
 use crate::report::{Complaint, LinkReport, NodeReport, VoteCounts};
 use quorumloop_engine::{Device, Shard};
-use quorumloop_wire::{NodeId, QUORUM_SIZE, Time};
+use quorumloop_wire::NodeId;
 use serde::Serialize;
 
 /// In order of severity. A replica node has the worst state of its shards.
@@ -36,19 +36,6 @@ impl NodeReports<'_> {
 
     pub fn find_votes(self, shard: &Shard, device: &Device, replica: usize) -> Option<VoteCounts> {
         Some(self.0[usize::from(device.actuator)]?.shards.get(&shard.id)?.votes?[replica])
-    }
-
-    /// Returns how far the timeline of the actuator node of `shard`, which has one device, is ahead of most replicas'.
-    pub fn find_timeline_lead(self, shard: &Shard) -> Option<Time> {
-        let actuator = shard.devices[0].actuator;
-        let find_shift = |node: NodeId| Some(self.0[usize::from(node)]?.shards.get(&shard.id)?.shift_ns);
-        let find_lead = |&replica: &NodeId| {
-            let clock_offset = *self.0[usize::from(actuator)]?.clock_offsets_ns.get(&replica)?;
-            Some(find_shift(actuator)?.saturating_sub(find_shift(replica)?).saturating_sub(clock_offset))
-        };
-        let mut leads: Vec<_> = shard.replicas.iter().filter_map(find_lead).collect();
-        leads.sort_unstable();
-        leads.iter().rev().nth(QUORUM_SIZE - 1).copied()
     }
 
     /// The others' evidence outlasts a quick restart, which only the replica's own report shows at once.

@@ -107,19 +107,12 @@ fn a_faulty_replica_cannot_hide_behind_a_healthy_report() {
 }
 
 #[test]
-fn an_actuator_that_is_ahead_of_its_shard_is_named_and_does_not_count_against_the_replicas() {
+fn an_actuator_that_starts_with_its_clock_ahead_controls_its_loops() {
     let step = "{ kind = 'clock_offset', node = 'actuator0', offset_us = 5e6, duration_ms = 1e6 }";
     let restart = "{ kind = 'restart', node = 'actuator0', at_ms = 20 }";
-    let mut fleet = simulate_fleet(&format!("device_count = 4\nshard_count = 1\nfault = [{step}, {restart}]"));
-    fleet
-        .reports
-        .iter_mut()
-        .for_each(|report| report.clock_offsets_ns = REPLICAS.map(|node| (node as NodeId, 0)).into());
-    fleet.reports[ACTUATOR].clock_offsets_ns.values_mut().for_each(|offset| *offset = -5_000_000_000);
+    let fleet = simulate_fleet(&format!("device_count = 4\nshard_count = 1\nfault = [{step}, {restart}]"));
     let status = fleet.judge_fleet();
-    let warnings = Vec::from_iter(status.nodes.iter().flat_map(|node| &node.warnings));
-    assert_eq!(warnings, ["its timeline is 5.000 s ahead of its shard, so it applies nothing"], "{status}");
-    assert!(status.sites.iter().map(|site| site.controlled_loop_count).eq([0, 1, 1, 1].map(Some)), "{status}");
+    assert!(status.sites.iter().map(|site| site.controlled_loop_count).eq([Some(1); 4]), "{status}");
     assert_eq!((fleet.get_states(), fleet.get_stop_permissions()), ([State::Voting; 4], [true; 4]));
 }
 

@@ -80,6 +80,8 @@ pub struct Replica {
     period: Period,
     /// See [`Self::set_saved_period`].
     saved_period: Period,
+    /// The highest period of any valid certificate.
+    offered_period: Period,
     /// For how long the process has been stopped, which says nothing about its loops.
     stopped_duration: Time,
     /// See [`Self::set_sending_time`].
@@ -165,6 +167,7 @@ impl Replica {
             clock,
             period,
             saved_period: 0,
+            offered_period: 0,
             stopped_duration: 0,
             sending_at: clock.monotonic,
             wake_at: clock.now,

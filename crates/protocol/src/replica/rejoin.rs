@@ -52,6 +52,7 @@ impl Replica {
     ) -> Result<(), Rejection> {
         let index = self.find_index(certificate.checkpoint.loop_id)?;
         self.recoveries[index].checkpoints.check_certificate(&certificate)?;
+        self.offered_period = self.offered_period.max(certificate.checkpoint.period);
         if sender.is_none_or(|sender| self.store_offer(sender, index, certificate.checkpoint).len() >= WEAK_QUORUM_SIZE)
         {
             self.recoveries[index].checkpoints.adopt_certificate(certificate, sender.is_none());
@@ -226,6 +227,11 @@ impl Replica {
         loops
             .map(|(head, recovery)| head.period.max(recovery.checkpoints.certified.period))
             .fold(self.saved_period, Period::max)
+    }
+
+    pub fn get_used_periods(&self) -> crate::UsedPeriods {
+        let offered = self.get_voting_loops().is_empty().then_some(self.offered_period);
+        crate::UsedPeriods { logged: self.get_log_period(), offered }
     }
 
     /// Sets the fences of `guarded_loops` as a start in the current period would. The caller repeats this in every period while the

@@ -1,36 +1,152 @@
-//! A shard's *timeline*: the time that defines its periods. It equals the wall clock until a clock steps.
+//! A shard's *timeline*: the time that defines its periods.
 //!
-//! An actuator node owns its timeline, and moves it back only if nothing follows it. Replicas and sensor nodes follow it by adding whole
-//! periods to their wall clocks. So the wall clock supplies the phase of the tick, to microseconds, and messages supply
-//! only the period number, which tolerates their delay. An *offset* here is a time minus the local monotonic clock.
+//! It is each node's monotonic clock plus an *offset*, so it counts elapsed time and ignores every step of a wall clock.
+//! The replicas own it. A new process starts with a *tentative* offset, and learns the right one from the replicas'
+//! answers to its requests. Answers give bounds as wide as a round trip. The wall clock plus the replicas' *shift* is
+//! more precise, and is used if it agrees with them.
 
+mod bounds;
+mod device;
 mod fence_guard;
-mod follower;
-mod owner;
+mod replica;
 
 pub use fence_guard::FenceGuard;
-pub use follower::{FollowerKind, TimelineFollower};
-pub use owner::TimelineOwner;
+pub use replica::{SavedTimeline, UsedPeriods};
 
-use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, Timing};
-use quorumloop_wire::{Period, Time};
+use crate::{Clock, Settings, Timing};
+use bounds::ReplicaBounds;
+use quorumloop_wire::{ClockMessage, Period, ReplicaSet, Time};
 
-/// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
-fn get_unused_time(timing: Timing, saved_period: Period) -> Time {
-    timing.get_tick(saved_period + CHECKPOINT_PERIODS) + CHECKPOINT_AGE_MAX
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimelineRole {
+    /// With its replica index.
+    Replica(usize),
+    Sensor,
+    Actuator,
 }
 
-/// How far a follower may be behind the timeline before it adds a period. It is at least 2Δ.
-pub fn get_lag_tolerance(timing: Timing) -> Time {
-    timing.period_ns / 4
+/// One process's view of a shard's timeline. Every `wall` argument is a reading of the wall clock.
+#[derive(Clone)]
+pub struct Timeline {
+    timing: Timing,
+    role: TimelineRole,
+    offset: Time,
+    /// That of the wall clock since its last step.
+    wall_offset: Time,
+    /// See [`ClockMessage::timeline_id`].
+    id: u32,
+    is_tentative: bool,
+    needs_announcement: bool,
+    bounds: ReplicaBounds,
+    replica: replica::ReplicaState,
 }
 
-/// Returns the fewest whole periods, as a time, that take a clock from `lag` behind to within the tolerance.
-fn compute_shift(timing: Timing, lag: Time) -> Time {
-    -(get_lag_tolerance(timing) - lag).div_euclid(timing.period_ns) * timing.period_ns
+impl Timeline {
+    /// `seed` must be freshly random, so that no answer to an earlier process counts. Nodes with different values of
+    /// `phase` send their periodic requests in different periods.
+    pub fn new(settings: &Settings, role: TimelineRole, wall: Clock, seed: u64, phase: Period) -> Self {
+        let mut replicas: ReplicaSet = (0..settings.replica_count).collect();
+        if let TimelineRole::Replica(index) = role {
+            replicas = replicas.remove_replica(index);
+        }
+        Self {
+            timing: settings.timing,
+            role,
+            offset: wall.get_offset(),
+            wall_offset: wall.get_offset(),
+            id: (seed >> 40).max(1) as u32,
+            is_tentative: !replicas.is_empty(),
+            needs_announcement: true,
+            bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
+            replica: Default::default(),
+        }
+    }
+
+    /// Returns the shard's clock.
+    #[inline]
+    pub fn convert_clock(&self, wall: Clock) -> Clock {
+        Clock { now: wall.monotonic + self.offset, ..wall }
+    }
+
+    /// True until enough replicas have confirmed this process's time.
+    #[inline]
+    pub fn is_tentative(&self) -> bool {
+        self.is_tentative
+    }
+
+    /// A replica sends this with its votes.
+    #[inline]
+    pub fn get_id(&self) -> u32 {
+        self.id
+    }
+
+    fn update_wall_offset(&mut self, wall: Clock) {
+        if !self.timing.is_same_offset(self.wall_offset, wall.get_offset()) {
+            self.wall_offset = wall.get_offset();
+        }
+    }
+
+    fn set_offset(&mut self, offset: Time, is_tentative: bool) {
+        if (offset, is_tentative) != (self.offset, self.is_tentative) {
+            (self.offset, self.is_tentative, self.needs_announcement) = (offset, is_tentative, true);
+            self.id = self.id % (1 << 24) + 1;
+        }
+    }
+
+    /// Stores an answer or an announcement of `replica`. Only a replica's timeline calls `get_used_periods`.
+    pub fn store_message(
+        &mut self,
+        replica: usize,
+        message: &ClockMessage,
+        wall: Clock,
+        get_used_periods: impl FnOnce() -> UsedPeriods,
+    ) {
+        self.update_wall_offset(wall);
+        let is_replica = matches!(self.role, TimelineRole::Replica(_));
+        if (is_replica || !message.is_tentative) && self.bounds.store_message(replica, message, wall.monotonic) {
+            if is_replica { self.update_replica(wall, get_used_periods()) } else { self.update_device() }
+        }
+    }
+
+    /// Returns the answer to `request`, which must have arrived before `wall` was read. Only replicas may get a
+    /// tentative one.
+    pub fn create_answer(&mut self, request: &ClockMessage, wall: Clock) -> ClockMessage {
+        self.update_wall_offset(wall);
+        ClockMessage {
+            time: wall.monotonic + self.offset,
+            token: request.token,
+            shift: self.offset - self.wall_offset,
+            timeline_id: self.id,
+            is_tentative: self.is_tentative,
+        }
+    }
+
+    /// Returns the message that makes a replica's peers ask again, if its timeline has changed since the last call.
+    #[inline]
+    pub fn take_announcement(&mut self, wall: Clock) -> Option<ClockMessage> {
+        let is_due = std::mem::take(&mut self.needs_announcement) && matches!(self.role, TimelineRole::Replica(_));
+        is_due.then(|| self.create_answer(&ClockMessage::default(), wall))
+    }
+
+    /// The monotonic time from which [`Self::take_request`] returns one.
+    #[inline]
+    pub fn get_request_time(&self) -> Time {
+        self.bounds.get_request_time()
+    }
+
+    /// Returns the request that is due, if any, after its recipients.
+    #[inline]
+    pub fn take_request(&mut self, wall: Clock) -> Option<(ReplicaSet, ClockMessage)> {
+        (wall.monotonic >= self.get_request_time()).then(|| self.bounds.create_request(self.convert_clock(wall)))
+    }
 }
 
 impl Timing {
+    /// Two readings of a wall clock's offset differ slightly without any step.
+    fn is_same_offset(&self, left: Time, right: Time) -> bool {
+        left.abs_diff(right) <= self.delay_bound_ns as u64 / 32
+    }
+
     /// Returns the whole number of periods that is nearest to `duration`.
     #[inline]
     pub fn round_to_periods(&self, duration: Time) -> Period {

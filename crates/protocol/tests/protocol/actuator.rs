@@ -1,17 +1,19 @@
 //! The actuator's promises, under duplicates, clock steps and restarts.
 
 use crate::fixture::{TIMING, create_clock, create_settings};
-use quorumloop_protocol::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator, Clock, Rejection, TimelineOwner};
-use quorumloop_wire::{ClockMessage, OutputStatement, Period, ReplicaSet, Time};
+use quorumloop_protocol::{ACTUATOR_SUSPICION_PERIODS, Action, Actuator, Clock, Rejection, Timeline, TimelineRole};
+use quorumloop_wire::{OutputStatement, Period, ReplicaSet, Time};
 use std::ops::RangeInclusive;
 
 const START: Period = 10_000_000;
 const HOUR: Time = 3_600_000_000_000;
 
 struct Device {
-    timeline: TimelineOwner,
+    timeline: Timeline,
     actuator: Actuator,
     clock_error: Time,
+    /// How far the timeline has moved.
+    jump: Time,
     applied: Vec<Period>,
     missed: Vec<Period>,
 }
@@ -19,14 +21,16 @@ struct Device {
 impl Device {
     fn start_at(period: Period, hop_count: i64) -> Self {
         let (settings, clock) = (&create_settings(), create_clock(period, hop_count));
-        let (timeline, actuator) = (TimelineOwner::new(settings, clock), Actuator::new(settings, clock));
-        Self { timeline, actuator, clock_error: 0, applied: Vec::new(), missed: Vec::new() }
+        let (timeline, actuator) =
+            (Timeline::new(settings, TimelineRole::Actuator, clock, 1, 0), Actuator::new(settings, clock));
+        Self { timeline, actuator, clock_error: 0, jump: 0, applied: Vec::new(), missed: Vec::new() }
     }
 
     /// Delivers each replica's setpoints for `period` at `hop_count` hops after its true tick, then polls.
     fn deliver_votes(&mut self, period: Period, hop_count: i64, votes: &[(usize, &[u8; 4])]) {
         let clock = create_clock(period, hop_count);
         let clock = self.timeline.convert_clock(Clock { now: clock.now + self.clock_error, ..clock });
+        let (clock, period) = (Clock { now: clock.now + self.jump, ..clock }, period + TIMING.get_period(self.jump));
         for &(replica, setpoints) in votes {
             let vote = OutputStatement { loop_id: 0, epoch: 1, period, early_slot: None, setpoints };
             self.actuator.store_vote(replica, &vote, clock).unwrap();
@@ -145,9 +149,26 @@ fn a_step_of_the_actuators_clock_alone_and_its_correction_cost_no_period() {
 fn every_elapsed_period_is_signalled_once_across_a_jump_of_the_timeline() {
     let mut device = Device::start_at(START, 0);
     (START + 1..=START + 3).for_each(|period| device.deliver_votes(period, 4, &[]));
-    let (clock, jump) = (create_clock(START + 3, 5), 1000);
-    let request = ClockMessage { time: clock.now + TIMING.get_tick(jump), token: 1, ..ClockMessage::default() };
-    (0..2).for_each(|replica| device.timeline.store_report(replica, &request, clock));
+    let jump = 1000;
+    device.jump = TIMING.get_tick(jump);
     (START + 4..=START + 5).for_each(|period| device.deliver_votes(period, 4, &[]));
     assert_eq!(device.missed, [1, 2, jump + 3, jump + 4].map(|index| START + index));
+}
+
+#[test]
+fn a_timeline_that_moves_back_repeats_misses_but_no_application() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_quorums(START + 1..=START + 3, 4);
+    device.jump = -TIMING.get_tick(2);
+    device.deliver_quorums(START + 4..=START + 6, 4);
+    assert_eq!(device.applied, [1, 2, 3, 4].map(|index| START + index));
+    assert_eq!(device.missed, [START + 2, START + 3]);
+}
+
+#[test]
+fn a_restart_just_before_a_tick_skips_that_period_too() {
+    // The replicas' time may be Δ ahead, so the earlier process may have applied it.
+    let mut device = Device::start_at(START + 1, -1);
+    device.deliver_quorums(START + 1..=START + 2, 4);
+    assert_eq!((device.applied, device.missed), (vec![START + 2], vec![START + 1]));
 }

@@ -1,273 +1,375 @@
-//! The owner of a timeline and its followers, under clock steps, restarts, delay and a liar.
+//! The timelines of a shard's nodes, under clock steps, restarts, lies and delayed messages.
 
-use crate::fixture::{TIMING, create_clock, create_settings};
-use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, Replica, TimelineFollower, TimelineOwner};
-use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, REPLICA_COUNT, Time};
+use crate::fixture::{TIMING, create_settings};
+use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, Time};
+use std::collections::VecDeque;
 
-const START: Period = 10_000_000;
+const START: Time = 1_800_000_000_000_000_000;
+const SECOND: Time = 1_000_000_000;
+const HOUR: Time = 3600 * SECOND;
+/// From `START` to the year 2099.
+const ABSURD_ERROR: Time = 2_270_000_000 * SECOND;
 const PERIOD: Time = TIMING.period_ns;
-const HOUR: Time = 2_000_000 * PERIOD;
-/// Node indexes that follow the replicas'.
-const SENSOR: usize = REPLICA_COUNT;
-const ACTUATOR: usize = REPLICA_COUNT + 1;
+const HOP: Time = TIMING.delay_bound_ns;
+const SENSOR: usize = 4;
+const ACTUATOR: usize = 5;
+const NODE_COUNT: usize = 6;
+const LIAR: usize = 3;
 
+/// Times are true times.
 struct Shard {
-    true_clock: Clock,
-    clock_errors: [Time; ACTUATOR + 1],
-    owner: TimelineOwner,
-    followers: [TimelineFollower; SENSOR + 1],
-    log_period: Period,
-    /// Replaces each request of replica 3.
-    lie: Option<ClockMessage>,
-    delay: Time,
-    /// The arrival time, the follower, whether the message is a request, and the message.
-    messages: Vec<(Time, usize, bool, ClockMessage)>,
-}
-
-fn create_follower(node: usize) -> TimelineFollower {
-    TimelineFollower::new(TIMING, if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica(1) })
+    now: Time,
+    /// `None` for a node that is down.
+    timelines: [Option<Timeline>; NODE_COUNT],
+    wall_errors: [Time; NODE_COUNT],
+    /// What the monotonic clock, and so the wall clock too, has gained.
+    drifts: [Time; NODE_COUNT],
+    used_periods: [UsedPeriods; NODE_COUNT],
+    /// By recipient.
+    delays: [Time; NODE_COUNT],
+    /// What `LIAR` adds to its time and its shift.
+    lie: Time,
+    /// Arrival time, sender and recipient.
+    messages: VecDeque<(Time, usize, usize, ClockMessage)>,
+    start_count: u64,
 }
 
 impl Shard {
     fn start() -> Self {
-        let clock = create_clock(START, 0);
         let mut shard = Self {
-            true_clock: clock,
-            clock_errors: [0; _],
-            owner: TimelineOwner::new(&create_settings(), clock),
-            followers: std::array::from_fn(create_follower),
-            log_period: 0,
-            lie: None,
-            delay: TIMING.delay_bound_ns,
-            messages: Vec::new(),
+            now: START,
+            timelines: Default::default(),
+            wall_errors: [0; _],
+            drifts: [0; _],
+            used_periods: Default::default(),
+            delays: [HOP / 4; _],
+            lie: 0,
+            messages: VecDeque::new(),
+            start_count: 0,
         };
-        shard.run_periods(20);
+        (0..NODE_COUNT).for_each(|node| shard.restart_node(node, SavedTimeline::default()));
+        shard.run_periods(40);
+        assert_eq!(shard.get_errors(), [Some(0); _]);
         shard
     }
 
     fn read_wall_clock(&self, node: usize) -> Clock {
-        Clock { now: self.true_clock.now + self.clock_errors[node], ..self.true_clock }
+        let now = self.now + self.drifts[node];
+        Clock { now: now + self.wall_errors[node], monotonic: now - START + node as Time * HOUR }
     }
 
-    fn restart_node(&mut self, node: usize) {
-        match node {
-            ACTUATOR => self.owner = TimelineOwner::new(&create_settings(), self.read_wall_clock(node)),
-            _ => self.followers[node] = create_follower(node),
+    fn get_timeline(&mut self, node: usize) -> &mut Timeline {
+        self.timelines[node].as_mut().unwrap()
+    }
+
+    fn restart_node(&mut self, node: usize, saved: SavedTimeline) {
+        let role = [TimelineRole::Replica(node), TimelineRole::Sensor, TimelineRole::Actuator][node.saturating_sub(3)];
+        self.start_count += 1;
+        let (wall, seed) = (self.read_wall_clock(node), self.start_count.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let timeline = self.timelines[node].insert(Timeline::new(&create_settings(), role, wall, seed, node as Period));
+        if node < SENSOR {
+            timeline.restore_saved_timeline(saved, wall);
         }
     }
 
-    /// Each node's shard time minus true time.
-    fn get_offsets(&mut self) -> [Time; ACTUATOR + 1] {
+    /// Returns what the node's disk holds for a start after the next boot.
+    fn save_timeline(&mut self, node: usize) -> SavedTimeline {
+        let wall = self.read_wall_clock(node);
+        let now = self.get_timeline(node).convert_clock(wall).now;
+        SavedTimeline { period: TIMING.get_period(now), shift: now - wall.now, offset: None }
+    }
+
+    /// Returns each node's time minus true time, unless that is tentative.
+    fn get_errors(&self) -> [Option<Time>; NODE_COUNT] {
         std::array::from_fn(|node| {
-            let wall = self.read_wall_clock(node);
-            let clock = match node {
-                ACTUATOR => self.owner.convert_clock(wall),
-                _ => self.followers[node].convert_clock(wall),
-            };
-            clock.now - self.true_clock.now
+            let timeline = self.timelines[node].as_ref().filter(|timeline| !timeline.is_tentative())?;
+            Some(timeline.convert_clock(self.read_wall_clock(node)).now - self.now)
         })
     }
 
+    /// Returns the error that all running nodes have.
+    #[track_caller]
+    fn get_common_error(&self) -> Time {
+        let errors = self.get_errors();
+        assert!((0..NODE_COUNT).all(|node| self.timelines[node].is_none() || errors[node] == errors[0]), "{errors:?}");
+        errors[0].unwrap()
+    }
+
+    fn send_message(&mut self, sender: usize, recipient: usize, mut message: ClockMessage) {
+        if sender == LIAR {
+            (message.time, message.shift) = ((message.time + self.lie).clamp(0, NUMBER_MAX), message.shift + self.lie);
+        }
+        self.messages.push_back((self.now + self.delays[recipient], sender, recipient, message));
+    }
+
     fn run_periods(&mut self, period_count: Period) {
-        let step = TIMING.delay_bound_ns;
-        for _ in 0..period_count * PERIOD / step {
-            self.true_clock = Clock { now: self.true_clock.now + step, monotonic: self.true_clock.monotonic + step };
-            self.exchange_messages();
-        }
-    }
-
-    fn exchange_messages(&mut self) {
-        let (now, owner_wall) = (self.true_clock.now, self.read_wall_clock(ACTUATOR));
-        let arrived: Vec<_> = self.messages.extract_if(.., |(arrives_at, ..)| *arrives_at <= now).collect();
-        for (_, node, is_request, message) in arrived {
-            if !is_request {
+        for _ in 0..period_count * PERIOD / (HOP / 4) {
+            self.now += HOP / 4;
+            let messages = std::mem::take(&mut self.messages).into_iter();
+            let due_messages: VecDeque<_>;
+            (due_messages, self.messages) = messages.partition(|message| message.0 <= self.now);
+            for (_, sender, recipient, message) in due_messages {
+                let (wall, used_periods) = (self.read_wall_clock(recipient), self.used_periods[recipient]);
+                let Some(timeline) = &mut self.timelines[recipient] else { continue };
+                if message.is_request() {
+                    let answer = timeline.create_answer(&message, wall);
+                    self.send_message(recipient, sender, answer);
+                } else {
+                    timeline.store_message(sender, &message, wall, || used_periods);
+                }
+            }
+            for node in 0..NODE_COUNT {
                 let wall = self.read_wall_clock(node);
-                self.followers[node].store_message(0, &message, wall);
-                continue;
+                let Some(timeline) = &mut self.timelines[node] else { continue };
+                let (announcement, request) = (timeline.take_announcement(wall), timeline.take_request(wall));
+                for peer in (0..NODE_COUNT).filter(|&peer| peer != node) {
+                    let request = request.filter(|(replicas, _)| replicas.iter().any(|replica| replica == peer));
+                    let messages = announcement.into_iter().chain(request.map(|(_, request)| request));
+                    messages.for_each(|message| self.send_message(node, peer, message));
+                }
             }
-            if node != SENSOR {
-                self.owner.store_report(node, &self.lie.filter(|_| node == 3).unwrap_or(message), owner_wall);
-            }
-            let clock = self.owner.convert_clock(owner_wall);
-            let answer = self.owner.create_answer(&message, clock);
-            self.messages.extend(answer.map(|answer| (now + self.delay, node, false, answer)));
-        }
-        let clock = self.owner.convert_clock(owner_wall);
-        let announcement = self.owner.take_announcement(clock);
-        for node in 0..=SENSOR {
-            let wall = self.read_wall_clock(node);
-            let clock = self.followers[node].convert_clock(wall);
-            let request = self.followers[node].take_request(clock, || self.log_period).map(|(_, request)| request);
-            self.messages.extend(request.map(|request| (now + self.delay, node, true, request)));
-            self.messages.extend(announcement.map(|message| (now + self.delay, node, false, message)));
         }
     }
-}
 
-#[test]
-fn a_backward_step_by_whole_periods_of_any_clocks_changes_no_timeline() {
-    for stepped_nodes in 0..1 << (ACTUATOR + 1) {
-        let mut shard = Shard::start();
-        shard.clock_errors = std::array::from_fn(|node| -HOUR * (stepped_nodes >> node & 1));
-        assert_eq!(shard.get_offsets(), [0; _], "stepped_nodes={stepped_nodes:b}");
-        shard.run_periods(40);
-        assert_eq!(shard.get_offsets(), [0; _], "stepped_nodes={stepped_nodes:b}");
+    fn counts_votes(&mut self, replica: usize) -> bool {
+        let (timeline_id, now) = (self.get_timeline(replica).get_id(), self.read_wall_clock(ACTUATOR).monotonic);
+        self.get_timeline(ACTUATOR).check_voter(replica, timeline_id, now)
     }
 }
 
 #[test]
-fn a_forward_step_moves_the_timeline_for_good_only_if_two_replicas_make_it() {
-    for stepped_nodes in 0..1_i64 << (ACTUATOR + 1) {
-        let mut shard = Shard::start();
-        shard.clock_errors = std::array::from_fn(|node| HOUR * (stepped_nodes >> node & 1));
-        shard.run_periods(2);
-        shard.clock_errors = [0; _];
-        shard.run_periods(2);
-        let expected = if (stepped_nodes & 0b1111).count_ones() >= 2 { HOUR } else { 0 };
-        assert_eq!(shard.get_offsets(), [expected; _], "stepped_nodes={stepped_nodes:b}");
+fn no_step_of_any_wall_clocks_moves_a_timeline() {
+    for nodes in 1..1 << NODE_COUNT {
+        for step in [3 * HOP, PERIOD, HOUR + 1234, ABSURD_ERROR, -3 * HOP, -SECOND, -HOUR - 1234] {
+            let mut shard = Shard::start();
+            shard.wall_errors = std::array::from_fn(|node| step * (nodes >> node & 1));
+            shard.run_periods(70);
+            assert_eq!(shard.get_common_error(), 0, "nodes={nodes:b}, step={step}");
+        }
     }
 }
 
 #[test]
-fn after_a_common_step_by_part_of_a_period_all_nodes_have_one_timeline() {
-    for step in (-40..=40).map(|twentieths| twentieths * PERIOD / 20) {
-        let mut shard = Shard::start();
-        shard.clock_errors = [step; _];
-        shard.run_periods(2);
-        // Ticks that still differ matter only if they cost misses.
-        (0..16).for_each(|_| shard.owner.note_miss());
-        shard.run_periods(2);
-        let offsets = shard.get_offsets();
-        assert_eq!(offsets, [offsets[ACTUATOR]; _], "step={step}");
-        assert!((-PERIOD / 4..=step.max(PERIOD)).contains(&offsets[ACTUATOR]), "step={step}: {offsets:?}");
+fn a_restarted_node_learns_the_exact_timeline_within_a_period() {
+    for node in 0..NODE_COUNT {
+        for step in [0, 3 * HOP, -SECOND, HOUR + 1234, ABSURD_ERROR] {
+            let mut shard = Shard::start();
+            shard.wall_errors = [step; _];
+            shard.restart_node(node, SavedTimeline::default());
+            assert_eq!(shard.get_errors()[node], None);
+            shard.run_periods(1);
+            assert_eq!(shard.get_common_error(), 0, "node={node}, step={step}");
+        }
     }
 }
 
 #[test]
-fn clocks_that_disagree_by_parts_of_a_period_do_not_drive_the_timeline_on() {
-    for (spacing, delay) in (1..40).flat_map(|twentieths| [0, PERIOD].map(|delay| (twentieths * PERIOD / 20, delay))) {
-        let mut shard = Shard::start();
-        shard.clock_errors = [0, 1, 2, 3, 0, 2].map(|factor| -factor * spacing);
-        (shard.delay, shard.lie) = (delay, Some(ClockMessage { time: 2 << 60, token: 1, ..ClockMessage::default() }));
-        shard.run_periods(200);
-        assert!(shard.get_offsets().iter().all(|&offset| offset < 2 * PERIOD), "spacing={spacing}, delay={delay}");
+fn a_node_that_starts_with_a_wrong_clock_beside_a_liar_moves_no_other() {
+    for node in (0..NODE_COUNT).filter(|&node| node != LIAR) {
+        for error in [3 * HOP, -3 * HOP, HOUR, -HOUR, ABSURD_ERROR] {
+            for lie in [0, error, -error / 2] {
+                let mut shard = Shard::start();
+                (shard.wall_errors[node], shard.lie) = (error, lie);
+                shard.restart_node(node, SavedTimeline::default());
+                shard.run_periods(100);
+                let mut errors = shard.get_errors();
+                assert!(errors[node].replace(0).is_some_and(|error| error.abs() <= HOP), "node={node}, {error}, {lie}");
+                assert_eq!(errors, [Some(0); _], "node={node}, error={error}, lie={lie}");
+            }
+        }
     }
 }
 
 #[test]
-fn one_replica_cannot_move_the_timeline() {
-    let (past, future) = (ClockMessage { token: 1, ..ClockMessage::default() }, TIMING.get_tick(2 * START));
-    let lies = [
-        past,
-        ClockMessage { time: future, ..past },
-        ClockMessage { time: future, shift: future / 2, ..past },
-        ClockMessage { log_period: 2 * START, ..past },
-        ClockMessage { time: NUMBER_MAX, shift: NUMBER_MAX, log_period: NUMBER_MAX, ..past },
-    ];
-    for lie in lies {
-        let mut shard = Shard::start();
-        shard.lie = Some(lie);
-        shard.run_periods(40);
-        shard.restart_node(ACTUATOR);
-        shard.run_periods(40);
-        assert_eq!(shard.get_offsets(), [0; _], "{lie:?}");
+fn one_replica_moves_no_timeline_even_while_another_is_down() {
+    for lie in [2 * HOP, -2 * HOP, PERIOD, HOUR, -HOUR, NUMBER_MAX - START, -START] {
+        for is_replica_down in [false, true] {
+            let mut shard = Shard::start();
+            shard.lie = lie;
+            shard.timelines[2].take_if(|_| is_replica_down);
+            shard.run_periods(200);
+            assert_eq!(shard.get_common_error(), 0, "lie={lie}, is_replica_down={is_replica_down}");
+        }
     }
 }
 
 #[test]
-fn a_restarted_node_learns_the_timeline_even_from_delayed_messages() {
-    for node in 0..=ACTUATOR {
-        let mut shard = Shard::start();
-        shard.clock_errors = [-HOUR; _];
-        shard.run_periods(2);
-        // The actuator node applies setpoints, so a delay must not leave it behind.
-        shard.delay = if node == ACTUATOR { 5 * PERIOD } else { PERIOD / 2 };
-        shard.restart_node(node);
-        shard.run_periods(12);
-        assert_eq!(shard.get_offsets(), [0; _], "node={node}");
-    }
-}
-
-#[test]
-fn an_owner_that_starts_ahead_moves_the_timeline_only_once() {
+fn the_last_answer_of_a_failed_liar_expires() {
     let mut shard = Shard::start();
-    shard.clock_errors[ACTUATOR] = HOUR;
-    for _ in 0..3 {
-        shard.restart_node(ACTUATOR);
-        shard.run_periods(20);
-        assert_eq!(shard.get_offsets(), [HOUR; _]);
+    shard.drifts[2] = HOUR;
+    shard.run_periods(17);
+    shard.timelines[2] = None;
+    shard.run_periods(160);
+    shard.lie = HOUR;
+    shard.run_periods(100);
+    assert_eq!(shard.get_common_error(), 0);
+}
+
+#[test]
+fn a_node_whose_monotonic_clock_has_drifted_returns_to_the_others() {
+    for node in 0..NODE_COUNT {
+        for drift in [3 * HOP, -3 * HOP, SECOND, -10 * PERIOD] {
+            let mut shard = Shard::start();
+            shard.drifts[node] = drift;
+            shard.run_periods(100);
+            let mut errors = shard.get_errors();
+            assert!(errors[node].replace(0).is_some_and(|error| error.abs() <= HOP / 4), "node={node}, drift={drift}");
+            assert_eq!(errors, [Some(0); _], "node={node}, drift={drift}");
+        }
     }
 }
 
 #[test]
-fn after_a_restart_of_all_nodes_the_timeline_passes_the_saved_logs() {
+fn of_two_pairs_of_replicas_only_the_earlier_one_moves() {
     let mut shard = Shard::start();
-    (shard.clock_errors, shard.log_period) = ([-HOUR; _], START);
-    (0..=ACTUATOR).for_each(|node| shard.restart_node(node));
-    shard.run_periods(3);
-    let offsets = shard.get_offsets();
-    assert_eq!(offsets, [offsets[ACTUATOR]; _]);
-    assert!((1_500_000_000..2_500_000_000).contains(&offsets[ACTUATOR]), "{offsets:?}");
+    shard.drifts[..2].fill(SECOND);
+    shard.run_periods(200);
+    assert!(shard.get_errors().iter().all(|error| (error.unwrap() - SECOND).abs() <= HOP), "{:?}", shard.get_errors());
 }
 
 #[test]
-fn old_or_slow_messages_do_not_move_a_follower() {
+fn an_outage_of_all_replicas_counts_on_a_shifted_timeline() {
+    for step in [HOUR + 1234, -HOUR - 1234, ABSURD_ERROR] {
+        let mut shard = Shard::start();
+        shard.wall_errors = [step; _];
+        let saved = [0, 1, 2, 3].map(|replica| shard.save_timeline(replica));
+        shard.now += 20 * SECOND;
+        (0..4).for_each(|replica| shard.restart_node(replica, saved[replica]));
+        shard.run_periods(2);
+        assert_eq!(shard.get_common_error(), 0, "step={step}");
+    }
+}
+
+#[test]
+fn replicas_that_restart_without_a_boot_need_no_wall_clock() {
     let mut shard = Shard::start();
-    shard.delay = 100 * PERIOD;
-    shard.run_periods(150);
-    let old_messages = shard.messages.clone();
-    assert!(old_messages.iter().any(|&(_, _, is_request, _)| !is_request));
-    (shard.delay, shard.clock_errors) = (TIMING.delay_bound_ns, [HOUR; _]);
+    for replica in 0..4 {
+        let offset = Some(shard.read_wall_clock(replica).get_offset());
+        let saved = SavedTimeline { offset, ..shard.save_timeline(replica) };
+        shard.wall_errors[replica] = [HOUR, -HOUR, ABSURD_ERROR, HOUR][replica];
+        shard.restart_node(replica, saved);
+    }
     shard.run_periods(2);
-    (shard.delay, shard.clock_errors) = (7 * PERIOD, [0; _]);
-    for _ in 0..200 {
-        shard.messages.extend(&old_messages);
-        shard.run_periods(1);
-        assert_eq!(shard.get_offsets(), [HOUR; _]);
-    }
+    assert_eq!(shard.get_common_error(), 0);
 }
 
 #[test]
-fn a_new_process_stays_fenced_until_the_actuator_or_two_unshifted_peers_confirm_its_clock() {
-    for is_actuator_heard in [false, true] {
-        let (settings, clock) = (&create_settings(), create_clock(START, 0));
-        let replica = Replica::new(settings, 0..1, 0, 0, |_, state| state.fill(0), clock);
-        let (mut guard, mut follower) = (FenceGuard::new(settings, clock), create_follower(0));
-        let (_, request) = follower.take_request(clock, || 0).unwrap();
-        guard.note_peer(3, true, clock.now, clock);
-        guard.note_peer(2, true, clock.now + 2 * PERIOD, clock);
-        for period in START + 1..START + 10 {
-            assert!(guard.needs_renewal(&follower, create_clock(period, 0), &replica));
-        }
-        let clock = create_clock(START + 10, 0);
-        match is_actuator_heard {
-            true => follower.store_message(0, &ClockMessage { time: clock.now, ..request }, clock),
-            false => guard.note_peer(1, true, clock.now, clock),
-        }
-        assert!(guard.needs_renewal(&follower, clock, &replica));
-        assert!(!guard.needs_renewal(&follower, create_clock(START + 11, 0), &replica));
-        // The peers' word was for the clock before this step.
-        for period in START + 12..START + 15 {
-            let clock = Clock { now: TIMING.get_tick(period - 5), ..create_clock(period, 0) };
-            assert!(guard.needs_renewal(&follower, clock, &replica) || is_actuator_heard);
+fn replicas_that_boot_with_clocks_behind_or_absurd_skip_the_periods_that_no_disk_holds() {
+    for error in [0, -SECOND / 4, -HOUR, -START, ABSURD_ERROR] {
+        for is_replica_down in [false, true] {
+            let mut shard = Shard::start();
+            // Only replica 2 has saved a recent period.
+            let old_saved = shard.save_timeline(0);
+            shard.run_periods(40);
+            let saved = [old_saved, old_saved, shard.save_timeline(2), old_saved];
+            shard.wall_errors = [error; _];
+            (0..4).for_each(|replica| shard.restart_node(replica, saved[replica]));
+            shard.timelines[3].take_if(|_| is_replica_down);
+            shard.run_periods(150);
+            assert!((SECOND..3 * SECOND).contains(&shard.get_common_error()), "error={error}");
+            assert_eq!(shard.get_common_error() % PERIOD, 0, "error={error}");
         }
     }
 }
 
 #[test]
-fn with_several_actuators_a_new_process_needs_most_of_them_or_one_and_two_peers() {
-    for (answer_count, peer_count, is_fenced) in [(2, 1, true), (0, 3, true), (3, 0, false), (1, 2, false)] {
-        let (settings, clock) = (&create_settings(), create_clock(START, 0));
-        let mut guard = FenceGuard::new(settings, clock);
-        let replica = Replica::new(settings, 0..1, 0, 0, |_, state| state.fill(0), clock);
-        let mut follower = TimelineFollower::new(TIMING, FollowerKind::Replica(5));
-        let (_, request) = follower.take_request(clock, || 0).unwrap();
-        (0..answer_count).for_each(|index| follower.store_message(index, &request, clock));
-        // An answer that is ahead confirms nothing.
-        follower.store_message(4, &ClockMessage { time: clock.now + HOUR, ..request }, clock);
-        (1..=peer_count).for_each(|peer| guard.note_peer(peer, false, clock.now, clock));
-        let renewals =
-            (START + 1..START + 12).map(|period| guard.needs_renewal(&follower, create_clock(period, 0), &replica));
-        assert_eq!(Vec::from_iter(renewals).pop(), Some(is_fenced), "{answer_count} answers, {peer_count} peers");
+fn a_replica_does_not_return_to_a_saved_period_for_tentative_peers() {
+    let mut shard = Shard::start();
+    let saved = shard.save_timeline(2);
+    (shard.wall_errors, shard.timelines[3]) = ([-HOUR; _], None);
+    [Default::default(), Default::default(), saved]
+        .into_iter()
+        .zip(0..)
+        .for_each(|(saved, node)| shard.restart_node(node, saved));
+    shard.run_periods(200);
+    assert_eq!(shard.get_errors()[..3], [None; 3]);
+    // The certificates of replica 2 reach the others.
+    shard.used_periods = [UsedPeriods { logged: saved.period, offered: Some(saved.period) }; _];
+    shard.run_periods(200);
+    assert!((0..3 * SECOND).contains(&shard.get_common_error()));
+}
+
+#[test]
+fn one_wrong_clock_does_not_decide_a_cold_start() {
+    for error in [HOUR, -HOUR, ABSURD_ERROR] {
+        for is_replica_down in [false, true] {
+            let mut shard = Shard::start();
+            shard.wall_errors[1] = error;
+            (0..NODE_COUNT).for_each(|node| shard.restart_node(node, SavedTimeline::default()));
+            shard.timelines[3].take_if(|_| is_replica_down);
+            shard.run_periods(100);
+            assert!(shard.get_errors()[1].is_some_and(|error| error.abs() <= HOP), "error={error}");
+            assert_eq!([0, 2].map(|replica| shard.get_errors()[replica]), [Some(0); 2], "error={error}");
+        }
     }
+}
+
+#[test]
+fn an_offered_certificate_moves_only_replicas_that_started_a_timeline() {
+    let offered = Some(TIMING.get_period(START + HOUR));
+    for restart_count in [2, 3] {
+        let mut shard = Shard::start();
+        (0..restart_count).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
+        shard.used_periods[..restart_count].fill(UsedPeriods { logged: 0, offered });
+        shard.delays[..restart_count].fill(HOP / 2);
+        shard.run_periods(200);
+        assert_eq!(shard.get_common_error() > HOUR, restart_count == 3);
+    }
+}
+
+#[test]
+fn an_actuator_counts_no_vote_before_3_replicas_have_answered_this_process() {
+    let mut shard = Shard::start();
+    assert!(shard.counts_votes(0));
+    shard.delays[ACTUATOR] = 20 * PERIOD;
+    shard.run_periods(20);
+    let old_answers = shard.messages.clone();
+    shard.timelines[2..4].fill(None);
+    // The monotonic clock repeats after a boot.
+    (shard.drifts[ACTUATOR], shard.delays[ACTUATOR]) = (-20 * PERIOD, HOP / 4);
+    shard.restart_node(ACTUATOR, SavedTimeline::default());
+    shard.run_periods(18);
+    shard.messages.extend(old_answers);
+    shard.run_periods(10);
+    assert!(!shard.counts_votes(0));
+    shard.restart_node(2, SavedTimeline::default());
+    shard.run_periods(2);
+    assert!(shard.counts_votes(0));
+}
+
+#[test]
+fn an_actuator_with_slow_answers_is_never_behind_the_replicas() {
+    for error in [-10 * SECOND, -5 * PERIOD, -PERIOD, -2 * HOP, HOUR] {
+        for slow_nodes in [ACTUATOR..NODE_COUNT, 0..4] {
+            let mut shard = Shard::start();
+            shard.wall_errors[ACTUATOR] = error;
+            shard.delays[slow_nodes].fill(5 * PERIOD);
+            shard.restart_node(ACTUATOR, SavedTimeline::default());
+            for _ in 0..40 {
+                shard.run_periods(1);
+                assert!(shard.get_errors()[ACTUATOR].is_none_or(|error| error >= -HOP), "error={error}");
+            }
+            shard.delays = [HOP / 4; _];
+            shard.run_periods(40);
+            assert!(shard.get_errors()[ACTUATOR].is_some_and(|error| error.abs() <= HOP), "error={error}");
+        }
+    }
+}
+
+#[test]
+fn an_actuator_counts_no_vote_from_a_timeline_that_is_ahead_or_unknown() {
+    let mut shard = Shard::start();
+    shard.lie = 2 * HOP;
+    shard.run_periods(20);
+    assert_eq!([0, 1, 2, 3].map(|replica| shard.counts_votes(replica)), [true, true, true, false]);
+    // All replicas move by as much as their datagrams are late. The bounds of old and new answers then overlap.
+    (shard.lie, shard.delays[ACTUATOR]) = (0, 5 * PERIOD);
+    for replica in 0..4 {
+        shard.restart_node(replica, SavedTimeline { shift: 5 * PERIOD, ..SavedTimeline::default() });
+    }
+    shard.run_periods(2);
+    assert!(!shard.counts_votes(0));
+    shard.run_periods(30);
+    assert!(shard.get_errors()[ACTUATOR].is_some_and(|error| error >= 5 * PERIOD - HOP) && shard.counts_votes(0));
 }

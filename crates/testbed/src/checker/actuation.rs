@@ -24,10 +24,6 @@ impl Actuation {
         self.held = HeldSetpoints::new(&cluster.program, cluster.ride_through);
     }
 
-    pub fn get_applied_period(&self) -> Period {
-        self.applied_period
-    }
-
     pub fn is_latched(&self) -> bool {
         self.held.is_latched()
     }
@@ -79,6 +75,18 @@ impl Actuation {
             context.report_absence(Check::SafeDefault, period, format_args!("applied while the actuator was latched"));
             self.held.reset_latch();
             self.held.apply_setpoints(decode_floats(setpoints));
+        }
+    }
+
+    /// `lag` is how far the actuator's timeline was behind that of its voters. Δ includes such an offset.
+    #[inline]
+    pub fn check_elapsed_time(&self, period: Period, latency: Time, lag: Time, context: &mut Context) {
+        let (timing, elapsed) = (context.cluster.settings.timing, latency.saturating_add(lag));
+        if lag > timing.delay_bound_ns && elapsed >= timing.period_ns {
+            let (elapsed_us, lag_us) = (elapsed / 1000, lag / 1000);
+            let detail =
+                format_args!("applied {elapsed_us} us from the voters' tick, on a timeline {lag_us} us behind");
+            context.report_violation(Check::Deadline, period, detail);
         }
     }
 

@@ -1,6 +1,5 @@
 //! Which replicas of one loop are faulty, and whether the loop is within the fault limit.
 
-use super::clocks::ClockAgreement;
 use super::faults::FaultCursor;
 use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, RoleIndex, find_role, select_replicas};
 use crate::scenario::{FaultKind, Link, Scenario};
@@ -15,7 +14,7 @@ pub struct Condition {
     pub suspects: ReplicaSet,
     /// The replicas that are faulty themselves, whatever their links do.
     pub faulty: ReplicaSet,
-    /// The replicas that can claim to be voters without voting: they lie, their clock is wrong, or they are heard but
+    /// The replicas that can claim to be voters without voting: they lie, or they are heard but
     /// may not hear.
     pub liars: ReplicaSet,
     /// The replicas that must catch up afterwards.
@@ -44,20 +43,18 @@ impl Condition {
         shard: &Shard,
         loop_id: LoopId,
         faults: &FaultCursor,
-        clocks: &ClockAgreement,
         is_down: [bool; ROLE_COUNT],
     ) -> Self {
         let (mut condition, bound) = (Self::HEALTHY, scenario.timing.delay_bound_ns);
         for (replica, &node) in shard.replicas.iter().enumerate() {
             let own_faults =
                 faults.get_faults(scenario).filter(|fault| fault.node == Some(node) && fault.loops.contains(loop_id));
-            let has_clock_offset = clocks.is_deviating(replica);
-            if has_clock_offset || own_faults.clone().any(|fault| fault.kind.is_lie()) {
+            if own_faults.clone().any(|fault| fault.kind.is_lie()) {
                 condition.liars = condition.liars.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }
             let has_failing_steps = own_faults.clone().any(|fault| fault.kind.find_step_failure().is_some());
-            if is_down[replica] || has_failing_steps || has_clock_offset {
+            if is_down[replica] || has_failing_steps {
                 condition.absent = condition.absent.add_replica(replica);
                 condition.add_faulty_replica(shard, replica);
             }
@@ -67,9 +64,9 @@ impl Condition {
             _ => None,
         });
         condition.add_links(shard, links.clone().map(|(fault, link)| (link, fault.loops.contains(loop_id))));
-        if clocks.may_be_shifted {
-            condition.add_timeline_faults(shard, links.map(|(_, link)| link), is_down[ACTUATOR_ROLE]);
-        }
+        let actuator = Some(shard.devices[0].actuator);
+        let mut floods = faults.get_faults(scenario).filter(|fault| matches!(fault.kind, FaultKind::Flood { .. }));
+        condition.add_request_links(shard, links.map(|(_, link)| link), floods.any(|fault| fault.node == actuator));
         condition
     }
 
@@ -91,11 +88,17 @@ impl Condition {
         self.liars = unite_sets(self.liars, intersect_sets(isolated, can_send));
     }
 
-    /// A replica that does not hear the actuator node may not know the timeline.
-    fn add_timeline_faults<'a>(&mut self, shard: &Shard, links: impl Iterator<Item = &'a Link> + Clone, is_down: bool) {
+    /// The actuator node counts a replica's votes only while that answers its clock requests in time. Its own flood
+    /// displaces them.
+    fn add_request_links<'a>(
+        &mut self,
+        shard: &Shard,
+        links: impl Iterator<Item = &'a Link> + Clone,
+        is_flooding: bool,
+    ) {
         let links = links.filter(|link| link.senders.contains(&shard.devices[0].actuator));
         for (replica, node) in shard.replicas.iter().enumerate() {
-            if is_down || links.clone().any(|link| link.recipients.contains(node)) {
+            if is_flooding || links.clone().any(|link| link.recipients.contains(node)) {
                 self.add_fault(shard, ReplicaSet::from_replica(replica));
                 self.absent = self.absent.add_replica(replica);
             }

@@ -25,17 +25,27 @@ pub struct StepMeter {
     /// `None` if the scenario steps no clock. The manifest's offset is exact to a few microseconds only, which is
     /// enough to move an application past its deadline.
     monotonic_offset: Option<Time>,
+    is_scenario: bool,
 }
 
 impl StepMeter {
     pub fn new(setup: &Setup) -> Self {
         let has_step = setup.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
-        Self { monotonic_offset: setup.manifest.monotonic_offset.filter(|_| has_step) }
+        Self {
+            monotonic_offset: setup.manifest.monotonic_offset.filter(|_| has_step),
+            is_scenario: setup.manifest.monotonic_offset.is_some(),
+        }
     }
 
     #[inline]
     pub fn measure_offset(self, clock: Clock) -> Time {
         self.monotonic_offset.map_or(0, |offset| clock.get_offset() - offset)
+    }
+
+    /// As [`Self::measure_offset`], but includes a shift that a slow clock request has caused.
+    #[inline]
+    pub fn measure_block(self, block: &Block) -> Time {
+        if self.monotonic_offset.is_none() && self.is_scenario { block.shift } else { self.measure_offset(block.clock) }
     }
 }
 

@@ -29,20 +29,15 @@ fn compute_wait_time(mut step_times: Vec<Time>, worker_count: usize) -> Time {
     (0..worker_count).map(divide_rest).min().unwrap_or(0)
 }
 
-/// Returns the longest hop of a datagram of `loop_id`, with the offset between the two clocks and without processing.
+/// Returns the longest hop of a datagram of `loop_id`, without processing.
 fn compute_hop_time<'a>(faults: impl Iterator<Item = &'a Fault>, ends: [NodeId; 2], loop_id: LoopId) -> Time {
-    let (mut delay, mut offset) = (*SIMULATED_HOP_TIME.end(), 0);
-    for fault in faults {
-        match &fault.kind {
-            FaultKind::Link(link) if link.senders.contains(&ends[0]) && link.recipients.contains(&ends[1]) => {
-                delay += if fault.loops.contains(loop_id) { link.delay + link.jitter } else { 0 }
-            }
-            FaultKind::ClockOffset(step) if fault.node == Some(ends[0]) => offset += step,
-            FaultKind::ClockOffset(step) if fault.node == Some(ends[1]) => offset -= step,
-            _ => {}
+    let delays = faults.filter(|fault| fault.loops.contains(loop_id)).map(|fault| match &fault.kind {
+        FaultKind::Link(link) if link.senders.contains(&ends[0]) && link.recipients.contains(&ends[1]) => {
+            link.delay + link.jitter
         }
-    }
-    delay + offset.abs()
+        _ => 0,
+    });
+    SIMULATED_HOP_TIME.end() + delays.sum::<Time>()
 }
 
 impl InjectedDelays {
@@ -117,7 +112,7 @@ impl InjectedDelays {
         if faults.clone().any(is_flooding) {
             self.loops.iter_mut().for_each(|evidence| evidence.add_delay(Delay::Overload, ReplicaSet::EMPTY));
         }
-        let is_relevant = |fault: &&Fault| matches!(fault.kind, FaultKind::Link(_) | FaultKind::ClockOffset(_));
+        let is_relevant = |fault: &&Fault| matches!(fault.kind, FaultKind::Link(_));
         let faults: Vec<_> = faults.filter(is_relevant).collect();
         for &sender in &shard.replicas {
             for &recipient in shard.replicas.iter().chain([&actuator]).filter(|&&recipient| recipient != sender) {

@@ -1,7 +1,6 @@
 //! Checks one device's periods in order: counts each miss under its cause, and reports those that have none.
 
 use super::attribution::Attributor;
-use super::clocks::ClockAgreement;
 use super::condition::Condition;
 use super::faults::FaultCursor;
 use super::findings::Context;
@@ -43,11 +42,8 @@ pub struct Liveness {
     loops: Vec<LoopState>,
     faults: FaultCursor,
     injected_delays: InjectedDelays,
-    clocks: ClockAgreement,
     is_down: [bool; ROLE_COUNT],
-    /// The last periods that each of these conditions affects.
-    clock_step_until: Period,
-    actuator_clock_until: Period,
+    /// The last period that a stopped sensor node affects.
     sensor_down_until: Period,
 }
 
@@ -84,9 +80,6 @@ impl Liveness {
             faults: FaultCursor::default(),
             injected_delays: InjectedDelays::default(),
             is_down: [false; _],
-            clocks: ClockAgreement::default(),
-            clock_step_until: 0,
-            actuator_clock_until: 0,
             sensor_down_until: 0,
         }
     }
@@ -100,33 +93,24 @@ impl Liveness {
     }
 
     fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, facts: &PeriodFacts) {
-        let (is_down, is_unsynchronized) =
-            (facts.get_stops(self.device_index), facts.unsynchronized_devices >> self.device_index & 1 == 1);
-        self.clocks.may_be_shifted |= is_unsynchronized;
+        let is_down = facts.get_stops(self.device_index);
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
         let has_other_faults = self.faults.advance(scenario, interval.clone()).is_some() || period == self.first_period;
         if setup.manifest.driver == Driver::Simulate {
-            self.injected_delays.update(setup, shard, &self.faults, interval.clone(), has_other_faults);
+            self.injected_delays.update(setup, shard, &self.faults, interval, has_other_faults);
         }
-        if has_other_faults || is_down != self.is_down || self.clocks.has_step {
-            self.clocks.update(scenario, shard, &self.faults, interval);
+        if has_other_faults || is_down != self.is_down {
             self.is_down = is_down;
             for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
-                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, &self.clocks, is_down);
+                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, is_down);
                 state.has_inconsistent_sources = self.faults.has_inconsistent_sources(scenario, loop_id)
                     || scenario
                         .commands
                         .iter()
                         .any(|command| command.loops.contains(loop_id) && misses_a_replica(command, shard));
             }
-        }
-        if self.clocks.has_common_step {
-            self.clock_step_until = period + RECOVERY_PERIODS_MAX;
-        }
-        if self.clocks.is_deviating(ACTUATOR_ROLE) || is_unsynchronized {
-            self.actuator_clock_until = period + RECOVERY_PERIODS_MAX;
         }
         if is_down[SENSOR_ROLE] {
             self.sensor_down_until = period + ASYNCHRONY_PERIODS;
@@ -272,8 +256,6 @@ impl Liveness {
         let tolerated_count = usize::from(shard.replicas.len() == REPLICA_COUNT);
         let causes = [
             self.is_down[ACTUATOR_ROLE].then_some(MissCause::ActuatorDown),
-            (period <= self.clock_step_until).then_some(MissCause::ClockStep),
-            (period <= self.actuator_clock_until).then_some(MissCause::ActuatorClock),
             (condition.faulty.len() > tolerated_count).then_some(MissCause::FaultLimit),
             is_past_limit.then_some(MissCause::LinkFault),
             (recovery.is_recovering() && recovery.suspects.is_empty()).then_some(MissCause::Recovery),

@@ -5,7 +5,6 @@
 
 mod actuation;
 mod attribution;
-mod clocks;
 mod commands;
 mod condition;
 mod coverage;

@@ -6,6 +6,7 @@ use crate::scenario::{Fault, FaultKind, Scenario};
 use quorumloop_engine::Shard;
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{Period, Time};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct NodeState {
     /// Of the last block, and the true period in which it last changed.
     pub clock_offset: Time,
     pub stepped_period: Period,
+    /// Of a replica: the `clock_offset` of its outputs, by the period from which it applies.
+    pub output_offsets: BTreeMap<Period, Time>,
     /// Neither the scenario nor the machine has stepped the clock.
     pub has_true_clock: bool,
     /// No fault in the scenario makes this replica sign anything but its decided outputs.
@@ -34,6 +37,12 @@ pub struct NodeState {
 }
 
 impl NodeState {
+    /// Returns the `clock_offset` that this replica had when it signed the output of `period`.
+    #[inline]
+    pub fn get_output_offset(&self, period: Period) -> Time {
+        self.output_offsets.range(..=period).next_back().map_or(0, |(_, &offset)| offset)
+    }
+
     pub fn new(scenario: &Scenario, shard: &Shard, role: RoleIndex, role_count: usize) -> Self {
         let faults =
             scenario.faults.iter().filter(|fault| fault.node.and_then(|node| find_role(shard, node)) == Some(role));

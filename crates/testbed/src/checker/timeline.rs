@@ -31,8 +31,6 @@ pub struct PeriodFacts {
     pub corruptions: [LoopSet; REPLICA_COUNT],
     /// Bit `i`: the node of role `i` was stopped during some of the period.
     down_roles: u128,
-    /// Bit `i`: a wrong clock of one of several actuator nodes kept that of device `i` off the replicas' timeline.
-    pub unsynchronized_devices: u32,
     /// The delays that concern all loops, and by device those that concern only its loops.
     pub timing_evidence: TimingEvidence,
     pub device_evidence: [TimingEvidence; DEVICE_COUNT_MAX],
@@ -56,7 +54,6 @@ impl Default for PeriodFacts {
             aborted_steps: LoopSet::EMPTY,
             corruptions: [LoopSet::EMPTY; _],
             down_roles: 0,
-            unsynchronized_devices: 0,
             device_evidence: [TimingEvidence::default(); _],
             timing_evidence: TimingEvidence::default(),
             delay_counts: [0; _],

@@ -82,7 +82,10 @@ impl<'a> Route<'a> {
         let header = Header {
             sender: node.get_id(),
             shard,
-            fingerprint: node.cluster.fingerprint,
+            fingerprint: match injector.scenario.find_device(peer) {
+                Some(_) => node.timelines[usize::from(shard)].get_fingerprint(),
+                None => node.cluster.fingerprint,
+            },
             caused_at,
             is_shifted: false,
         };

@@ -2,8 +2,11 @@
 
 use crate::orchestration::select_disk_contents;
 use crate::scenario::{Disk, FaultKind};
+use quorumloop_engine::{PublishedTimeline, SavedTimeline};
 use quorumloop_node::SAVE_DURATION_MAX;
-use quorumloop_wire::Time;
+use quorumloop_wire::{ShardId, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 struct Write {
     bytes: Vec<u8>,
@@ -19,6 +22,8 @@ pub struct VirtualDisk {
     /// The write that a slow disk has not finished.
     write: Option<Write>,
     pub has_alarm: bool,
+    /// The file `periods`. A virtual machine never boots again, so the periods in it would have no effect.
+    pub timelines: BTreeMap<ShardId, SavedTimeline>,
 }
 
 impl VirtualDisk {
@@ -38,6 +43,12 @@ impl VirtualDisk {
         }
     }
 
+    /// `timelines` is indexed by shard id.
+    pub fn save_timelines(&mut self, timelines: &[Arc<PublishedTimeline>]) {
+        let entries = (0..).zip(timelines).filter_map(|(id, timeline)| Some((id, timeline.find_saved_timeline(0)?)));
+        self.timelines.extend(entries);
+    }
+
     fn finish_write(&mut self, now: Time) {
         if let Some(write) = self.write.take_if(|write| write.done_at <= now) {
             self.contents = Some(write.bytes);
@@ -51,6 +62,7 @@ impl VirtualDisk {
     }
 
     pub fn prepare_restart(&mut self, disk: Disk) {
+        self.timelines.retain(|_, _| disk == Disk::Intact);
         self.contents = select_disk_contents(disk, self.contents.take(), self.old_contents.clone());
     }
 }

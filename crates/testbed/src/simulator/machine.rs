@@ -42,6 +42,8 @@ pub struct Process {
     usual_workers: Vec<usize>,
     pub checkpoints: CheckpointFile,
     pub command_mailbox: Arc<CommandMailbox>,
+    /// By shard id.
+    pub timelines: Arc<[Arc<quorumloop_engine::PublishedTimeline>]>,
 }
 
 impl Process {
@@ -60,7 +62,15 @@ impl Process {
         }
         let workers = workers.into_iter().map(|worker| SimulatedWorker { worker, busy_until, next_poll: None });
         let command_mailbox = node.command_mailbox.clone();
-        Self { injector, workers: workers.collect(), sockets, usual_workers, checkpoints, command_mailbox }
+        Self {
+            injector,
+            workers: workers.collect(),
+            sockets,
+            usual_workers,
+            checkpoints,
+            command_mailbox,
+            timelines: node.timelines.clone(),
+        }
     }
 
     pub fn wake_workers(&mut self, at: Time, event_count: &mut u64) {

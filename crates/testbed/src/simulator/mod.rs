@@ -251,7 +251,8 @@ impl Simulator {
         let worker_count = if is_small { 1 } else { setup.scenario.get_simulated_worker_count() };
         let secret_key = &self.secret_keys[usize::from(node_id)];
         let cluster = self.cluster_overrides.get(&node_id).unwrap_or(&setup.cluster);
-        let node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
+        let mut node = Node::new(cluster.clone(), node_id, secret_key, worker_count, self.random.u128(..))?;
+        node.saved_timelines = Arc::new(machine.disk.timelines.clone());
         let shared_origin = self.origin.clone();
         let origin: Origin = Arc::new(move || shared_origin.get().copied());
         let injector = Injector::new(&node, &setup.scenario, origin.clone(), true);
@@ -285,6 +286,7 @@ impl Simulator {
             process.as_ref().filter(|process| !*is_paused && !process.checkpoints.certificates.is_empty())
         {
             disk.save_file(process.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
+            disk.save_timelines(if fault.is_none() { &process.timelines } else { &[] });
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());
             process.command_mailbox.note_saved_certificates(|loop_id| saved.find_certificate(loop_id));

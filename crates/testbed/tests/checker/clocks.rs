@@ -5,7 +5,7 @@ use quorumloop_engine::{Clock, Record};
 use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::manifest::Driver;
 use quorumloop_testbed::replay::{Request, replay_directory};
-use quorumloop_testbed::report::Check;
+use quorumloop_testbed::report::{Check, Violation};
 use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_node_name};
 use serde_json::Value;
 
@@ -25,7 +25,8 @@ fn an_actuator_that_is_silent_while_an_offset_persists_is_a_violation() {
         trace.expect_clean();
         let is_call = |record: &Record| matches!(record, Record::Applied { .. } | Record::Missed { .. });
         let silent = trace.remove_records(|origin, record| (140..150).contains(&origin.period) && is_call(record));
-        assert_eq!(silent.ignore_feedback().expect_violations(&[Check::MissSignal]).violation_count, 10);
+        let report = silent.ignore_feedback().expect_violations(&[Check::MissSignal, Check::UnexplainedMiss]);
+        assert_eq!(report.violation_count, 20);
     }
 }
 
@@ -38,20 +39,29 @@ fn a_miss_long_after_a_common_step_has_no_excuse() {
 }
 
 #[test]
-fn an_actuator_whose_timeline_goes_back_is_a_violation() {
+fn an_application_that_is_in_time_only_on_the_actuators_own_timeline_is_a_violation() {
+    // The actuator's records are unchanged, but the ticks of its voters came 5 periods earlier in elapsed time.
     let trace = simulate_common_step(100, -1_000_000).rewrite_records(|origin, record, writer| {
-        if origin.node == ACTUATOR_NODE && origin.period >= 30 && writer.find_block().is_none() {
-            writer.start_block(Clock { now: origin.clock.now - PERIOD_NS / 3, ..origin.clock });
+        if origin.node > ACTUATOR_NODE && writer.find_block().is_none() {
+            writer.start_block(Clock { monotonic: origin.clock.monotonic - 5 * PERIOD_NS, ..origin.clock });
         }
         writer.push_record(&record);
     });
     let report = trace.create_report();
-    assert!(report.violations.iter().any(|violation| violation.detail.contains("extended its deadlines")), "{report}");
+    let is_late =
+        |violation: &Violation| violation.check == Check::Deadline && violation.detail.contains("10000 us behind");
+    assert!(report.violations.iter().any(is_late), "{report}");
 }
 
 #[test]
 fn replay_and_export_count_elapsed_periods_across_a_jump() {
-    let trace = simulate_common_step(400, 3_600_000_000);
+    // Replicas that all start without their disks take the time of their wall clocks.
+    let faults = (0..4).flat_map(|replica| {
+        let step = "at_ms = 10, duration_ms = 1e6, kind = 'clock_offset', offset_us = 3.6e9";
+        [step, "at_ms = 20, kind = 'restart', disk = 'empty'"].map(|keys| format!("{keys}, node = 'replica{replica}'"))
+    });
+    let faults = Vec::from_iter(faults);
+    let trace = Trace::simulate(400, &Vec::from_iter(faults.iter().map(String::as_str)));
     let (directory, report) = (trace.write_directory(), trace.expect_clean());
     let request = Request { loop_id: 0, period: Some(150), csv_path: None };
     let replay = replay_directory(directory.path(), &create_registry(), request).unwrap();

@@ -55,12 +55,10 @@ fn a_leap_second_that_reaches_the_hosts_one_by_one_costs_no_period() {
 }
 
 #[test]
-fn a_leap_second_costs_a_few_periods_if_the_period_does_not_divide_it() {
+fn a_leap_second_costs_no_period_if_the_period_does_not_divide_it() {
     for period_us in [2100, 2300, 3000, 7000] {
         let keys = format!("duration_ms = 700; period_us = {period_us}");
-        let run = Run::simulate(&keys, &format_steps(ALL_NODES, -1_000_000, "at_ms = 100.4"));
-        assert!(run.report.missed_count <= 2 && run.report.epoch_change_count == 0, "{run}");
-        get_device_calls(&run);
+        get_device_calls(&Run::simulate(&keys, &format_steps(ALL_NODES, -1_000_000, "at_ms = 100.4")).expect_no_miss());
     }
 }
 
@@ -86,11 +84,10 @@ fn ride_through_and_the_latch_count_elapsed_time_across_a_step() {
 }
 
 #[test]
-fn clocks_that_were_ahead_together_cost_a_few_periods() {
+fn clocks_that_were_ahead_together_change_no_period() {
     let steps = format_steps(ALL_NODES, 2_000_000, "at_ms = 1000, duration_ms = 500");
-    let run = Run::simulate("duration_ms = 1700", &steps);
-    assert!(run.report.missed_count <= 2 && run.report.epoch_change_count == 0, "{run}");
-    assert!(get_device_calls(&run).last().is_some_and(|call| call.1 == run.first_period + call.0 + 1000));
+    let run = Run::simulate("duration_ms = 1700", &steps).expect_no_miss();
+    assert!(get_device_calls(&run).iter().all(|call| call.1 == run.first_period + call.0));
 }
 
 #[test]
@@ -102,14 +99,13 @@ fn a_forward_step_of_the_actuator_in_an_outage_leaves_no_period_unsignalled() {
 }
 
 #[test]
-fn control_resumes_after_a_step_of_any_set_of_clocks() {
+fn a_step_of_any_set_of_clocks_costs_no_period() {
     for nodes in 1..=ALL_NODES {
         // Each set steps one way by whole periods, and the other way by a fraction.
         for offset_us in [3_600_000_000, -41_300].map(|offset_us| if nodes % 3 == 0 { offset_us } else { -offset_us }) {
             let run =
                 Run::simulate("duration_ms = 160", &format_steps(nodes, offset_us, "at_ms = 10.3, duration_ms = 40"));
-            assert!(run.report.missed_periods.iter().all(|missed| missed.period < 60), "{run}");
-            get_device_calls(&run);
+            get_device_calls(&run.expect_no_miss());
         }
     }
 }
@@ -130,7 +126,7 @@ fn any_one_node_restarts_on_a_shifted_timeline() {
 
 #[test]
 fn all_nodes_restart_on_a_shifted_timeline_and_repeat_no_period() {
-    // The actuator node, which moves the timeline, returns with the others or long after them.
+    // The actuator node returns with the others or long after them.
     for actuator_downtime_ms in [20, 3000] {
         let mut faults = format_steps(ALL_NODES, 3_600_000_000, "at_ms = 10, duration_ms = 100");
         faults.extend((0..6).map(|node| {
@@ -149,10 +145,11 @@ fn all_nodes_restart_on_a_shifted_timeline_and_repeat_no_period() {
 }
 
 #[test]
-fn a_replica_that_restarts_on_a_shifted_timeline_does_not_vote_until_it_knows_the_shift() {
+fn a_replica_that_restarts_on_a_shifted_timeline_does_not_vote_until_2_peers_have_answered() {
+    // It hears every peer, but only one gets its requests.
     let faults = [
-        "kind = 'link', from = ['actuators'], to = ['replica0'], loss = 1, at_ms = 590, duration_ms = 210",
-        "kind = 'restart', node = 'replica0', at_ms = 600",
+        "kind = 'link', from = ['replica0'], to = ['replica1', 'replica2'], loss = 1, at_ms = 590, duration_ms = 210",
+        "kind = 'restart', node = 'replica0', at_ms = 600, disk = 'empty'",
     ];
     let run = Run::simulate("duration_ms = 940", &add_faults(format_steps(ALL_NODES, -4000, PERSISTENT), &faults));
     let run = run.expect_no_miss();
@@ -165,9 +162,9 @@ fn a_replica_that_restarts_on_a_shifted_timeline_does_not_vote_until_it_knows_th
 
 #[test]
 fn the_frames_of_a_sensor_node_that_knows_only_its_wall_clock_are_shifted() {
-    // The sensor node's requests are lost, as if it sent none.
-    let cut = "kind = 'link', from = ['sensors'], to = ['actuators'], loss = 1";
-    for offset_us in [-2000, -1_000_000] {
+    // The sensor node's answers are lost, as if it sent no request.
+    let cut = "kind = 'link', to = ['sensors'], from = ['replica0', 'replica1', 'replica2', 'replica3'], loss = 1";
+    for offset_us in [-2000, -1_000_000, 1_000_000] {
         let faults = [cut, "kind = 'restart', node = 'sensors', at_ms = 40"];
         let run =
             Run::simulate("duration_ms = 200", &add_faults(format_steps(ALL_NODES, offset_us, PERSISTENT), &faults));

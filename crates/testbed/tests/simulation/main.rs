@@ -26,4 +26,5 @@ mod selective_lies;
 mod several_devices;
 mod storage;
 mod threads;
+mod timeline;
 mod timing;

@@ -1,8 +1,7 @@
 //! Shards with several devices, each with its own keys, links and clocks.
 
 use crate::fixture::*;
-use quorumloop_engine::{Block, Record};
-use quorumloop_testbed::report::MissCause;
+use quorumloop_engine::Record;
 use quorumloop_testbed::scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{Kind, LoopId, NodeId, Period, SignedBatch};
 use std::collections::{BTreeMap, BTreeSet};
@@ -132,22 +131,23 @@ fn a_wrong_clock_of_one_device_costs_the_others_nothing() {
             });
             let run = Run::simulate(&format!("{keys}; duration_ms = 240"), &faults.concat());
             expect_isolation(&run, &[1]);
-            assert!(list_misses(&run, 1).iter().all(|period| (20..100).contains(period)), "{run}");
+            assert!(
+                list_misses(&run, 1).iter().all(|period| (20..30).contains(period) || (80..90).contains(period)),
+                "{run}"
+            );
         }
     }
 }
 
 #[test]
-fn an_actuator_that_starts_ahead_alone_misses_every_period_until_its_clock_is_right() {
+fn an_actuator_that_starts_ahead_alone_applies_at_once() {
     let faults = [
         format_step("actuator1", 5_000_000, "at_ms = 10, duration_ms = 590"),
         format_fault("restart", "actuator1", "at_ms = 20"),
     ];
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 700"), &faults);
     expect_isolation(&run, &[1]);
-    let misses = list_misses(&run, 1);
-    assert!((290..310).contains(&misses.len()) && misses.iter().copied().eq(10..10 + misses.len() as Period), "{run}");
-    assert!(run.report.miss_causes[&MissCause::ActuatorClock] > 280, "{run}");
+    assert!(list_misses(&run, 1).iter().all(|period| (10..20).contains(period)), "{run}");
 }
 
 #[test]
@@ -170,28 +170,21 @@ fn a_replica_whose_clock_was_ahead_does_not_stay_with_an_actuator_that_is_ahead(
 }
 
 #[test]
-fn the_other_devices_follow_most_actuators() {
-    let faults = (0..3).map(|index| format!("actuator{index}"));
+fn most_actuators_with_one_wrong_clock_move_no_other_device() {
+    let faults = (0..4).map(|index| format!("actuator{index}"));
     let faults = faults
         .flat_map(|node| [format_step(&node, 5_000_000, PERSISTENT), format_fault("restart", &node, "at_ms = 20")]);
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 120"), &Vec::from_iter(faults));
-    assert!(
-        list_misses(&run, 3).len() <= 2 && run.report.missed_periods.iter().all(|missed| missed.period < 25),
-        "{run}"
-    );
-    let (_, last_block) = run.blocks.iter().rfind(|(node, _)| *node == get_actuator(4)).unwrap();
-    assert_eq!(Block::parse(last_block).unwrap().shift, 5_000_000_000);
+    expect_isolation(&run, &[0, 1, 2, 3]);
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 20), "{run}");
 }
 
 #[test]
-fn an_actuator_that_takes_the_next_tick_of_its_clock_returns() {
-    // Each outage costs 16 misses, after which the actuator aligns its ticks: first to the wrong clock, then to the right.
+fn an_actuator_whose_clock_steps_in_an_outage_applies_as_soon_as_votes_arrive() {
     let cut = |at_ms| format!("kind = 'link', to = ['actuator1'], loss = 1, at_ms = {at_ms}, duration_ms = 40");
     let faults = [format_step("actuator1", 900, "at_ms = 10, duration_ms = 100"), cut(20), cut(120)];
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 340"), &faults);
-    let mut blocks = run.blocks.iter().filter(|(node, _)| *node == get_actuator(1));
-    assert!(blocks.any(|(_, bytes)| Block::parse(bytes).unwrap().shift == PERIOD_NS));
-    assert!(list_misses(&run, 1).iter().all(|&period| period < 150), "{run}");
+    assert!(list_misses(&run, 1).into_iter().eq((10..30).chain(60..80)), "{run}");
     expect_isolation(&run, &[1]);
 }
 
@@ -211,43 +204,34 @@ fn a_leap_second_and_restarts_cost_nothing_while_most_devices_are_down() {
 }
 
 #[test]
-fn a_restarted_replica_does_not_take_the_word_of_an_actuator_that_missed_a_jump() {
-    // Actuator 0 is cut off before the timeline jumps by 2 periods. The restarted replica then hears no other.
-    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 4000, "at_ms = 20, duration_ms = 20")));
-    faults.extend([
-        "kind = 'link', to = ['actuator0'], from = ['replica1', 'replica2', 'replica3'], loss = 1, at_ms = 10, duration_ms = 290".into(),
-        "kind = 'link', from = ['actuator1', 'actuator2', 'actuator3', 'actuator4'], to = ['replica0'], loss = 1, at_ms = 90, duration_ms = 210".into(),
-        format_fault("restart", "replica0", "at_ms = 100"),
-    ]);
+fn a_replica_rejoins_on_a_shifted_timeline_without_any_actuator() {
+    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, -4000, PERSISTENT)));
+    faults.push(format_fault("crash", "actuators", "at_ms = 90, duration_ms = 210"));
+    faults.push(format_fault("restart", "replica0", "at_ms = 100, disk = 'empty'"));
     let run = Run::simulate(&format!("{KEYS}; duration_ms = 420"), &faults);
-    let rejoin = run.get_records(get_replica_node(0)).find(|(_, record)| matches!(record, Record::Rejoined { .. }));
-    assert!(rejoin.is_some_and(|(period, _)| (150..200).contains(&period)), "{rejoin:?}\n{run}");
-    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 190), "{run}");
+    run.expect_rejoin(0, 50..50);
+    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 160), "{run}");
 }
 
 #[test]
-fn an_actuator_that_missed_a_jump_does_not_take_a_replica_back() {
-    let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 1_000_000, "at_ms = 20, duration_ms = 200")));
-    // It hears replica 0 for 20 periods before it hears a second replica, which moves it.
-    for (senders, duration_ms) in [("'replica0'", 390), ("'replica1', 'replica2', 'replica3'", 430)] {
-        faults.push(format!(
-            "kind = 'link', from = [{senders}], to = ['actuator1'], loss = 1, at_ms = 10, duration_ms = {duration_ms}"
-        ));
-    }
+fn an_actuator_that_missed_a_jump_follows_it_and_takes_no_replica_back() {
+    // Replicas that all start without their disks take the time of their wall clocks.
+    let mut faults = Vec::from_iter(ALL_NODES[2..].iter().flat_map(|node| {
+        [format_step(node, 1_000_000, PERSISTENT), format_fault("restart", node, "at_ms = 20, disk = 'empty'")]
+    }));
+    faults.push("kind = 'link', to = ['actuator1'], loss = 1, at_ms = 10, duration_ms = 390".into());
     let run = Run::simulate("loop_count = 2; device_count = 2; shard_count = 1; duration_ms = 520", &faults);
-    let clocks = run
-        .blocks
-        .iter()
-        .filter(|(node, _)| *node == get_replica_node(0))
-        .map(|(_, bytes)| Block::parse(bytes).unwrap().clock);
-    assert!(clocks.map(|clock| clock.get_offset()).is_sorted(), "{run}");
-    assert!(run.report.missed_periods.iter().all(|missed| missed.period < 240), "{run}");
+    assert!(
+        run.get_decisions(0)
+            .all(|(period, decision)| period < 10 || decision.period == run.first_period + period + 500)
+    );
+    assert!(list_misses(&run, 0).iter().all(|&period| period < 120), "{run}");
+    assert!(list_misses(&run, 1).iter().all(|&period| period < 202), "{run}");
 }
 
 #[test]
 fn all_nodes_restart_on_a_shifted_timeline_and_every_device_resumes() {
     let mut faults = Vec::from(ALL_NODES.map(|node| format_step(node, 3_600_000_000, "at_ms = 10, duration_ms = 100")));
-    // The first actuator node to return chooses a timeline that is ahead of what later ones would choose.
     let nodes = ["sensors", "replica0", "replica1", "replica2", "replica3", "actuator2"].map(|node| (node, 20));
     let nodes = nodes.into_iter().chain(["actuator0", "actuator1", "actuator3", "actuator4"].map(|node| (node, 40)));
     faults.extend(

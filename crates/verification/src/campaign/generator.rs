@@ -1,5 +1,7 @@
 //! Combines faults into scenario files. No family includes a combination that `docs/promises.md` lists as unsafe.
 
+mod timelines;
+
 use super::faults::*;
 use crate::random::Random;
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX, StepFailure};
@@ -54,6 +56,11 @@ pub enum Family {
     /// Stops, floods, wrong clocks and bad links of one device among several, beside one faulty replica. The loops of the
     /// other devices may miss no deadline.
     FaultyDevice,
+    /// Restarts of any devices with wrong clocks, slow links and floods, on a shifted timeline and beside one faulty
+    /// replica. The loops of the other devices may miss no deadline.
+    DeviceClocks,
+    /// Restarts of any nodes with clocks that have stepped apart, while votes are late or repeated.
+    ShiftedRestarts,
     /// As `timeline`, `outage` or `devices`, with several devices in a shard, which also stop one by one.
     SeveralDevices,
     /// One replica spends the budgets of its links and lies, and then another stops. No deadline may be missed.
@@ -136,6 +143,8 @@ impl Case {
             Family::LargestShard => generator.add_selective_liars(),
             Family::LastingFault => generator.add_lasting_fault(),
             Family::FaultyDevice => generator.add_faulty_device(),
+            Family::DeviceClocks => generator.add_device_clocks(),
+            Family::ShiftedRestarts => generator.add_shifted_restarts(),
             Family::SeveralDevices => generator.add_several_devices(),
             Family::SensorDelay => generator.add_sensor_delay(),
         }
@@ -161,7 +170,9 @@ impl Generator {
         let few_loops = if family == Family::FaultPerLoop { 4 } else { random.draw_item(&[1, 1, 2, 3]) };
         let loop_count = match family {
             Family::LargeShard => random.draw_item(&[DEFAULT_SHARD_SIZE + 1, 100, BATCH_SIZE_MAX]),
-            Family::FaultyDevice | Family::SeveralDevices => random.draw_item(&[2, 2, 3, 4, 4, 7]),
+            Family::FaultyDevice | Family::SeveralDevices | Family::DeviceClocks => {
+                random.draw_item(&[2, 2, 3, 4, 4, 7])
+            }
             Family::BudgetFlood => random.draw_item(&[1, 2, 3, 16, 64]),
             Family::SelectiveLiar => random.draw_item(&[1, 2, 3, 8, 8, 16, 33, 64]),
             Family::LargestShard => {

@@ -1,44 +1,43 @@
 //! The nodes' wall clocks, and the production timeline on top of them.
 //!
-//! Clock messages flow only in the scenarios that step several clocks. In the others a replica uses its wall clock, as
-//! it does beside an actuator node that keeps no timeline.
+//! Clock messages flow only in the scenarios that step several clocks. In the others a replica uses its wall clock, which
+//! stands for a timeline that moves in any way, and the actuator the monotonic clock.
 
 use super::process::Process;
 use super::scenario::NetworkFault;
-use super::schedule::{ACTUATOR, HOP, NODE_COUNT, SENSOR, Schedule};
+use super::schedule::{ACTUATOR, CLOCK_STEP_MAX, HOP, NODE_COUNT, SENSOR, Schedule};
 use crate::random::Random;
-use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, TimelineFollower, TimelineOwner};
-use quorumloop_wire::{ClockMessage, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Time};
+use crate::violation::{Violation, check_property};
+use quorumloop_protocol::{Clock, FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::BTreeMap;
 
 /// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
 pub const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
 
-/// The sender and the recipient, one of which is the actuator.
+/// The sender and the recipient.
 type Route = (usize, usize);
 
 pub struct Clocks<'a> {
     schedule: &'a Schedule<'a>,
     random: Random,
     pub errors: [Time; NODE_COUNT],
-    owner: TimelineOwner,
     /// By node. Empty if no clock messages flow.
-    followers: Vec<TimelineFollower>,
-    /// By replica: the guard of a restarted process, and the offset of the last clock reading that the process got.
-    guards: [Option<FenceGuard>; REPLICA_COUNT],
-    offsets: [Option<Time>; REPLICA_COUNT],
+    timelines: Vec<Timeline>,
+    /// By replica: the guard of the process, and what its disk holds of the timeline.
+    guards: Vec<FenceGuard>,
+    saved_timelines: [SavedTimeline; REPLICA_COUNT],
+    /// Each restart of a replica is a boot of its host, which takes no time here.
+    has_boots: bool,
+    /// By period and replica: the timeline id of its output, and the simulation time of the tick.
+    outputs: BTreeMap<(Period, usize), (u32, Time)>,
     /// By arrival time, then in order of creation.
     messages: BTreeMap<(Time, u64), (Route, ClockMessage)>,
     message_count: u64,
-    /// These hear nothing from the actuator while the faults last.
+    /// These get no clock message while the faults last.
     cut_replicas: ReplicaSet,
     /// The most by which any node's timeline has been ahead of true time.
     pub shift_max: Time,
-}
-
-fn create_follower(schedule: &Schedule, node: usize) -> TimelineFollower {
-    let kind = if node == SENSOR { FollowerKind::Sensor } else { FollowerKind::Replica(1) };
-    TimelineFollower::new(schedule.settings.timing, kind)
 }
 
 pub fn read_true_clock(schedule: &Schedule, node: usize, now: Time) -> Clock {
@@ -46,39 +45,63 @@ pub fn read_true_clock(schedule: &Schedule, node: usize, now: Time) -> Clock {
 }
 
 impl<'a> Clocks<'a> {
-    /// Every follower has had an answer before the first fault.
+    /// Every node has had an answer from each replica before the first fault.
     pub fn new(schedule: &'a Schedule) -> Self {
         let (now, mut random) = (schedule.started_at, Random::new(schedule.seed.rotate_left(17)));
-        let actuator_clock = read_true_clock(schedule, ACTUATOR, now);
-        let mut owner = TimelineOwner::new(&schedule.settings, actuator_clock);
-        let start_follower = |node| {
-            let (mut follower, clock) = (create_follower(schedule, node), read_true_clock(schedule, node, now));
-            let (_, request) = follower.take_request(clock, || 0).expect("a new follower has a request");
-            follower.store_message(0, &ClockMessage { time: actuator_clock.now, ..request }, clock);
-            if node != SENSOR {
-                owner.store_report(node, &request, actuator_clock);
-            }
-            follower
-        };
-        let followers = (0..=SENSOR).filter(|_| schedule.scenario.has_timeline()).map(start_follower).collect();
-        let cut_replicas = match (schedule.scenario.has_cut_actuator, random.draw_chance(30)) {
+        let cut_replicas = match (schedule.scenario.has_cut_clock_links, random.draw_chance(30)) {
             (true, _) => ReplicaSet::ALL,
             (false, true) => ReplicaSet::from_replica(schedule.roles[1]),
             (false, false) => ReplicaSet::EMPTY,
         };
-        Self {
+        let mut clocks = Self {
             schedule,
+            has_boots: random.draw_chance(50),
             random,
             errors: [0; _],
-            owner,
-            followers,
-            guards: Default::default(),
-            offsets: [None; _],
+            timelines: Vec::new(),
+            guards: Vec::new(),
+            saved_timelines: std::array::from_fn(|replica| SavedTimeline {
+                period: schedule.first_period - 1,
+                shift: 0,
+                offset: Some(read_true_clock(schedule, replica, now).get_offset()),
+            }),
+            outputs: BTreeMap::new(),
             messages: BTreeMap::new(),
             message_count: 0,
             cut_replicas,
             shift_max: 0,
+        };
+        if schedule.scenario.has_timeline() {
+            let sent_at = now - 2 * HOP;
+            clocks.timelines = (0..NODE_COUNT).map(|node| clocks.create_timeline(node, sent_at)).collect();
+            (0..NODE_COUNT).for_each(|node| clocks.exchange_first_messages(node, sent_at));
+            let create_guard = |node| FenceGuard::new(&clocks.timelines[node], read_true_clock(schedule, node, now));
+            clocks.guards = (0..REPLICA_COUNT).map(create_guard).collect();
         }
+        clocks
+    }
+
+    /// Each hop takes Δ, so the bounds include every node's clock.
+    fn exchange_first_messages(&mut self, node: usize, sent_at: Time) {
+        let [sent, answered, received] = [0, 1, 2].map(|hop_count| sent_at + hop_count * HOP);
+        let wall = self.read_wall_clock(node, sent);
+        let (recipients, request) = self.timelines[node].take_request(wall).expect("a new timeline has a request");
+        for replica in recipients.iter() {
+            let wall = self.read_wall_clock(replica, answered);
+            let answer = self.timelines[replica].create_answer(&request, wall);
+            let wall = self.read_wall_clock(node, received);
+            self.timelines[node].store_message(replica, &answer, wall, UsedPeriods::default);
+        }
+    }
+
+    fn create_timeline(&mut self, node: usize, now: Time) -> Timeline {
+        let role = match node {
+            SENSOR => TimelineRole::Sensor,
+            ACTUATOR => TimelineRole::Actuator,
+            replica => TimelineRole::Replica(replica),
+        };
+        let seed = (self.random.draw_number(0..=NUMBER_MAX) as u64) << 2;
+        Timeline::new(&self.schedule.settings, role, self.read_wall_clock(node, now), seed, node as Period)
     }
 
     fn read_wall_clock(&self, node: usize, now: Time) -> Clock {
@@ -87,122 +110,162 @@ impl<'a> Clocks<'a> {
     }
 
     /// Returns the clock that the node's state machines get.
-    pub fn read_clock(&mut self, node: usize, now: Time) -> Clock {
+    pub fn read_clock(&self, node: usize, now: Time) -> Clock {
         let wall = self.read_wall_clock(node, now);
-        match self.followers.get_mut(node) {
-            Some(follower) => follower.convert_clock(wall),
-            None if node == ACTUATOR => self.owner.convert_clock(wall),
+        match self.timelines.get(node) {
+            Some(timeline) => timeline.convert_clock(wall),
+            None if node == ACTUATOR => read_true_clock(self.schedule, node, now),
             None => wall,
         }
     }
 
-    /// Returns how far clock steps have put the node's timeline from true time. It is 0 if no clock messages flow.
-    pub fn read_shift(&mut self, node: usize, now: Time) -> Time {
-        if self.followers.is_empty() {
-            return 0;
-        }
-        self.read_clock(node, now).now - read_true_clock(self.schedule, node, now).now
+    /// Returns how far the node's timeline is from its true clock. It is 0 if no clock messages flow.
+    pub fn read_shift(&self, node: usize, now: Time) -> Time {
+        let true_clock = read_true_clock(self.schedule, node, now);
+        self.timelines.get(node).map_or(0, |timeline| timeline.convert_clock(true_clock).now - true_clock.now)
+    }
+
+    /// Returns how far the node's ticks are ahead of the nearest true ones.
+    pub fn read_tick_offset(&self, node: usize, now: Time) -> Time {
+        let (timing, shift) = (self.schedule.settings.timing, self.read_shift(node, now));
+        self.schedule.clock_offsets[node] + shift - timing.round_to_periods(shift) * timing.period_ns
+    }
+
+    /// Returns each node's shift, and whether its timeline is tentative.
+    pub fn list_shifts(&self, now: Time) -> Vec<(Time, bool)> {
+        self.timelines
+            .iter()
+            .zip(0..)
+            .map(|(timeline, node)| (self.read_shift(node, now), timeline.is_tentative()))
+            .collect()
     }
 
     /// Returns the first clock reading of the node's new process.
     pub fn restart_node(&mut self, node: usize, now: Time) -> Clock {
-        let wall = self.read_wall_clock(node, now);
-        if node == ACTUATOR {
-            self.owner = TimelineOwner::new(&self.schedule.settings, wall);
-        } else if let Some(follower) = self.followers.get_mut(node) {
-            *follower = create_follower(self.schedule, node);
-            (self.guards[node], self.offsets[node]) = (Some(FenceGuard::new(&self.schedule.settings, wall)), None);
+        if !self.timelines.is_empty() {
+            let (wall, mut timeline) = (self.read_wall_clock(node, now), self.create_timeline(node, now));
+            if let Some(&saved) = self.saved_timelines.get(node) {
+                let offset = saved.offset.filter(|_| !self.has_boots);
+                timeline.restore_saved_timeline(SavedTimeline { offset, ..saved }, wall);
+                self.guards[node] = FenceGuard::new(&timeline, timeline.convert_clock(wall));
+            }
+            self.timelines[node] = timeline;
         }
-        wall
+        self.read_clock(node, now)
     }
 
-    /// A Byzantine replica claims that its timeline is its wall clock, which is what misleads a restarted peer.
-    pub fn note_packet(&mut self, sender: usize, recipient: usize, now: Time) {
-        if sender == SENSOR || self.guards[recipient].is_none() {
-            return;
-        }
-        let is_byzantine = self.schedule.find_byzantine_replica() == Some(sender);
-        let sent_at = if is_byzantine { 0 } else { self.read_clock(sender, now).now };
-        let clock = self.read_clock(recipient, now);
-        let may_be_shifted = self.guards[sender].as_ref().is_some_and(FenceGuard::may_be_shifted);
-        if is_byzantine || (self.followers[sender].get_shift() == 0 && !may_be_shifted) {
-            self.guards[recipient].iter_mut().for_each(|guard| guard.note_peer(sender, true, sent_at, clock));
+    /// Does what the engine does before a visit stores its input, and what its disk thread does.
+    pub fn prepare_process(&mut self, replica: usize, process: &mut Process, now: Time) {
+        let (wall, clock) = (self.read_wall_clock(replica, now), self.read_clock(replica, now));
+        let Some(timeline) = self.timelines.get(replica) else { return };
+        self.guards[replica].set_clock(timeline, clock, &mut process.replica, &mut process.outbox);
+        let saved = &mut self.saved_timelines[replica];
+        if !timeline.is_tentative() && (saved.offset != Some(clock.get_offset()) || self.random.draw_chance(1)) {
+            let period = saved.period.max(process.replica.get_log_period());
+            *saved = SavedTimeline { period, shift: clock.now - wall.now, offset: Some(clock.get_offset()) };
         }
     }
 
-    /// Does what the engine does before a visit stores its input.
-    pub fn prepare_process(&mut self, replica: usize, process: &mut Process, clock: Clock) {
-        let Some(follower) = self.followers.get(replica) else { return };
-        let guard = self.guards[replica].as_mut();
-        if self.offsets[replica].replace(clock.get_offset()) != Some(clock.get_offset()) {
-            process.replica.keep_fences(clock, guard.as_deref().map(FenceGuard::get_guarded_loops).unwrap_or_default());
+    pub fn note_output(&mut self, replica: usize, period: Period, now: Time) {
+        if let Some(timeline) = self.timelines.get(replica) {
+            let tick = self.schedule.settings.timing.get_tick(period) - (self.read_clock(replica, now).now - now);
+            self.outputs.insert((period, replica), (timeline.get_id(), tick));
         }
-        process.replica.set_clock(clock, &mut process.outbox);
-        if let Some(guard) = guard
-            && guard.needs_renewal(follower, clock, &process.replica)
-        {
-            process.replica.renew_fences(guard.get_guarded_loops());
-        }
+    }
+
+    /// True if the actuator counts the vote of `replica` for `period`.
+    pub fn check_voter(&mut self, replica: usize, period: Period, now: Time) -> bool {
+        let Some(current_id) = self.timelines.get(replica).map(Timeline::get_id) else { return true };
+        let timeline_id = self.outputs.get(&(period, replica)).map_or(current_id, |&(id, _)| id);
+        self.timelines[ACTUATOR].check_voter(replica, timeline_id, now - MONOTONIC_ORIGIN)
+    }
+
+    /// Judges an application by the time since the tick of its correct voters, whatever the actuator's clock shows.
+    pub fn check_elapsed_time(&self, period: Period, voters: ReplicaSet, now: Time) -> Result<(), Violation> {
+        let tick = voters.iter().filter_map(|voter| Some(self.outputs.get(&(period, voter))?.1)).max();
+        let elapsed = now - tick.unwrap_or(now);
+        check_property!(
+            elapsed < self.schedule.get_period_ns() + HOP,
+            "never late",
+            "period={period}, elapsed={elapsed}"
+        );
+        Ok(())
     }
 
     pub fn get_due_time(&self) -> Time {
         self.messages.first_key_value().map_or(Time::MAX, |(key, _)| key.0)
     }
 
-    /// Delivers and sends the messages that are due, and wakes the processes whose timeline has moved.
-    pub fn exchange_messages(&mut self, now: Time, processes: &mut [Option<Process>; REPLICA_COUNT]) {
-        if self.followers.is_empty() {
-            return;
+    /// Delivers and sends the messages that are due, and wakes the processes whose timeline has changed. Returns true
+    /// if any has.
+    pub fn exchange_messages(&mut self, now: Time, processes: &mut [Option<Process>; REPLICA_COUNT]) -> bool {
+        if self.timelines.is_empty() {
+            return false;
         }
+        let old_ids: [_; NODE_COUNT] = std::array::from_fn(|node| self.timelines[node].get_id());
+        let byzantine = self.schedule.find_byzantine_replica();
+        let is_running = |node: usize, processes: &[Option<Process>]| match processes.get(node) {
+            Some(process) => process.as_ref().map_or(byzantine == Some(node), |process| process.paused_until <= now),
+            None => true,
+        };
         while let Some(entry) = self.messages.first_entry().filter(|entry| entry.key().0 <= now) {
             let (route, message) = entry.remove();
-            self.deliver_message(now, route, message);
-        }
-        let clock = self.read_clock(ACTUATOR, now);
-        let announcement = self.owner.take_announcement(clock);
-        for node in 0..=SENSOR {
-            announcement.inspect(|&message| self.send_message(now, (ACTUATOR, node), message));
-            let (clock, process) = (self.read_clock(node, now), processes.get_mut(node).and_then(Option::as_mut));
-            let log_period = process.as_ref().map_or(0, |process| process.replica.get_log_period());
-            let is_running = process.as_ref().map_or(node == SENSOR, |process| process.paused_until <= now);
-            if let Some(process) = process.filter(|_| self.offsets[node] != Some(clock.get_offset())) {
-                process.wake_at = now;
+            if is_running(route.1, processes) {
+                self.deliver_message(now, route, message, processes.get(route.1).and_then(Option::as_ref));
             }
-            let is_byzantine = self.schedule.find_byzantine_replica() == Some(node);
-            let follower = Some(&mut self.followers[node]).filter(|_| is_running || is_byzantine);
-            if let Some((_, request)) = follower.and_then(|follower| follower.take_request(clock, || log_period)) {
-                let request = if is_byzantine { self.falsify_request(request) } else { request };
-                self.send_message(now, (node, ACTUATOR), request);
+        }
+        for node in (0..NODE_COUNT).filter(|&node| is_running(node, processes)).collect::<Vec<_>>() {
+            let wall = self.read_wall_clock(node, now);
+            if let Some(announcement) = self.timelines[node].take_announcement(wall) {
+                processes[node].iter_mut().for_each(|process| process.wake_at = now);
+                let recipients = (0..NODE_COUNT).filter(|&recipient| recipient != node);
+                recipients.for_each(|recipient| self.send_message(now, (node, recipient), announcement));
+            }
+            if let Some((replicas, request)) = self.timelines[node].take_request(wall) {
+                replicas.iter().for_each(|replica| self.send_message(now, (node, replica), request));
             }
             self.shift_max = self.shift_max.max(self.read_shift(node, now));
         }
+        self.timelines.iter().map(Timeline::get_id).ne(old_ids)
     }
 
-    fn falsify_request(&mut self, request: ClockMessage) -> ClockMessage {
-        let mut falsify = |number: i64| self.random.draw_item(&[number, 0, number + number / 8, NUMBER_MAX]);
-        let (time, shift) = (falsify(request.time), falsify(request.shift));
-        ClockMessage { time, shift, log_period: falsify(self.schedule.first_period), ..request }
-    }
-
-    fn deliver_message(&mut self, now: Time, (sender, recipient): Route, message: ClockMessage) {
+    fn deliver_message(
+        &mut self,
+        now: Time,
+        (sender, recipient): Route,
+        message: ClockMessage,
+        process: Option<&Process>,
+    ) {
         let wall = self.read_wall_clock(recipient, now);
-        if recipient != ACTUATOR {
-            return self.followers[recipient].store_message(0, &message, wall);
+        if message.is_request() {
+            let answer = self.timelines[recipient].create_answer(&message, wall);
+            return self.send_message(now, (recipient, sender), answer);
         }
-        if sender != SENSOR {
-            self.owner.store_report(sender, &message, wall);
-        }
-        let clock = self.owner.convert_clock(wall);
-        self.owner.create_answer(&message, clock).inspect(|&answer| self.send_message(now, (ACTUATOR, sender), answer));
+        let get_used_periods = || process.map(|process| process.replica.get_used_periods()).unwrap_or_default();
+        self.timelines[recipient].store_message(sender, &message, wall, get_used_periods);
+    }
+
+    fn falsify_answer(&mut self, answer: ClockMessage) -> ClockMessage {
+        let error_max = self.random.draw_item(&[0, 0, 2 * HOP, 40 * HOP, CLOCK_STEP_MAX]);
+        let [time_error, shift_error] = [(); 2].map(|()| self.random.draw_number(0..=2 * error_max) - error_max);
+        let time = self.random.draw_item(&[answer.time + time_error, answer.time + time_error, 0, NUMBER_MAX]);
+        let shift = self.random.draw_item(&[answer.shift + time_error, shift_error, Time::MIN, Time::MAX]);
+        let token = answer.token - self.random.draw_item(&[0, 0, 0, 40 * HOP]).min(answer.token);
+        ClockMessage { time, shift, token, is_tentative: self.random.draw_chance(20), ..answer }
     }
 
     /// While a network fault lasts, a message may be lost, or arrive twice and late.
     fn send_message(&mut self, now: Time, route: Route, message: ClockMessage) {
+        let is_lie = self.schedule.find_byzantine_replica() == Some(route.0) && !message.is_request();
+        let message = if is_lie { self.falsify_answer(message) } else { message };
         let is_faulty = self.schedule.scenario.network_fault != NetworkFault::None && now < self.schedule.faults_end_at;
         let copy_count = if is_faulty { self.random.draw_item(&[0, 1, 1, 2]) } else { 1 };
+        // Δ covers the offset between two clocks as well.
+        let delay_max = HOP - self.schedule.clock_offsets.iter().max().expect("there are nodes");
         for _ in (0..copy_count).filter(|_| !is_faulty || !self.cut_replicas.iter().any(|replica| replica == route.1)) {
             let is_late = is_faulty && self.random.draw_chance(30);
-            let delay = self.random.draw_number(1..=if is_late { 7 * self.schedule.get_period_ns() } else { HOP / 2 });
+            let delay =
+                self.random.draw_number(1..=if is_late { 7 * self.schedule.get_period_ns() } else { delay_max.max(1) });
             self.message_count += 1;
             self.messages.insert((now + delay, self.message_count), (route, message));
         }

@@ -2,7 +2,7 @@
 
 use super::Ending;
 use super::adversary::Adversary;
-use super::clocks::{MONOTONIC_ORIGIN, read_true_clock};
+use super::clocks::{Clocks, MONOTONIC_ORIGIN, read_true_clock};
 use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
@@ -10,12 +10,12 @@ use super::packet::{Class, Packet};
 use super::process::Process;
 use super::safety::SafetyChecker;
 use super::scenario::NodeFault;
-use super::schedule::{ACTUATOR, Schedule};
+use super::schedule::{ACTUATOR, HOP, Schedule};
 use super::sensors::Sensors;
 use crate::Violation;
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator, Clock, Replica, RestartCause};
+use quorumloop_protocol::{Action, Actuator, Replica, RestartCause};
 use quorumloop_wire::{Body, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time};
 
 pub struct ControlLoop<'a> {
@@ -42,7 +42,7 @@ impl<'a> ControlLoop<'a> {
         Self {
             schedule,
             disrupted: ReplicaSet::EMPTY,
-            actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now)),
+            actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now - HOP)),
             actuator_due_at: now,
             sensors: Sensors::new(schedule, random.fork()),
             network: Network::new(schedule),
@@ -131,15 +131,17 @@ impl<'a> ControlLoop<'a> {
     pub fn poll_actuator(
         &mut self,
         now: Time,
-        clock: Clock,
+        clocks: &Clocks,
         true_time: Time,
         trace: impl Fn(&Action),
     ) -> Result<(), Violation> {
+        let clock = clocks.read_clock(ACTUATOR, now);
         while let Some(action) = self.actuator.poll_action(clock) {
             trace(&action);
             match action {
                 Action::Apply { epoch, period, setpoints, voters } => {
                     self.safety.check_application(true_time, epoch, period, setpoints, voters)?;
+                    clocks.check_elapsed_time(period, voters, now)?;
                     self.liveness.check_device_call(now, period)?;
                     self.liveness.record_application(period, true_time);
                 }

@@ -110,7 +110,9 @@ impl<'a> LivenessChecker<'a> {
     /// An application comes at most a period early, and the next miss a period after that one's deadline.
     pub fn check_device_call(&mut self, now: Time, period: Period) -> Result<(), Violation> {
         let Some((called_at, last_period)) = self.last_call.replace((now, period)) else { return Ok(()) };
-        let is_regular = now - called_at <= 2 * self.schedule.get_period_ns() && period > last_period;
+        // A slow answer takes the actuator's timeline ahead and back, so the number of a miss can repeat.
+        let is_ordered = period > last_period || self.schedule.scenario.has_timeline();
+        let is_regular = now - called_at <= 2 * self.schedule.get_period_ns() && is_ordered;
         check_property!(
             is_regular,
             "a call per period",

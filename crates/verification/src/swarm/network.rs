@@ -18,6 +18,8 @@ const QUEUE_DELAY_MAX: Time = 40 * HOP;
 type Links = [ReplicaSet; REPLICA_COUNT];
 
 pub struct Network<'a> {
+    /// By node: how far its ticks are ahead of true time.
+    pub clock_offsets: [Time; NODE_COUNT],
     schedule: &'a Schedule<'a>,
     /// Draws the blocked links.
     random: Random,
@@ -72,6 +74,7 @@ impl<'a> Network<'a> {
         let (fast, slow) = (Some(0), Some(100));
         let delay_choices = random.draw_item(&[[None; 3], [slow; 3], [fast, fast, slow], [fast, slow, None]]);
         Self {
+            clock_offsets: schedule.clock_offsets,
             schedule,
             hop_max: if is_slow { random.draw_item(&[2, 3, 5, 10, 20, 30, 40]) * HOP } else { HOP },
             delay_percents: std::array::from_fn(|_| std::array::from_fn(|_| random.draw_item(&delay_choices))),
@@ -89,7 +92,7 @@ impl<'a> Network<'a> {
     /// Returns a delay that keeps the hop within its bound, measured from the sender's clock to the recipient's.
     fn draw_timely_delay(&self, now: Time, sender: usize, recipient: usize, random: &mut Random) -> Time {
         let hop_max = if now < self.schedule.faults_end_at { self.hop_max } else { HOP };
-        let offsets = &self.schedule.clock_offsets;
+        let offsets = &self.clock_offsets;
         let delay_max = (hop_max + offsets[sender] - offsets[recipient]).max(1);
         match self.delay_percents[sender][recipient] {
             Some(percent) => (delay_max * percent / 100).max(1),

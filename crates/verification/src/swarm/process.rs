@@ -124,10 +124,10 @@ impl<'a> Process<'a> {
     /// hold the timeline, so none is missing then.
     pub fn restart(&mut self, clock: Clock) {
         let (disk, random) = (std::mem::take(&mut self.disk), self.random.fork());
-        let has_cut_actuator = self.schedules[0].scenario.has_cut_actuator;
+        let has_cut_clock_links = self.schedules[0].scenario.has_cut_clock_links;
         let select_version = |version_count| {
             let choices = [None, Some(self.random.draw_index(version_count)), Some(version_count - 1)];
-            self.random.draw_item(&choices[usize::from(has_cut_actuator)..])
+            self.random.draw_item(&choices[usize::from(has_cut_clock_links)..])
         };
         *self = Self::start_fenced(self.schedules, self.outbox.replica_index, clock, random, disk, select_version);
     }

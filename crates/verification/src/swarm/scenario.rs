@@ -109,8 +109,8 @@ pub struct Scenario {
     pub node_fault: NodeFault,
     /// Each source sends all replicas the same frame in time, or nothing.
     pub has_consistent_sources: bool,
-    /// No replica hears the actuator while the faults last.
-    pub has_cut_actuator: bool,
+    /// No replica gets a clock message while the faults last.
+    pub has_cut_clock_links: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
@@ -291,7 +291,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
-            has_cut_actuator: name.ends_with("-cut"),
+            has_cut_clock_links: name.ends_with("-cut"),
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
             has_slow_steps: name == "slow-steps",

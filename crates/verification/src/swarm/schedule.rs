@@ -220,10 +220,11 @@ impl<'a> Schedule<'a> {
             }
             NodeFault::AnyClockSteps => {
                 self.draw_common_step(random.draw_item(&[50, 80, 100]), random);
-                // Periods can repeat if the actuator and the replicas lose the timeline together.
-                let has_actuator_restart = random.draw_chance(30);
-                self.draw_restarts(random.draw_index(if has_actuator_restart { 2 } else { 5 }), random);
-                self.faults.extend(has_actuator_restart.then_some((self.faults_end_at, Fault::RestartActuator)));
+                self.draw_restarts(random.draw_index(5), random);
+                let restart_times = [self.draw_onset_time(random), self.faults_end_at].into_iter();
+                self.faults.extend(
+                    restart_times.filter(|_| random.draw_chance(30)).map(|time| (time, Fault::RestartActuator)),
+                );
             }
             NodeFault::CommonClockStep(restart_count) => {
                 self.draw_common_step(100, random);

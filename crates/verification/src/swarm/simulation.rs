@@ -98,7 +98,14 @@ impl<'a> Simulation<'a> {
                 let event = entry.remove();
                 self.handle_event(event)?;
             }
-            self.clocks.exchange_messages(self.now, &mut self.processes);
+            if self.clocks.exchange_messages(self.now, &mut self.processes) {
+                trace!(self, "timelines {:?}", self.clocks.list_shifts(self.now));
+                for control_loop in &mut self.loops {
+                    control_loop.actuator_due_at = self.now;
+                    control_loop.network.clock_offsets =
+                        std::array::from_fn(|node| self.clocks.read_tick_offset(node, self.now));
+                }
+            }
             (0..REPLICA_COUNT).try_for_each(|replica| self.poll_process(replica))?;
             self.visit_loops(Self::poll_actuator)?;
             if self.loops.iter().all(|control_loop| control_loop.ending.is_some()) {
@@ -150,7 +157,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn push_tick(&mut self, period: Period) {
-        let time = self.schedule.settings.timing.get_tick(period) - self.schedule.clock_offsets[SENSOR];
+        let time = self.schedule.settings.timing.get_tick(period) - self.clocks.read_tick_offset(SENSOR, self.now);
         self.push_event(time, Event::Tick(period));
     }
 
@@ -161,11 +168,12 @@ impl<'a> Simulation<'a> {
             Event::Arrival { index, recipient: ACTUATOR, packet } => {
                 let (clock, control_loop) = (self.clocks.read_clock(ACTUATOR, self.now), &mut self.loops[index]);
                 control_loop.safety.record_vote(&packet);
-                _ = control_loop.actuator.store_vote(packet.sender, &packet.decode_vote(), clock);
+                if self.clocks.check_voter(packet.sender, packet.decode_vote().period, self.now) {
+                    _ = control_loop.actuator.store_vote(packet.sender, &packet.decode_vote(), clock);
+                }
                 control_loop.actuator_due_at = self.now;
             }
             Event::Arrival { recipient, packet, .. } => {
-                self.clocks.note_packet(packet.sender, recipient, self.now);
                 trace!(self, "receive to={recipient} {packet:?}");
                 if let Some(process) = &mut self.processes[recipient] {
                     process.receive_packet(self.now, packet);
@@ -184,8 +192,8 @@ impl<'a> Simulation<'a> {
 
     fn start_period(&mut self, true_period: Period) -> Result<(), Violation> {
         self.push_tick(true_period + 1);
-        let [sensor_shift, period_shift] =
-            [SENSOR, ACTUATOR].map(|node| self.clocks.read_shift(node, self.now) / self.schedule.get_period_ns());
+        let [sensor_shift, period_shift] = [SENSOR, ACTUATOR]
+            .map(|node| self.schedule.settings.timing.round_to_periods(self.clocks.read_shift(node, self.now)));
         self.visit_loops(|this, index| {
             this.send_frames(index, true_period + sensor_shift);
             let control_loop = &mut this.loops[index];
@@ -254,10 +262,6 @@ impl<'a> Simulation<'a> {
                 for control_loop in &mut self.loops {
                     control_loop.actuator = Actuator::new(&self.schedule.settings, clock);
                     control_loop.liveness.record_actuator_restart();
-                }
-                if self.schedule.scenario.has_timeline() {
-                    // A move of the timeline that only one replica has heard of is taken back.
-                    self.disrupt_replicas(ReplicaSet::ALL);
                 }
             }
             Fault::RepairByzantine => self.repair_replica(),
@@ -331,7 +335,7 @@ impl<'a> Simulation<'a> {
         let Some(process) = self.processes[replica].as_mut().filter(|process| process.get_due_time() <= now) else {
             return Ok(());
         };
-        self.clocks.prepare_process(replica, process, clock);
+        self.clocks.prepare_process(replica, process, now);
         process.poll(now, clock);
         check_property!(process.get_due_time() > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, jobs) =
@@ -420,6 +424,9 @@ impl<'a> Simulation<'a> {
                 trace!(self, "execute replica={replica} loop={loop_id} {executed:?}");
                 control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
                 control_loop.liveness.record_execution(self.now, replica, executed);
+                if executed.is_output {
+                    self.clocks.note_output(replica, executed.proposal.period, self.now);
+                }
             }
             Effect::Carried(executed) => {
                 trace!(self, "carry replica={replica} loop={loop_id} {executed:?}");
@@ -458,9 +465,9 @@ impl<'a> Simulation<'a> {
         if self.now < self.loops[index].actuator_due_at {
             return Ok(());
         }
-        let (loop_id, clock) = (self.schedules[index].get_loop_id(), self.clocks.read_clock(ACTUATOR, self.now));
+        let loop_id = self.schedules[index].get_loop_id();
         let true_time = self.now + self.schedule.clock_offsets[ACTUATOR] + self.clocks.read_shift(ACTUATOR, self.now);
         let trace_action = |action: &Action| trace!(self, "actuator loop={loop_id} {action:?}");
-        self.loops[index].poll_actuator(self.now, clock, true_time, trace_action)
+        self.loops[index].poll_actuator(self.now, &self.clocks, true_time, trace_action)
     }
 }

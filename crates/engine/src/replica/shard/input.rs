@@ -90,7 +90,7 @@ impl ReplicaShard {
         if !link.may_send_frame(&lane.shard, &frame) {
             return Err(DropReason::Malformed);
         }
-        let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
+        let shift = if is_shifted { 0 } else { self.get_frame_shift(lane, frame.period, clock) };
         frame.period += shift;
         self.replica.store_frame(&frame)?;
         if shift != 0 {

@@ -11,8 +11,9 @@ use super::output_queue::OutputQueue;
 use super::steps::StepEstimate;
 use crate::commands::CommandOffers;
 use crate::lane::Lane;
+use crate::timeline::LaneTimeline;
 use crate::{Host, Node, Shard};
-use quorumloop_protocol::{Clock, FenceGuard, FollowerKind, LoopSet, Priority, Replica, TimelineFollower, Timing};
+use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
 use quorumloop_wire::{LoopId, Time};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -22,9 +23,7 @@ pub struct ReplicaShard {
     pub replica_index: usize,
     first_loop_id: LoopId,
     timing: Timing,
-    timeline: TimelineFollower,
-    /// Of the last visit.
-    clock_offset: Time,
+    timeline: LaneTimeline,
     fence_guard: FenceGuard,
     estimates: Vec<StepEstimate>,
     quick_step_loops: LoopSet,
@@ -51,7 +50,9 @@ pub struct ReplicaShard {
 
 impl ReplicaShard {
     /// `initial_states` is in loop order.
-    pub fn new(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> Self {
+    pub fn new(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], wall: Clock) -> Self {
+        let timeline = LaneTimeline::new(node, shard, wall);
+        let clock = timeline.timeline.convert_clock(wall);
         let settings = &node.cluster.settings;
         let index = shard.replicas.iter().position(|&id| id == node.get_id()).expect("the node is a replica");
         let write_state =
@@ -61,9 +62,8 @@ impl ReplicaShard {
             replica_index: index,
             first_loop_id: shard.loops.start,
             timing: settings.timing,
-            timeline: TimelineFollower::new(settings.timing, FollowerKind::Replica(shard.devices.len())),
-            clock_offset: clock.get_offset(),
-            fence_guard: FenceGuard::new(settings, clock),
+            fence_guard: FenceGuard::new(&timeline.timeline, clock),
+            timeline,
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             quick_step_loops: (0..shard.loops.len()).collect(),
             suspensions: Vec::new(),
@@ -117,7 +117,8 @@ impl ReplicaShard {
     /// Tells the other workers when this lane has which work.
     pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
         let has_urgent_work = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Likely);
-        let flush_at = self.get_flush_time().min(self.get_early_flush_time()).min(self.timeline.get_request_time());
+        let flush_at =
+            self.get_flush_time().min(self.get_early_flush_time()).min(self.timeline.timeline.get_request_time());
         lane.wake_at.store(if has_urgent_work { Time::MIN } else { self.wake_at.min(flush_at) }, Relaxed);
 
         let slow_step_at = backlog.slow_step_at.load(Relaxed).min(clock.monotonic + self.timing.delay_bound_ns / 2);

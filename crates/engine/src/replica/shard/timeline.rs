@@ -1,57 +1,50 @@
 //! Keeps the loops of a shard on its timeline, and from voting before a new process knows that timeline.
 
 use super::ReplicaShard;
+use crate::Host;
 use crate::lane::Lane;
 use crate::link::Inbox;
 use crate::replica::effects::VisitEffects;
-use crate::timeline::follow_timeline;
+use crate::timeline::ClockOutbox;
 use quorumloop_protocol::Clock;
-use quorumloop_wire::{ClockMessage, Period};
+use quorumloop_wire::Period;
 
 impl ReplicaShard {
     /// Returns the shard's clock for the reading `wall`.
     #[inline]
-    pub fn update_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, wall: Clock) -> Clock {
-        follow_timeline(&mut self.timeline, lane, inbox, wall)
+    pub fn update_clock(
+        &mut self,
+        input: (&Lane<Self>, &Inbox),
+        wall: Clock,
+        outbox: &mut ClockOutbox,
+        host: &mut dyn Host,
+    ) -> Clock {
+        let timeline_id = self.timeline.timeline.get_id();
+        let clock = self.timeline.update_clock(input, wall, outbox, || self.replica.get_used_periods());
+        if self.timeline.timeline.get_id() != timeline_id && clock != wall {
+            // A restart must not return to the earlier timeline.
+            host.request_save();
+        }
+        clock
     }
 
     /// Call before a visit stores its input.
     #[inline]
-    pub fn set_clock(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock, effects: &mut VisitEffects) {
-        if std::mem::replace(&mut self.clock_offset, clock.get_offset()) != clock.get_offset() {
+    pub fn set_clock(&mut self, clock: Clock, effects: &mut VisitEffects) {
+        if self.fence_guard.set_clock(&self.timeline.timeline, clock, &mut self.replica, effects) {
             self.wake_at = clock.monotonic;
-            self.replica.keep_fences(clock, self.fence_guard.get_guarded_loops());
-        }
-        self.replica.set_clock(clock, effects);
-        if self.fence_guard.is_active() {
-            self.update_fence_guard(lane, inbox, clock);
         }
     }
 
-    #[cold]
-    fn update_fence_guard(&mut self, lane: &Lane<Self>, inbox: &Inbox, clock: Clock) {
-        for (index, peer, _) in lane.get_replica_links() {
-            self.fence_guard.note_peer(peer, inbox.unshifted_links >> index & 1 == 1, inbox.caused_at[index], clock);
-        }
-        if self.fence_guard.needs_renewal(&self.timeline, clock, &self.replica) {
-            self.replica.renew_fences(self.fence_guard.get_guarded_loops());
-        }
-        lane.timeline.publish_doubt(self.fence_guard.may_be_shifted());
-    }
-
+    /// Returns the periods to add to a frame of `period` from a sensor node that counts on its wall clock. That clock may
+    /// not have made the steps of this node's, so it is 0 unless the shift brings the frame closer to the present.
     #[inline]
-    pub fn take_clock_request(&mut self, clock: Clock) -> Option<(u32, ClockMessage)> {
-        self.timeline.take_request(clock, || self.replica.get_log_period())
-    }
-
-    /// Returns the periods to add to a frame of `period` from a sensor node that has not shifted its own, because it
-    /// does not follow the timeline. If the frame is ahead of the wall clock, the shift is only this node's error.
-    #[inline]
-    pub(super) fn get_frame_shift(&self, period: Period, clock: Clock) -> Period {
-        let (timing, shift) = (self.timing, self.timeline.get_shift());
-        if shift == 0 || period > timing.get_period(clock.now - shift + timing.period_ns / 2) {
+    pub(super) fn get_frame_shift(&self, lane: &Lane<Self>, period: Period, clock: Clock) -> Period {
+        if lane.timeline.get_shift() == 0 {
             return 0;
         }
-        shift / timing.period_ns
+        let (age, shift) =
+            (self.timing.get_period(clock.now) - period, self.timing.round_to_periods(lane.timeline.get_shift()));
+        if (age - shift).abs() < age.abs() { shift } else { 0 }
     }
 }

@@ -98,6 +98,10 @@ impl ShardChecker {
             self.knows_deadlines.then_some(latency),
             context,
         );
+        // The actuator's timeline may be behind, so the elapsed time counts from the tick of the voters.
+        let voter_offsets = voters.iter().map(|voter| self.nodes[voter].get_output_offset(period));
+        let lag = voter_offsets.min().filter(|_| self.knows_deadlines).map_or(0, |offset| offset - visit.clock_offset);
+        state.actuation.check_elapsed_time(period, latency, lag, context);
         if let Some(feedback) = &mut state.feedback {
             feedback.note_report(&self.feedback_layout, period, statement.setpoints, context);
         }

@@ -92,8 +92,6 @@ pub struct ShardChecker {
     step_meter: StepMeter,
     /// The actuator's blocks have the times on which it acted.
     knows_deadlines: bool,
-    /// The shard has several actuator nodes, and the scenario steps the clock of one.
-    has_wrong_actuator_clock: bool,
     reporter: Reporter,
     verifier: SignatureVerifier,
     feedback_layout: FeedbackLayout,
@@ -129,15 +127,11 @@ impl ShardChecker {
         let role_count = get_device_role(SENSOR_ROLE, shard.devices.len());
         let is_step = |fault: &Fault| matches!(fault.kind, FaultKind::ClockOffset(_));
         let knows_deadlines = setup.manifest.has_timeline || !scenario.faults.iter().any(is_step);
-        let mut steps = scenario.faults.iter().filter(|fault| is_step(fault) && shard.devices.len() > 1);
-        let has_wrong_actuator_clock =
-            steps.any(|fault| shard.devices.iter().any(|device| fault.node == Some(device.actuator)));
         let findings = Findings::new(setup.manifest.monotonic_offset.is_none() || !knows_deadlines);
         Ok(Self {
             shard: shard.clone(),
             timing: scenario.timing,
             knows_deadlines,
-            has_wrong_actuator_clock,
             step_meter: StepMeter::new(setup),
             reporter: Reporter {
                 setup: setup.clone(),
@@ -220,7 +214,7 @@ impl ShardChecker {
         let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
-        let visit = self.start_visit(role, block.clock, time, statistics);
+        let visit = self.start_visit(role, &block, time);
         for record in block {
             // A record has over 100 bytes, so it is borrowed where it was decoded.
             let record = record.as_ref().map_err(|&error| error)?;

@@ -1,6 +1,6 @@
 //! Follows the processes of a shard's nodes: when they were stopped, faulty or slow.
 
-use super::{LoopState, ShardChecker, Visit};
+use super::{ShardChecker, Visit};
 use crate::checker::faults::get_faulty_loops;
 use crate::checker::node_state::NodeState;
 use crate::checker::roles::{
@@ -10,12 +10,11 @@ use crate::checker::statistics::Statistics;
 use crate::checker::timeline::PeriodFacts;
 use crate::checker::timing_evidence::{ASYNCHRONY_PERIODS, Delay};
 use crate::manifest::Driver;
-use crate::report::Check;
 use crate::scenario::FaultKind;
-use quorumloop_engine::{Clock, DropReason, Role, WITNESS_PERIODS};
+use quorumloop_engine::{Block, DropReason, Role, WITNESS_PERIODS};
 use quorumloop_files::entry::ProcessChange;
-use quorumloop_protocol::{LoopSet, RETURN_PERIODS, get_lag_tolerance};
-use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
+use quorumloop_protocol::LoopSet;
+use quorumloop_wire::{NodeId, Period, REPLICA_COUNT, Time};
 use std::ops::RangeInclusive;
 
 /// A process that records nothing for this long, and never again, has hung. A shorter silence may be a stall.
@@ -114,17 +113,12 @@ impl ShardChecker {
     }
 
     #[inline]
-    pub(super) fn start_visit(
-        &mut self,
-        role: RoleIndex,
-        clock: Clock,
-        time: Time,
-        statistics: &mut Statistics,
-    ) -> Visit {
+    pub(super) fn start_visit(&mut self, role: RoleIndex, block: &Block, time: Time) -> Visit {
+        let clock = block.clock;
         let state = &mut self.nodes[role];
         let previous_time = std::mem::replace(&mut state.last_block_at, time);
         let (period, previous_period) = (self.timing.get_period(time), self.timing.get_period(previous_time));
-        let clock_offset = self.step_meter.measure_offset(clock);
+        let clock_offset = self.step_meter.measure_block(block);
         if (clock.now - clock_offset - time).abs() > self.timing.delay_bound_ns {
             // The machine's own clock was stepped, so periods no longer match true time.
             state.has_true_clock = false;
@@ -134,12 +128,7 @@ impl ShardChecker {
         let visit = Visit { role, clock, period, previous_period, clock_offset, period_shift };
         let created_at = state.created_at.take_if(|created_at| *created_at <= time);
         if clock_offset != state.clock_offset {
-            self.note_timeline_move(&visit, created_at.is_some(), statistics);
-        }
-        if let (ACTUATOR_ROLE, Some(device_index)) = split_role(role)
-            && self.has_wrong_actuator_clock
-        {
-            self.compare_timelines(&visit, device_index);
+            self.note_timeline_move(&visit);
         }
         if let Some(created_at) = created_at {
             self.start_process(&visit, self.timing.get_period(created_at));
@@ -156,24 +145,10 @@ impl ShardChecker {
         visit
     }
 
-    /// An actuator node that is ahead alone is not followed, and several together move the replicas before the others.
     #[cold]
-    fn compare_timelines(&mut self, visit: &Visit, device_index: usize) {
-        let (node, replicas) = (&self.nodes[visit.role], &self.nodes[..self.shard.replicas.len()]);
-        let is_apart = |replica: &&NodeState| match visit.clock_offset - replica.clock_offset {
-            lead if lead > 0 => !node.has_true_clock && lead > get_lag_tolerance(self.timing),
-            lead => -lead >= self.timing.period_ns / 2,
-        };
-        if node.stepped_period == visit.period || 2 * replicas.iter().filter(is_apart).count() >= replicas.len() {
-            let periods = visit.period - 1..=visit.period;
-            self.timeline.update_periods(periods, |facts| facts.unsynchronized_devices |= 1 << device_index);
-        }
-    }
-
-    #[cold]
-    fn note_timeline_move(&mut self, visit: &Visit, is_new_process: bool, statistics: &mut Statistics) {
+    fn note_timeline_move(&mut self, visit: &Visit) {
         let state = &mut self.nodes[visit.role];
-        let regression = std::mem::replace(&mut state.clock_offset, visit.clock_offset) - visit.clock_offset;
+        let distance = visit.clock_offset - std::mem::replace(&mut state.clock_offset, visit.clock_offset);
         state.stepped_period = visit.period;
         if split_role(visit.role).0 != ACTUATOR_ROLE {
             let first_period = self.reporter.periods.start + visit.period_shift;
@@ -185,14 +160,7 @@ impl ShardChecker {
         let indexes = self.get_loop_indexes(visit.role);
         let previous_shift = self.reporter.period_shifts[indexes.start];
         self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
-        let idle_until = self.timing.get_period(visit.clock.now) - RETURN_PERIODS;
-        let is_idle = |state: &LoopState| state.actuation.get_applied_period() <= idle_until;
-        let may_return = self.shard.devices.len() > 1 && self.loops[indexes.clone()].iter().all(is_idle);
-        if regression > get_lag_tolerance(self.timing) && !is_new_process && !may_return && self.knows_deadlines {
-            let detail = format_args!("the actuator extended its deadlines by {} us", regression / 1000);
-            let context = &mut self.reporter.open_context(self.shard.loops.start + indexes.start as LoopId, statistics);
-            context.report_violation(Check::Deadline, visit.period, detail);
-        } else if visit.period_shift < previous_shift {
+        if visit.period_shift - previous_shift < self.timing.round_to_periods(distance) {
             // Rounding assigns the actuator's periods to later true ones from now on, and none to one of these.
             self.timeline.update_periods(visit.period - 1..=visit.period + 1, |facts| {
                 indexes.clone().for_each(|index| facts.signalled.add_member(index))
@@ -214,9 +182,9 @@ impl ShardChecker {
             }
         }
         if visit.role >= REPLICA_COUNT {
-            // The process skips the period that its own clock is in.
-            let skipped_period = self.timing.get_period(visit.clock.now) - visit.period_shift;
-            return self.mark_stop(visit.role, created_period..=visit.period.max(skipped_period));
+            // The process skips each period that starts before its request can have reached the replicas.
+            let started_at = visit.clock.now - visit.clock_offset + self.timing.delay_bound_ns;
+            return self.mark_stop(visit.role, created_period..=self.timing.get_period(started_at));
         }
         self.timeline
             .update_periods(created_period..=created_period, |facts| facts.restarts[visit.role] = LoopSet::ALL);

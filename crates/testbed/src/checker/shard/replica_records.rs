@@ -64,6 +64,9 @@ impl ShardChecker {
     fn check_decision(&mut self, visit: &Visit, decision: &Decision, statistics: &mut Statistics) -> Result<()> {
         let (index, replica, outcome) = (self.get_loop_index(decision.loop_id)?, visit.role, Outcome::new(decision));
         let is_trusted = self.update_trust(visit, index, decision, outcome);
+        if decision.is_output && self.nodes[replica].get_output_offset(decision.period) != visit.clock_offset {
+            self.nodes[replica].output_offsets.insert(decision.period, visit.clock_offset);
+        }
         let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(decision.loop_id, statistics));
         let previous = std::mem::replace(&mut state.history.positions[replica], decision.position);
         let has_true_clock = self.nodes[replica].has_true_clock;

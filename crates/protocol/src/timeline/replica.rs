@@ -1,0 +1,123 @@
+//! How the replicas agree on their timeline. Only 2 peers together, or a certified period, move a replica's.
+
+use super::Timeline;
+use crate::{CHECKPOINT_AGE_MAX, CHECKPOINT_PERIODS, CLOCK_REQUEST_PERIODS, Clock, START_TIME_MAX};
+use quorumloop_wire::{Period, Time};
+
+/// What a replica's disk holds of the timeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SavedTimeline {
+    /// The newest certified period.
+    pub period: Period,
+    /// The timeline minus the wall clock.
+    pub shift: Time,
+    /// The timeline minus the monotonic clock, unless the host has booted since.
+    pub offset: Option<Time>,
+}
+
+/// The highest periods that are known to have been used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UsedPeriods {
+    /// In the replica's own logs and certificates.
+    pub logged: Period,
+    /// In a valid certificate that a peer has offered; `None` while one of the replica's loops votes.
+    pub offered: Option<Period>,
+}
+
+#[derive(Clone, Default)]
+pub struct ReplicaState {
+    /// The earlier process may have used the times below this.
+    unused_time: Time,
+    /// Only tentative peers confirmed the timeline, so all that knew it may have lost their disks.
+    is_new_timeline: bool,
+    /// The monotonic time since which the offset has been in doubt.
+    doubted_since: Option<Time>,
+}
+
+impl Timeline {
+    /// Call once on a new replica, with its default if the disk holds none.
+    pub fn restore_saved_timeline(&mut self, saved: SavedTimeline, wall: Clock) {
+        let wall_time = wall.now.saturating_add(saved.shift);
+        // The remainder keeps the ticks of a clock that is ignored.
+        let is_valid = (0..START_TIME_MAX).contains(&wall_time);
+        self.offset = if is_valid { wall_time } else { wall_time.rem_euclid(self.timing.period_ns) } - wall.monotonic;
+        match saved.offset {
+            Some(offset) if self.timing.is_same_offset(offset, self.offset) => {}
+            Some(offset) => self.offset = offset,
+            None if saved.period == 0 => {}
+            None => {
+                self.replica.unused_time = self.get_unused_time(saved.period);
+                self.offset = self.skip_periods(self.replica.unused_time, wall.monotonic);
+            }
+        }
+    }
+
+    /// Returns the offset with the fewest whole periods added that has reached `time` at the monotonic time `now`.
+    fn skip_periods(&self, time: Time, now: Time) -> Time {
+        self.offset - self.timing.get_period(now + self.offset - time).min(0) * self.timing.period_ns
+    }
+
+    /// Returns a time that the timeline had not reached when a process stopped whose disk holds `saved_period`.
+    fn get_unused_time(&self, saved_period: Period) -> Time {
+        self.timing.get_tick(saved_period + CHECKPOINT_PERIODS) + CHECKPOINT_AGE_MAX
+    }
+
+    /// Returns the offset that the peers' answers call for. A difference within Δ is no fault, and correcting it by
+    /// estimates could move all replicas on without end.
+    fn find_peer_offset(&self) -> Option<Time> {
+        let (bounds, range) = (&self.bounds, self.bounds.find_range()?);
+        let is_tolerated =
+            self.offset.abs_diff(self.offset.clamp(range.0, range.1)) <= self.timing.delay_bound_ns as u64;
+        // A tentative shift may be that of a wrong clock.
+        let own_shift = (!self.is_tentative).then_some(self.offset - self.wall_offset);
+        let find_wall_offset = |shift| {
+            let offset = self.wall_offset.saturating_add(shift);
+            bounds.is_plausible(offset, bounds.widen_range(range), self.offset).then_some(offset)
+        };
+        let common_offset = bounds.find_common_shift(own_shift).and_then(find_wall_offset);
+        (common_offset.filter(|&offset| !self.timing.is_same_offset(offset, self.offset)))
+            .or(is_tolerated.then_some(self.offset))
+            .or_else(|| bounds.get_answers().find_map(|answer| find_wall_offset(answer.shift)))
+            .or(Some(bounds.estimate_offset(range, self.offset)))
+    }
+
+    /// True if a weak quorum of peers that are not tentative is at `offset`.
+    fn is_established_offset(&self, offset: Time) -> bool {
+        self.bounds.select_supporters(offset).filter(|answer| !answer.is_tentative).count()
+            >= self.bounds.get_weak_quorum()
+    }
+
+    pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
+        let (timing, now) = (self.timing, wall.monotonic);
+        let Some(mut target) = self.find_peer_offset() else { return };
+        self.replica.is_new_timeline &= used.offered.is_some();
+        let used_period = used.logged.max(used.offered.filter(|_| self.replica.is_new_timeline).unwrap_or(0));
+        let is_behind_log = |offset: Time| timing.get_period(now + offset) + 1 < used_period;
+        if is_behind_log(target) {
+            target = if is_behind_log(self.offset) {
+                self.skip_periods(self.get_unused_time(used_period), now)
+            } else {
+                self.offset
+            };
+        } else if now + target < self.replica.unused_time && !self.is_established_offset(target) {
+            target = target.max(self.offset);
+        }
+        // Tentative peers get time to follow the others first. Going back takes longest, so that of two groups only
+        // the earlier one moves.
+        let request_count = match (target > self.offset, self.is_tentative, self.is_established_offset(target)) {
+            (true, true, _) | (true, _, true) | (_, true, true) => 0,
+            (true, false, false) | (false, true, false) => 1,
+            (false, false, _) => 3,
+        };
+        let doubted_since = self.replica.doubted_since.take().unwrap_or(now);
+        if target != self.offset && now - doubted_since < timing.get_tick(request_count * CLOCK_REQUEST_PERIODS) {
+            self.replica.doubted_since = Some(doubted_since);
+            return;
+        }
+        let has_quorum = self.bounds.select_supporters(target).count() >= self.bounds.get_weak_quorum();
+        if self.is_tentative && has_quorum {
+            self.replica.is_new_timeline = !self.is_established_offset(target);
+        }
+        self.set_offset(target, self.is_tentative && !has_quorum);
+    }
+}
