@@ -253,9 +253,13 @@ fn a_peer_waits_for_at_most_one_share_of_a_flood_of_checkpoints() {
 /// Only the first frame of a source and period is hashed, so the others cost little more than their datagrams.
 #[test]
 fn a_peer_waits_for_at_most_8_frames_per_source_of_a_flood() {
+    [1, 4].into_iter().for_each(expect_short_wait_for_frames);
+}
+
+fn expect_short_wait_for_frames(copy_count: LoopId) {
     let (_, message_count) = flood_replica(SENSORS, |sender, period, buffer| {
         for (source, declared) in sender.cluster.program.get_description().sources.iter().enumerate() {
-            for key in (0..4 * 50).map(|index| (index % 50, period, source)) {
+            for key in (0..copy_count * 50).map(|index| (index % 50, period, source)) {
                 Sample::encode_in_buffer(buffer, Kind::Frames, key, declared.channel_indexes.len(), |_| ());
             }
         }

@@ -41,11 +41,39 @@ node = "replica3"
 /// The most expensive input within the budget of a large shard's link; see `journal/link-budget.md`.
 const BUDGET_FLOOD: &str = "[[fault]]\nkind = 'budget_flood'\nnode = 'replica3'\ninput = 'deferred_masks'\n";
 
-const FAULTS: [(&str, &str); 12] = [
+/// Of the combinations that `journal/strict-checker.md` compares, this delays the correct replicas the most. It votes, so
+/// that rounds wait for it, but never relays. It lies differently to each peer in each loop, and floods every link.
+const WORST_LIAR: &str = r#"
+[[fault]]
+kind = "random_lies"
+node = "replica3"
+
+[[fault]]
+kind = "omit"
+node = "replica3"
+messages = ["decision", "relay"]
+
+[[fault]]
+kind = "budget_flood"
+node = "replica3"
+input = "signatures"
+
+[[fault]]
+kind = "vote_flood"
+node = "replica3"
+is_signed = true
+
+[[fault]]
+kind = "false_output"
+node = "replica3"
+"#;
+
+const FAULTS: [(&str, &str); 13] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
     ("liar", LIAR),
     ("quiet-liar", QUIET_LIAR),
+    ("worst-liar", WORST_LIAR),
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
     ("budget-flood", BUDGET_FLOOD),
@@ -102,6 +130,7 @@ pub fn create_cases(duration_ms: f64) -> Vec<Case> {
         create("latency/droop", "controller = 'droop'", ""),
         create("recovery/none", "", "[[fault]]\nkind = 'divergent_sensor'\n"),
         create("recovery/liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{LIAR}")),
+        create("recovery/worst-liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{WORST_LIAR}")),
         create("recovery/crash", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{}", FAULTS[1].1)),
         create("capacity/none", "controller = 'droop'\nloop_count = 2000", ""),
         create("capacity/budget-flood", "controller = 'droop'\nloop_count = 2000", BUDGET_FLOOD),

@@ -224,7 +224,7 @@ impl MessageClass {
     ];
 }
 
-/// What a [`FaultKind::BudgetFlood`] consists of. `docs/scenarios.md` describes each.
+/// What a [`FaultKind::BudgetFlood`] consists of. The crate's `README.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FloodInput {

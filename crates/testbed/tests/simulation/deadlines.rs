@@ -138,3 +138,21 @@ fn no_fault_of_one_replica_costs_a_deadline_beside_divergent_sensors() {
         );
     }
 }
+
+/// The faults of the benchmark's `worst-liar`, on one of the default run's shards.
+#[test]
+fn the_worst_liar_costs_no_deadline() {
+    let kinds = [
+        "'random_lies'",
+        "'omit', messages = ['decision', 'relay']",
+        "'budget_flood', input = 'signatures'",
+        "'vote_flood', is_signed = true",
+        "'false_output'",
+    ];
+    let mut faults = Vec::from(kinds.map(|kind| format!("kind = {kind}, node = 'replica3'")));
+    faults.push("kind = 'divergent_sensor', at_ms = 30".into());
+    expect_no_miss(
+        "duration_ms = 100; loop_count = 50; shard_count = 1; worker_count = 1; sensor_delay_us = 300",
+        &faults,
+    );
+}

@@ -2,7 +2,7 @@
 //! replica and a network that may lose any message. It checks agreement and validity, also of what early votes let an
 //! actuator apply and of what a new epoch can carry forward.
 //!
-//! Four reductions keep it small. `docs/verification.md` gives the argument for each.
+//! Four reductions keep it small. `crates/verification/README.md` gives the argument for each.
 //!
 //! - Messages are delivered round by round, plus the prepares of older ballots once more at the end of each ballot.
 //! - States with the same votes are merged, whatever the order of the replicas.
