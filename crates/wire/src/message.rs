@@ -53,6 +53,8 @@ pub enum Body<'a> {
 pub struct Request {
     /// The sender's newest certified checkpoint.
     pub certified: CheckpointId,
+    /// The sender votes and is at most a few slots behind, so it needs no certificate, even if there is a newer one.
+    pub is_current: bool,
     /// A value whose readings the sender needs.
     pub missing_value: Option<Value>,
     pub stored_votes: StoredVotes,
@@ -165,9 +167,9 @@ impl<'a> Body<'a> {
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
             Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
-            Self::Fetch(Request { certified, missing_value, stored_votes }) => {
+            Self::Fetch(Request { certified, is_current, missing_value, stored_votes }) => {
                 certified.encode(output);
-                output.push(missing_value.is_some().into());
+                output.extend([u8::from(*is_current), missing_value.is_some().into()]);
                 missing_value.inspect(|value| value.encode(output));
                 let StoredVotes { observations, statuses, relays } = *stored_votes;
                 output.extend([observations, statuses, relays].map(ReplicaSet::to_bits));
@@ -201,6 +203,7 @@ impl<'a> Body<'a> {
             MessageType::Readings => Self::Readings(Input::decode(reader)?),
             MessageType::Fetch => Self::Fetch(Request {
                 certified: CheckpointId::decode(reader)?,
+                is_current: reader.read_index("is_current", 2)? == 1,
                 missing_value: (reader.read_index("value_count", 2)? == 1)
                     .then(|| Value::decode(reader))
                     .transpose()?,

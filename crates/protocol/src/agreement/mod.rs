@@ -178,10 +178,10 @@ impl Agreement {
     pub fn enter_period(&mut self, period: Period) {
         self.period = period;
         self.masks.observed_now = SlotSet::EMPTY;
-        // Two observations that differ are a contest only once the others have had their time.
+        // If two observations are equal, a correct replica either joins them or is outvoted, and then contests the slot itself.
         self.count_votes();
-        let differing = self.observations.compare_pairs(&[SlotSet::ALL; _]).1;
-        self.masks.contested |= (differing & self.masks.open) - self.observations.find_quorums();
+        let (equal, differing) = self.observations.compare_pairs(&[SlotSet::ALL; _]);
+        self.masks.contested |= (differing & self.masks.open) - equal;
         self.masks.eligible = self.masks.open.select_members(|slot| self.slots[slot].earliest_period <= period);
         self.statuses.enter_period(period, self.masks.open | self.masks.decided, |slot| self.ids[slot].previous_period);
     }

@@ -10,7 +10,7 @@ use quorumloop_wire::{
 impl Agreement {
     /// Sends one message in each of `slots`.
     #[inline(always)]
-    pub(super) fn send_messages<'a>(
+    pub(crate) fn send_messages<'a>(
         &self,
         recipients: ReplicaSet,
         slots: SlotSet,
@@ -279,6 +279,15 @@ impl Agreement {
         }
     }
 
+    /// True if `peer`, which stores `stored_votes`, has observed the decision of `slot` and knows that this replica has. A
+    /// `DECIDED` without a row then tells it as much as a `LOGGED`.
+    pub fn is_decision_shared(&self, peer: usize, slot: usize, stored_votes: StoredVotes) -> bool {
+        let (own, decision) = (self.replica_index, self.find_decision(slot));
+        let has_observed =
+            |replica| stored_votes.observations.contains(replica) && self.find_observation(replica, slot) == decision;
+        decision.is_some() && has_observed(own) && has_observed(peer)
+    }
+
     /// Repeats this replica's votes in `slots`, other than `DECIDED` and those that the request for the slot lists as stored.
     ///
     /// For an open slot it adds the readings of the missing value if all are here, or else those of the observation, which
@@ -303,6 +312,7 @@ impl Agreement {
             missing_value.is_some()
                 || !stored_votes.observations.contains(recipient)
                 || self.ids[slot].previous_period + 1 < self.period
+                    && self.find_observation(recipient, slot) != Some(self.get_observation(slot))
         });
         self.send_messages(recipients, lacking, send, |slot| {
             let is_here = |value: &Value| self.frames.get_input(get_loop_index(slot), value).1;

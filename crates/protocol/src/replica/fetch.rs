@@ -5,8 +5,8 @@ use crate::agreement::{get_loop_index, get_other_slot};
 use crate::deferred::get_reply_slot_count;
 use crate::transfer::split_certificate;
 use crate::{
-    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, LOG_LENGTH, LOG_REPLY_SLOT_COUNT, LoopSet,
-    REPLY_SIZE_MAX, SHARD_SIZE_MAX, SlotSet,
+    BALLOT_START_HOP_COUNT, Effects, FETCH_INTERVAL_PERIODS_MAX, FRAME_PERIODS, LOG_LENGTH, LOG_REPLY_SLOT_COUNT,
+    LoopSet, REPLY_SIZE_MAX, SHARD_SIZE_MAX, SlotSet,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
@@ -117,7 +117,10 @@ impl Replica {
                     self.agreement.find_missing_value(slot, recovery.epoch_change.find_carried_value(head.position));
                 let (certified, stored_votes) =
                     (recovery.checkpoints.certified.id, self.agreement.get_stored_votes(slot));
-                let body = Body::Fetch(Request { certified, missing_value, stored_votes });
+                let is_current = !windowed_loops.contains(index)
+                    && self.is_voting(index)
+                    && self.period - head.period <= FRAME_PERIODS;
+                let body = Body::Fetch(Request { certified, is_current, missing_value, stored_votes });
                 self.send_message(self.get_peers(), index, body, effects);
             }
             self.fetch_check_at = self.fetch_check_at.min(get_due_time(self.progress[index].fetch_at));
@@ -171,16 +174,25 @@ impl Replica {
         let first_slots = loops.into_iter().filter_map(|index| Some((index, self.find_first_reply_slot(peer, index)?)));
         let (first_slots, slot_count): (ArrayVec<_, SHARD_SIZE_MAX>, _) =
             (first_slots.collect(), get_reply_slot_count(self.progress.len()));
+        let mut confirmed_slots = SlotSet::EMPTY;
         for (distance, &(index, first_slot)) in
             (0..slot_count).flat_map(|distance| std::iter::repeat(distance).zip(&first_slots))
         {
             if let Some(entry) = self.log.find_entry(index, first_slot + distance) {
                 let slot =
                     SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
-                let body = Body::Logged(self.log.get_input(index, first_slot + distance));
-                effects.send_message(recipient, &Message { loop_id: self.get_loop_id(index), slot, body });
+                let (open_slot, request) = &self.requests[peer].requests[index];
+                let stored_slot = self.agreement.find_slot(index, slot).filter(|_| slot == *open_slot);
+                match stored_slot.filter(|&slot| self.agreement.is_decision_shared(peer, slot, request.stored_votes)) {
+                    Some(slot) => confirmed_slots.add_member(slot),
+                    None => {
+                        let body = Body::Logged(self.log.get_input(index, first_slot + distance));
+                        effects.send_message(recipient, &Message { loop_id: self.get_loop_id(index), slot, body });
+                    }
+                }
             }
         }
+        self.agreement.send_messages(recipient, confirmed_slots, &mut create_sink(effects), |_| Body::DecidedObserved);
         let mut slots = SlotSet::EMPTY;
         for &(index, first_slot) in &first_slots {
             let (distance, open_slot) =
@@ -194,19 +206,22 @@ impl Replica {
         });
     }
 
-    /// Returns the loop's certificate if it is newer than that of `peer`, and otherwise no bytes.
+    /// Returns the loop's certificate if it is newer than that of `peer` and needed, and otherwise no bytes.
     fn get_reply_certificate(&self, peer: usize, index: usize) -> &[u8] {
         let checkpoints = &self.recoveries[index].checkpoints;
-        let is_newer = checkpoints.certified.id > self.requests[peer].requests[index].1.certified;
-        checkpoints.find_certificate().filter(|_| is_newer).unwrap_or_default()
+        let Request { certified, is_current, .. } = self.requests[peer].requests[index].1;
+        checkpoints
+            .find_certificate()
+            .filter(|_| checkpoints.certified.id > certified && !is_current)
+            .unwrap_or_default()
     }
 
-    /// Returns the bytes of the certificate and the logged readings that `peer` needs.
+    /// Returns the bytes of the certificate and the readings that `peer` can need, those of the open slot included.
     fn estimate_reply_size(&self, peer: usize, index: usize) -> usize {
         let open_slot = self.log.heads[index].position.slot + 1;
         let slot_count = self.find_first_reply_slot(peer, index).map_or(0, |first_slot| open_slot - first_slot);
         self.get_reply_certificate(peer, index).len()
-            + slot_count.min(LOG_LENGTH) as usize * self.settings.frame_layout.get_total_size()
+            + (1 + slot_count.min(LOG_LENGTH)) as usize * self.settings.frame_layout.get_total_size()
     }
 
     /// Returns the index of the first slot that `peer` needs, unless it is ahead or has stalled on an earlier epoch.

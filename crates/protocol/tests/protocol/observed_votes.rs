@@ -75,8 +75,8 @@ fn a_slot_is_contested_once_two_observations_differ_from_the_own_one() {
 }
 
 #[test]
-fn one_differing_observation_contests_a_slot_that_has_no_quorum_in_the_next_period() {
-    for (equal_peers, is_contested) in [(&[1][..], true), (&[1, 2], false)] {
+fn one_differing_observation_contests_a_slot_in_the_next_period_unless_two_are_equal() {
+    for (equal_peers, is_contested) in [(&[][..], true), (&[1], false)] {
         let node = &mut start_observing();
         deliver_message(node, equal_peers, create_observation(b"true"));
         deliver_message(node, &[3], create_observation(b"else"));

@@ -64,7 +64,7 @@ fn a_reply_omits_what_the_fetch_lists_as_stored() {
         node.receive_message(&[1, 2, 3], 1, Body::Status(EPOCH + 1, Status::from_bytes(&status)));
         node.advance_time(EPOCH + 1, 3);
         let stored_votes = StoredVotes { observations, statuses, relays };
-        let request = Request { certified: create_checkpoint(0).id, missing_value: None, stored_votes };
+        let request = Request { certified: create_checkpoint(0).id, stored_votes, ..Request::default() };
         node.receive_message(&[3], 1, Body::Fetch(request));
         node.recorder.sent.clear();
         node.replica.answer_requests(3, 1, &mut node.recorder);
