@@ -103,6 +103,21 @@ impl FairQueue {
         let link = &self.links[link_index];
         let service = if link.datagram_rate.is_some() { datagram_count as i64 } else { duration };
         link.service.store(link.service.load(Relaxed) + service, Relaxed);
+        if link.datagram_rate.is_none() {
+            self.forfeit_unused_shares();
+        }
+    }
+
+    /// Raises every replica's service to that of the second busiest. One that has been silent could otherwise spend a whole period's
+    /// share just before a vote is due.
+    #[inline]
+    fn forfeit_unused_shares(&self) {
+        let services = list_links(self.replica_links).map(|index| &self.links[index].service);
+        let (_, second) = services
+            .clone()
+            .map(|service| service.load(Relaxed))
+            .fold((0, 0), |(highest, second), service: i64| (service.max(highest), service.min(highest).max(second)));
+        services.filter(|service| service.load(Relaxed) < second).for_each(|service| service.store(second, Relaxed));
     }
 
     /// One replica is always the first to send. The quarter of Δ by which it may lead covers its messages of a usual round.
