@@ -1,6 +1,7 @@
 //! The log of a node process. Only a thread of its own writes to standard error, so that a full pipe or a full disk
 //! costs lines, which are counted, and never delays or ends another thread.
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fs::File;
 use std::io::{self, Write};
@@ -16,6 +17,7 @@ const QUEUED_LINE_COUNT_MAX: usize = 1024;
 /// How long a process that ends waits for its last lines.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
+static NODE_PID: OnceLock<u32> = OnceLock::new();
 static QUEUE: OnceLock<SyncSender<Vec<u8>>> = OnceLock::new();
 /// Lines that are queued or being written.
 static PENDING_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -26,7 +28,13 @@ struct LogWriter;
 
 impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if let Some(queue) = QUEUE.get() {
+        if NODE_PID.get().is_some_and(|&pid| pid != std::process::id()) {
+            // A step process has no log thread. It drops the line rather than wait for a full pipe.
+            let output = io::stderr();
+            if poll(&mut [PollFd::new(&output, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+                _ = rustix::io::write(output, line);
+            }
+        } else if let Some(queue) = QUEUE.get() {
             PENDING_LINE_COUNT.fetch_add(1, Relaxed);
             if queue.try_send(line.into()).is_err() {
                 PENDING_LINE_COUNT.fetch_sub(1, Relaxed);
@@ -72,6 +80,7 @@ pub fn start_node_log() -> io::Result<()> {
     let output = File::from(io::stderr().as_fd().try_clone_to_owned()?);
     let (queue, lines) = sync_channel(QUEUED_LINE_COUNT_MAX);
     std::thread::Builder::new().name("log".into()).spawn(move || write_lines(lines, output))?;
+    NODE_PID.get_or_init(std::process::id);
     if QUEUE.set(queue).is_ok() && start_log() {
         std::panic::set_hook(Box::new(|panic| {
             let backtrace = Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);

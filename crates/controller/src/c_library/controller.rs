@@ -1,19 +1,19 @@
 //! Calls a library's controller functions.
 
-use std::ffi::c_void;
-use std::mem::MaybeUninit;
 use std::ops::{Range, RangeInclusive};
 
 use arrayvec::ArrayVec;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::abi::{
     InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
 };
+use super::guarded_buffer::call_with_guarded_copies;
 use crate::controller::DEFAULT_AGE_LIMIT_MS;
 use crate::description::CHANNEL_COUNT_MAX;
 use crate::program::{ErasedController, are_finite};
 use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
-use crate::{Condition, Input, SETPOINT_COUNT_MAX, STATE_SIZE_MAX, StoredState, UNLIMITED_RANGE, math};
+use crate::{Condition, Input, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.
 pub struct LibraryController {
@@ -46,18 +46,6 @@ impl LibraryController {
     }
 }
 
-/// Passes an aligned copy of `state` to `function`, and copies the result back if that returns true.
-fn call_with_aligned_state(state: &mut [u8], function: impl FnOnce(*mut c_void) -> bool) {
-    #[repr(align(64))]
-    struct Buffer([MaybeUninit<u8>; STATE_SIZE_MAX]);
-
-    let mut buffer = Buffer([const { MaybeUninit::uninit() }; STATE_SIZE_MAX]);
-    let aligned_state = buffer.0[..state.len()].write_copy_of_slice(state);
-    if function(aligned_state.as_mut_ptr().cast()) {
-        state.copy_from_slice(aligned_state);
-    }
-}
-
 impl ErasedController for LibraryController {
     fn get_state_size(&self) -> usize {
         self.state_size
@@ -76,13 +64,10 @@ impl ErasedController for LibraryController {
         let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;
         let (version, size, bytes) = (version.unwrap_or(u32::MAX), bytes.len(), bytes.as_ptr().cast());
         let stored = RawStoredState { loop_id, version, stored_period_ns, period_ns, bytes, size };
-        let mut is_converted = false;
-        call_with_aligned_state(state, |state| {
-            // SAFETY: the state is aligned and of the declared size, and the stored bytes outlive the call.
-            is_converted = unsafe { convert_state(state, &stored) };
-            is_converted
-        });
-        is_converted
+        // SAFETY: the state is aligned and of the declared size, and the stored bytes outlive the call.
+        call_with_guarded_copies(state, &mut [], |state, _| unsafe {
+            convert_state(state.as_mut_ptr().cast(), &stored)
+        })
     }
 
     fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
@@ -121,9 +106,9 @@ impl ErasedController for LibraryController {
 
     fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
         if let Some(initialize_state) = self.initialize_state {
-            call_with_aligned_state(state, |state| {
+            call_with_guarded_copies(state, &mut [], |state, _| {
                 // SAFETY: the state is aligned, zeroed and of the declared size.
-                unsafe { initialize_state(state, loop_id) };
+                unsafe { initialize_state(state.as_mut_ptr().cast(), loop_id) };
                 true
             });
         }
@@ -144,14 +129,10 @@ impl ErasedController for LibraryController {
             ages: ages.as_ptr(),
             command: input.command.map_or(std::ptr::null(), <[f32]>::as_ptr),
         };
-        // An overrun of this copy stays on the guarded stack.
-        let mut buffer = [0.0; SETPOINT_COUNT_MAX];
-        buffer[..setpoints.len()].copy_from_slice(setpoints);
-        call_with_aligned_state(state, |state| {
+        call_with_guarded_copies(state, setpoints.as_mut_bytes(), |state, setpoints| {
             // SAFETY: every array is aligned, has the declared length and outlives the call.
-            unsafe { (self.step)(state, &raw_input, buffer.as_mut_ptr()) };
-            setpoints.copy_from_slice(&buffer[..setpoints.len()]);
-            are_finite(setpoints)
+            unsafe { (self.step)(state.as_mut_ptr().cast(), &raw_input, setpoints.as_mut_ptr().cast()) };
+            <[f32]>::ref_from_bytes(setpoints).is_ok_and(are_finite)
         });
     }
 
@@ -166,10 +147,11 @@ impl ErasedController for LibraryController {
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
         assert_eq!(held.len(), declared.len(), "held length differs from the setpoint count");
-        match self.write_safe_setpoints {
-            // SAFETY: `held` has one value per declared setpoint.
-            Some(write_safe_setpoints) => unsafe { write_safe_setpoints(held.as_mut_ptr()) },
-            None => held.copy_from_slice(declared),
-        }
+        let Some(write_safe_setpoints) = self.write_safe_setpoints else { return held.copy_from_slice(declared) };
+        call_with_guarded_copies(&mut [], held.as_mut_bytes(), |_, held| {
+            // SAFETY: `held` is aligned, and has one value per declared setpoint.
+            unsafe { write_safe_setpoints(held.as_mut_ptr().cast()) };
+            true
+        });
     }
 }

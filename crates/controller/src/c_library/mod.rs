@@ -8,6 +8,7 @@
 mod abi;
 mod controller;
 mod elf;
+mod guarded_buffer;
 mod pinned_math;
 mod plant;
 mod sealed_file;

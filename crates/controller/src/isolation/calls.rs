@@ -8,10 +8,12 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 use super::runner::finish_batch;
 use super::{INITIALIZATION_TIMEOUT, lock_mutex};
 use crate::panics::{catch_panic, silence_panics};
-use crate::{COMMAND_SOURCE, Program, SETPOINT_COUNT_MAX, Step, StepContext, math};
+use crate::{COMMAND_SOURCE, Program, SETPOINT_COUNT_MAX, Step, StepContext, StepError, StoredState, math};
 
 /// The processor time for a function of a few values. A worker waits for it, once per distinct argument.
 const QUERY_TIMEOUT: i64 = 4_000_000;
+/// Lets a simulated step compute a table on a branch that the warm-up has not reached.
+const FIRST_HANG_TIMEOUT: i64 = 2_000_000_000;
 /// Some times the loops of the largest shard.
 const CACHE_ENTRY_COUNT: usize = 4096;
 
@@ -28,6 +30,9 @@ pub(crate) enum Function {
     IsLatchingCommand,
     /// Writes the hash to the state.
     HashGlobalVariables,
+    /// The first frame is the stored state. The context has its version, or -1, as the period, and its period's length as
+    /// the previous period. The only setpoint becomes 1 if the state was converted.
+    ConvertState,
 }
 
 impl Function {
@@ -44,6 +49,12 @@ impl Function {
             Self::SafeSetpoints => program.compute_safe_setpoints(setpoints),
             Self::IsLatchingCommand => {
                 catch_panic(|| setpoints[0] = u8::from(controller.is_latching_command(setpoints)).into())
+            }
+            Self::ConvertState => {
+                let StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, .. } = *context;
+                let (version, bytes) = (period.try_into().ok(), frames[0]);
+                let stored = StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
+                catch_panic(|| setpoints[0] = u8::from(controller.convert_state(&stored, state)).into())
             }
             Self::HashGlobalVariables => {
                 catch_panic(|| state.copy_from_slice(controller.hash_global_variables().unwrap_or(0).as_bytes()))
@@ -89,9 +100,9 @@ impl Program {
             return silence_panics(|| steps.iter_mut().for_each(|step| function.call_directly(self, step)));
         }
         let has_hung = &self.get_isolation().has_hung;
-        let timeout = if has_hung.load(Relaxed) { timeout } else { timeout.max(INITIALIZATION_TIMEOUT) };
+        let timeout = if has_hung.load(Relaxed) { timeout } else { timeout.max(FIRST_HANG_TIMEOUT) };
         finish_batch(self, function, timeout, steps);
-        has_hung.fetch_or(steps.iter().any(|step| step.result == Err(crate::StepError::Timeout)), Relaxed);
+        has_hung.fetch_or(steps.iter().any(|step| step.result == Err(StepError::Timeout)), Relaxed);
     }
 
     /// Returns a hash of a library's writable memory in the step process that the last blocking call has used.
@@ -100,6 +111,17 @@ impl Program {
         let step = Step::new(StepContext::default(), Default::default(), &mut hash, &mut []);
         self.finish_calls(Function::HashGlobalVariables, INITIALIZATION_TIMEOUT, &mut [step]);
         u64::read_from_bytes(&hash).expect("the size matches")
+    }
+
+    /// Leaves `state` unchanged unless it returns true.
+    pub(crate) fn call_convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;
+        let (period, mut is_converted) = (version.map_or(-1, i64::from), [0.0]);
+        let context =
+            StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, is_state_lost: false };
+        let step = Step::new(context, [bytes, &[], &[], &[], &[]], state, &mut is_converted);
+        self.finish_calls(Function::ConvertState, INITIALIZATION_TIMEOUT, &mut [step]);
+        is_converted == [1.0]
     }
 
     /// Makes [`write_safe_setpoints`](Self::write_safe_setpoints) quick for each of `arguments`, with one hand-over to a

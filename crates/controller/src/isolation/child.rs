@@ -1,12 +1,11 @@
-//! What a step process does. It first sends its process id, and then answers each byte from its caller with one: 0 once
-//! the batch has finished, or the number of the signal that is about to end the process.
+//! What a step process does. It first sends its process id. Each byte from its caller then starts or continues a batch,
+//! and gets one in answer: [`FINISHED`], [`PAUSED`], or the number of the signal that is about to end the process.
 
 use std::ffi::{c_int, c_void};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr::null_mut;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI32, AtomicPtr};
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicPtr, Ordering::Relaxed};
 
 use rustix::io::retry_on_intr;
 use rustix::mm::{MlockAllFlags, mlockall};
@@ -26,12 +25,15 @@ pub const FAULT_SIGNALS: [(c_int, &str); 6] = [
     (libc::SIGFPE, "SIGFPE (invalid integer division)"),
     (libc::SIGABRT, "SIGABRT (abort, a failed assertion or a failed allocation)"),
 ];
+pub const FINISHED: u8 = 0;
+pub const PAUSED: u8 = TIMER_SIGNAL as u8;
+const TIMER_SIGNAL: c_int = libc::SIGALRM;
 const SIGNAL_STACK_SIZE: usize = 64 << 10;
 
 static SOCKET: AtomicI32 = AtomicI32::new(-1);
-static STOP_TIMER: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
-/// Null unless a batch is running.
-static RUNNING_CONTROL: AtomicPtr<Control> = AtomicPtr::new(null_mut());
+static CONTROL: AtomicPtr<Control> = AtomicPtr::new(null_mut());
+static TIMER: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
+static TIMER_EXPIRES_AT: AtomicI64 = AtomicI64::new(0);
 
 pub fn run_step_process(program: &Program, zygote_pid: Pid, socket: OwnedFd, file: OwnedFd) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -45,13 +47,16 @@ pub fn run_step_process(program: &Program, zygote_pid: Pid, socket: OwnedFd, fil
     }
     let mut exchange = Exchange::map_file(file.as_fd())?;
     SOCKET.store(socket.as_raw_fd(), Relaxed);
+    CONTROL.store(std::ptr::from_ref(exchange.get_control()).cast_mut(), Relaxed);
+    mask_timer_signal(libc::SIG_BLOCK);
     install_handlers()?;
     send(&socket, &getpid().as_raw_pid().to_ne_bytes(), SendFlags::NOSIGNAL)?;
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
-        set_running_control(exchange.get_control());
+        start_timer();
+        mask_timer_signal(libc::SIG_UNBLOCK);
         execute_batch(program, &mut exchange);
-        set_running_control(std::ptr::null());
-        send(&socket, &[0], SendFlags::NOSIGNAL)?;
+        mask_timer_signal(libc::SIG_BLOCK);
+        send(&socket, &[FINISHED], SendFlags::NOSIGNAL)?;
     }
     Ok(())
 }
@@ -72,20 +77,39 @@ fn execute_batch(program: &Program, exchange: &mut Exchange) {
     }
 }
 
-fn set_running_control(control: *const Control) {
-    RUNNING_CONTROL.store(control.cast_mut(), SeqCst);
-    set_stop_timer(0);
+fn mask_timer_signal(action: c_int) {
+    // SAFETY: an empty set is all zeros, and it outlives the calls.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigaddset(&mut signals, TIMER_SIGNAL);
+        libc::sigprocmask(action, &signals, null_mut());
+    }
 }
 
-/// Starts the timer that stops this process if a batch is running, and otherwise cancels it. The caller's own timeout
-/// does not suffice: on a shared core, the scheduler would let a hung step run for milliseconds before it wakes the caller.
-extern "C" fn set_stop_timer(_signal: c_int) {
-    // SAFETY: the pointer is null or leads into the mapping. `timer_settime` is async-signal-safe.
-    unsafe {
-        let delay = RUNNING_CONTROL.load(SeqCst).as_ref().map_or(0, |control| control.stop_delay.load(Relaxed));
+/// The process times itself, because on a shared core the scheduler would let a hung step run for milliseconds before it
+/// wakes the caller. In a virtual machine, setting or cancelling a timer takes longer than the rest of a hand-over.
+fn start_timer() {
+    // SAFETY: the pointer leads into the mapping, which is never removed.
+    let (control, now) = (unsafe { &*CONTROL.load(Relaxed) }, read_monotonic_time());
+    let (delay_min, delay) = (control.pause_delay_min.load(Relaxed), control.pause_delay_max.load(Relaxed));
+    if !(delay_min..=delay).contains(&(TIMER_EXPIRES_AT.load(Relaxed) - now)) {
+        TIMER_EXPIRES_AT.store(now + delay, Relaxed);
         let [it_interval, it_value] =
             [0, delay].map(|time| libc::timespec { tv_sec: time / 1_000_000_000, tv_nsec: time % 1_000_000_000 });
-        libc::timer_settime(STOP_TIMER.load(Relaxed), 0, &libc::itimerspec { it_interval, it_value }, null_mut());
+        // SAFETY: the timer exists, the value outlives the call, and `timer_settime` is async-signal-safe.
+        unsafe { libc::timer_settime(TIMER.load(Relaxed), 0, &libc::itimerspec { it_interval, it_value }, null_mut()) };
+    }
+}
+
+/// Waits for the caller's next byte, and then returns into the step. It makes only system calls that leave `errno` alone.
+extern "C" fn pause_step(_signal: c_int) {
+    // Otherwise the signal is from a timer that expired between two batches.
+    if read_monotonic_time() >= TIMER_EXPIRES_AT.load(Relaxed) {
+        // SAFETY: the socket stays open for as long as the signal can be delivered.
+        let socket = unsafe { BorrowedFd::borrow_raw(SOCKET.load(Relaxed)) };
+        _ = send(socket, &[PAUSED], SendFlags::NOSIGNAL);
+        _ = retry_on_intr(|| recv(socket, &mut [0], RecvFlags::empty()));
+        start_timer();
     }
 }
 
@@ -105,8 +129,9 @@ fn install_handlers() -> io::Result<()> {
     // SAFETY: the structures are valid when zeroed and outlive the calls, and the handlers are async-signal-safe.
     unsafe {
         let mut event: libc::sigevent = std::mem::zeroed();
-        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGSTOP);
-        if libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, STOP_TIMER.as_ptr()) != 0 {
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, TIMER_SIGNAL);
+        event.sigev_notify_thread_id = getpid().as_raw_pid();
+        if libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, TIMER.as_ptr()) != 0 {
             return Err(io::Error::last_os_error());
         }
         libc::sigaltstack(&stack, null_mut());
@@ -115,7 +140,7 @@ fn install_handlers() -> io::Result<()> {
             (action.sa_sigaction, action.sa_flags) = (handler as usize, flags | libc::SA_ONSTACK);
             libc::sigaction(signal, &action, null_mut());
         };
-        install_handler(libc::SIGCONT, set_stop_timer, libc::SA_RESTART);
+        install_handler(TIMER_SIGNAL, pause_step, libc::SA_RESTART);
         FAULT_SIGNALS.iter().for_each(|&(signal, _)| install_handler(signal, report_fault, libc::SA_RESETHAND));
     }
     Ok(())

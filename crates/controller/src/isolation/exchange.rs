@@ -25,8 +25,10 @@ pub struct Control {
     pub step_count: AtomicUsize,
     /// The step that is running; `step_count` once all have finished.
     pub step_index: AtomicUsize,
-    /// The process stops itself after running for this long.
-    pub stop_delay: AtomicI64,
+    /// The process pauses after running for at least this long.
+    pub pause_delay_min: AtomicI64,
+    /// A timer that expires up to this late is left running, and serves the following batches too.
+    pub pause_delay_max: AtomicI64,
     /// A [`Function`](super::Function).
     pub function: AtomicU8,
 }

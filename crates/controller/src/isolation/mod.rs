@@ -22,7 +22,7 @@ pub use runner::StepRunner;
 pub(crate) use zygote::detach_from_parent;
 
 /// The processor time that code may take which runs once per process, such as the computation of a table on first use.
-const INITIALIZATION_TIMEOUT: i64 = 2_000_000_000;
+const INITIALIZATION_TIMEOUT: i64 = 5_000_000_000;
 
 /// The processes of one [`Program`](crate::Program), but those of a [`StepRunner`].
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(crate) struct Isolation {
     /// For blocking calls. A caller takes one out, so there are as many as have been used at once.
     pools: Mutex<Vec<runner::SharedPool>>,
     results: Mutex<calls::ResultCache>,
-    /// A blocking step has used up [`INITIALIZATION_TIMEOUT`], so later ones get no such allowance.
+    /// A blocking step has timed out, so later ones get no allowance for initialization.
     has_hung: AtomicBool,
 }
 

@@ -1,6 +1,7 @@
 //! The caller's side of one step process.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +12,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use super::Function;
-use super::child::FAULT_SIGNALS;
+use super::child::{FAULT_SIGNALS, FINISHED, PAUSED};
 use super::exchange::{Exchange, read_results, write_arguments};
 use super::zygote::create_socket_pair;
 use crate::{Program, Step, StepError};
@@ -30,6 +31,8 @@ pub struct Process {
     exchange: Exchange,
     /// The thread whose cores and priority the process has.
     caller: Option<libc::pthread_t>,
+    /// The process has not answered the last request.
+    is_running: bool,
 }
 
 fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
@@ -59,35 +62,42 @@ impl Spare {
         if wait_for_message(&socket, 0) {
             return Err(io::Error::other("the step process has ended"));
         }
-        Ok(Process { socket, pid, pidfd, exchange: Exchange::map_file(file.as_fd())?, caller: None })
+        Ok(Process { socket, pid, pidfd, exchange: Exchange::map_file(file.as_fd())?, caller: None, is_running: false })
     }
 }
 
 impl Process {
-    /// Hands over as many of `steps` as fit, and returns their number. The process stops itself after `stop_delay`.
-    pub fn start_batch(&mut self, function: Function, steps: &[Step], stop_delay: i64) -> usize {
+    /// Stores as many of `steps` as fit, and returns their number.
+    pub fn write_batch(&mut self, function: Function, steps: &[Step]) -> usize {
         self.copy_scheduling();
-        // SAFETY: the process waits for the byte below.
+        // SAFETY: the process waits for a request.
         let step_count = write_arguments(unsafe { self.exchange.get_slots() }, steps);
         let control = self.exchange.get_control();
         control.function.store(function as u8, Relaxed);
         control.step_count.store(step_count, Relaxed);
         control.step_index.store(0, Relaxed);
-        control.stop_delay.store(stop_delay, Relaxed);
-        // If the process has ended, the wait reports that.
-        _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
         step_count
     }
 
-    /// Returns `None` if the batch is still running after `timeout`.
-    pub fn wait_for_batch(&self, timeout: i64) -> Option<Result<(), StepError>> {
+    /// Starts or continues the batch. Returns `None` if the process has paused, which it does after a time within
+    /// `pause_delays`, or has not answered within `timeout`.
+    pub fn run_batch(&mut self, pause_delays: RangeInclusive<i64>, timeout: i64) -> Option<Result<(), StepError>> {
+        if !std::mem::replace(&mut self.is_running, true) {
+            let control = self.exchange.get_control();
+            control.pause_delay_min.store(*pause_delays.start(), Relaxed);
+            control.pause_delay_max.store(*pause_delays.end(), Relaxed);
+            // If the process has ended, the wait reports that.
+            _ = send(&self.socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT);
+        }
         let mut answer = [u8::MAX];
         wait_for_message(&self.socket, timeout).then(|| _ = recv(&self.socket, &mut answer, RecvFlags::DONTWAIT))?;
+        self.is_running = false;
         let cause = FAULT_SIGNALS.iter().find(|(signal, _)| *signal == answer[0].into()).map(|(_, cause)| *cause);
-        Some(match answer {
-            [0] => Ok(()),
-            _ => Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") }),
-        })
+        match answer {
+            [FINISHED] => Some(Ok(())),
+            [PAUSED] => None,
+            _ => Some(Err(StepError::Crash { signal: cause.unwrap_or("a call of exit, or SIGKILL") })),
+        }
     }
 
     /// Copies the results of `steps`, whose first slot is at `offset`. The batch must have finished.
@@ -106,13 +116,12 @@ impl Process {
         self.exchange.get_control().step_count.store(step_index + 1, Relaxed);
     }
 
+    /// Unlike a pause, this also holds the threads of a step, and a step that blocks signals.
     pub fn stop_running(&self) {
         _ = pidfd_send_signal(&self.pidfd, Signal::STOP);
     }
 
-    /// The process stops itself again after `stop_delay`.
-    pub fn continue_running(&self, stop_delay: i64) {
-        self.exchange.get_control().stop_delay.store(stop_delay, Relaxed);
+    pub fn continue_running(&self) {
         _ = pidfd_send_signal(&self.pidfd, Signal::CONT);
     }
 

@@ -22,6 +22,11 @@ const WAIT_COUNT_MAX: usize = 8;
 /// A step also times out after its caller has waited this much longer than twice the timeout, since one that is blocked
 /// uses no processor time. A pause of the whole node counts as a single wait.
 const BLOCKED_STEP_MARGIN: i64 = 100_000_000;
+/// One timer of this length serves the batches of a period, which saves setting it for each.
+const SHARED_TIMER_DELAY: i64 = 500_000;
+/// Ends the wait for a process that gets no core, or whose step blocks signals. It is longer than the usual scheduler
+/// tick, so the kernel need not program a timer for it.
+const ANSWER_TIMEOUT: i64 = 5_000_000;
 const START_ERROR: StepError = StepError::Crash { signal: "an error in starting its process" };
 
 pub type SharedPool = Arc<Mutex<Pool>>;
@@ -82,24 +87,36 @@ struct Execution {
     sampled_time: i64,
     run_time: i64,
     waited_time: i64,
+    /// It has overrun a slice, so it may have threads or block signals. Stopping costs more than the pause alone.
+    ignores_pauses: bool,
+    is_stopped: bool,
 }
 
 impl Execution {
+    /// Stops `process`, whose step has run for `run_time`.
     fn new(process: Process, index: usize, offset: usize, run_time: i64) -> Self {
-        Self { sampled_time: process.read_processor_time(), process, index, offset, run_time, waited_time: 0 }
+        process.stop_running();
+        let (sampled_time, waited_time) = (process.read_processor_time(), run_time);
+        Self { process, index, offset, sampled_time, run_time, waited_time, ignores_pauses: false, is_stopped: true }
     }
 
     /// Returns `None` if the step has not ended within `time_slice`.
     fn run_slice(&mut self, time_slice: i64) -> Option<Result<(), StepError>> {
-        self.process.continue_running(time_slice);
-        let result = self.process.wait_for_batch(time_slice);
-        if result.is_none() {
-            self.process.stop_running();
+        if std::mem::take(&mut self.is_stopped) {
+            self.process.continue_running();
         }
+        let result = self.process.run_batch(time_slice..=time_slice, 2 * time_slice);
         let time = self.process.read_processor_time();
+        let used_time = (time - std::mem::replace(&mut self.sampled_time, time)).max(0);
+        self.ignores_pauses |= used_time > 3 * time_slice / 2;
+        // A process that still waits for a core keeps its slice.
+        if result.is_none() && self.ignores_pauses && used_time > time_slice / 2 {
+            self.process.stop_running();
+            self.is_stopped = true;
+        }
         self.waited_time += time_slice;
         // A hypervisor's pause can count as processor time, so that is limited by the waits.
-        self.run_time += (time - std::mem::replace(&mut self.sampled_time, time)).max(0);
+        self.run_time += used_time;
         self.run_time = self.run_time.min(2 * self.waited_time);
         result
     }
@@ -128,7 +145,7 @@ impl SuspendedStep {
             None => {
                 let spare = lock_mutex(&self.pool).take_spare(&self.program, time_slice).map_err(|_| START_ERROR)?;
                 let Some(mut process) = spare else { return Ok(false) };
-                process.start_batch(self.function, std::slice::from_ref(step), time_slice);
+                process.write_batch(self.function, std::slice::from_ref(step));
                 self.is_alone = true;
                 Execution::new(process, 0, 0, 0)
             }
@@ -165,14 +182,22 @@ impl Suspension for SuspendedStep {
     }
 }
 
-/// Waits until the batch has ended, or else until one step has used about `time_slice`. Returns `None` in that case.
+/// Runs the batch until it has ended, or else until one step has used about `time_slice`. Returns `None` in that case.
+/// The process may take `timer_delay` to notice that.
 #[inline]
-fn wait_for_steps(process: &Process, step_count: usize, time_slice: i64) -> Option<Result<(), StepError>> {
+fn run_steps(
+    process: &mut Process,
+    step_count: usize,
+    time_slice: i64,
+    timer_delay: i64,
+) -> Option<Result<(), StepError>> {
     let (mut step_index, mut started_at, mut wait_count) = (None, 0, 0);
+    let (mut pause_delays, mut timeout) = (time_slice..=time_slice.max(timer_delay), time_slice + ANSWER_TIMEOUT);
     loop {
-        if let Some(result) = process.wait_for_batch(time_slice / 2) {
+        if let Some(result) = process.run_batch(pause_delays, timeout) {
             return Some(result);
         }
+        (pause_delays, timeout) = (time_slice / 2..=time_slice / 2, time_slice);
         let (index, time) = (Some(process.get_step_index().min(step_count - 1)), process.read_processor_time());
         if index > step_index {
             (step_index, started_at, wait_count) = (index, time, 0);
@@ -181,7 +206,6 @@ fn wait_for_steps(process: &Process, step_count: usize, time_slice: i64) -> Opti
         if time - started_at >= time_slice / 4 || wait_count == WAIT_COUNT_MAX {
             return None;
         }
-        process.continue_running(time_slice / 2);
     }
 }
 
@@ -193,6 +217,7 @@ pub fn execute_batch(
     steps: &mut [Step],
 ) {
     let (mut locked_pool, mut start, mut end) = (lock_mutex(pool), 0, steps.len());
+    let mut timer_delay = SHARED_TIMER_DELAY.min(4 * limits.time_slice);
     while start < steps.len() {
         if start == end {
             // The steps before a suspended one have been executed again.
@@ -208,22 +233,20 @@ pub fn execute_batch(
             start = end;
             continue;
         };
-        let step_count = process.start_batch(function, batch, limits.time_slice / 2);
-        let result = wait_for_steps(&process, step_count, limits.time_slice);
+        let step_count = process.write_batch(function, batch);
+        let result = run_steps(&mut process, step_count, limits.time_slice, timer_delay);
         if result == Some(Ok(())) {
             process.read_results(0, &mut batch[..step_count]);
             locked_pool.return_process(process);
             start += step_count;
             continue;
         }
-        process.stop_running();
+        // Where one step hangs, more may follow.
+        timer_delay = 0;
         let index = process.get_step_index().min(step_count - 1);
         process.truncate_batch(index);
         let offset = batch[..index].iter().map(get_slot_size).sum();
-        let execution = result.is_none().then(|| Execution {
-            waited_time: limits.time_slice,
-            ..Execution::new(process, index, offset, limits.time_slice)
-        });
+        let execution = result.is_none().then(|| Execution::new(process, index, offset, limits.time_slice));
         let (program, pool, timeout) = (program.clone(), pool.clone(), limits.timeout);
         batch[index].suspension =
             Some(Box::new(SuspendedStep { program, pool, function, timeout, execution, is_alone: false }));
@@ -244,7 +267,7 @@ impl StepRunner {
     pub fn new(program: &Program) -> io::Result<Self> {
         let mut pool = Pool::default();
         if program.is_isolated() {
-            let process = pool.take_spare(program, 10 * INITIALIZATION_TIMEOUT)?;
+            let process = pool.take_spare(program, INITIALIZATION_TIMEOUT)?;
             pool.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
         }
         Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })

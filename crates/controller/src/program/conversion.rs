@@ -1,7 +1,5 @@
 //! Converts a loop's state that was stored under another controller, period or state format.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use super::{BINDING_SIZE, Program};
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::command_history::{self, convert_periods, import_version_1_state, validate_state};
@@ -107,7 +105,7 @@ impl Program {
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {
             let version = stored_controller.revision.map(|revision| revision.version);
             let stored = &StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
-            if catch_unwind(AssertUnwindSafe(|| self.parts.controller.convert_state(stored, state))).unwrap_or(false) {
+            if self.call_convert_state(stored, state) {
                 return Ok(());
             }
         }

@@ -6,6 +6,7 @@ mod check;
 mod command;
 mod conditions;
 mod conversion;
+mod isolation;
 mod optional_items;
 mod program;
 mod ride_through;

@@ -320,13 +320,28 @@ fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut 
 
 /// Executes a step as the replicas did, with any failure that the scenario injects into all of them. The result is empty
 /// after a failure.
-fn repeat_step(step: &StepContext, frames: &[&[u8]], state: &mut [u8], context: &Context) -> Setpoints {
+fn repeat_step(
+    step: &StepContext,
+    frames: &[&[u8]; SOURCE_COUNT_MAX],
+    state: &mut [u8],
+    context: &Context,
+) -> Setpoints {
     let program = &context.cluster.program;
     let setpoints = &mut [0.0; SETPOINT_COUNT_MAX][..context.cluster.settings.setpoint_count];
     let failure = find_common_failure(context.scenario, step.loop_id, step.period - context.periods.start);
     if failure.is_some_and(|failure| !failure.is_abort()) {
         program.execute_failed_step(step, frames, state);
-    } else if program.execute_step(step, frames, state, setpoints).is_ok() {
+        return Setpoints::new();
+    }
+    // These steps have returned on the replicas. Only the one loop of a replay can afford a step process.
+    let result = if context.statistics.probe.loop_id.is_some() {
+        let mut steps = [quorumloop_controller::Step::new(*step, *frames, state, setpoints)];
+        program.finish_steps(context.cluster.get_step_timeout().max(1_000_000_000), &mut steps);
+        steps[0].result.clone()
+    } else {
+        program.execute_step(step, frames, state, setpoints)
+    };
+    if result.is_ok() {
         return setpoints.iter().map(|value| value.to_le_bytes()).collect();
     }
     Setpoints::new()

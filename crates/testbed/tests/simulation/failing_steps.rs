@@ -105,6 +105,44 @@ fn a_step_of_3_ms_costs_the_other_loops_of_its_shard_nothing() {
     }
 }
 
+#[test]
+fn a_hang_in_one_loop_does_not_shorten_the_timeout_of_another() {
+    // Loop 1 needs half a period just after the hang, and again later.
+    let loads =
+        [24, 26, 100].map(|at_ms| format!("{{ loops = [1], extra_step_us = 1000, at_ms = {at_ms}, duration_ms = 2 }}"));
+    let fault = "kind = 'fail_step', failure = 'timeout', loops = [0], at_ms = 20, duration_ms = 2";
+    let run = Run::simulate(
+        &format!("duration_ms = 600; loop_count = 2; shard_count = 1; load = [{}]", loads.join(", ")),
+        &[fault],
+    );
+    assert_eq!((list_missed_periods(&run, 1), list_failed_loops(&run, 0)), (vec![], [0].into()), "{run}");
+}
+
+#[test]
+fn a_c_step_that_recurses_and_allocates_costs_only_its_loop() {
+    let source = include_str!("../../../../examples/c/pressure.c").replace(
+        "static void step(void *state_bytes, const quorumloop_input *input, float *setpoints) {",
+        "#include <stdlib.h>
+        static void *volatile sink;
+        static int __attribute__((noinline)) recurse(volatile int depth) { sink = malloc(200); return recurse(depth + 1) + depth; }
+        static void step(void *state_bytes, const quorumloop_input *input, float *setpoints) {
+            if (input->command && input->command[0] == 5.5f) recurse(0);",
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let [source_path, library_path] = ["recursion.c", "librecursion.so"].map(|name| directory.path().join(name));
+    std::fs::write(&source_path, source).unwrap();
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-O2", "-shared", "-fPIC", "-I", concat!(env!("CARGO_MANIFEST_DIR"), "/../../include")]);
+    assert!(compiler.arg(source_path).arg("-o").arg(&library_path).status().unwrap().success());
+    let mut registry = Registry::default();
+    #[expect(unsafe_code, reason = "this is the C boundary")]
+    // SAFETY: the library is compiled from the source above.
+    registry.insert(unsafe { quorumloop_controller::Registration::load_library(&library_path) }.unwrap()).unwrap();
+    let keys = "controller = 'pressure'; duration_ms = 100; loop_count = 8; command = [{ at_ms = 40, loops = [3], values = [5.5] }]";
+    let run = Run::simulate_with_registry(&registry, format_scenario(keys, &[""; 0]), false, |_| ());
+    assert_eq!((list_missed_periods(&run, 3), run.report.missed_count), (Vec::from_iter(20..50), 30), "{run}");
+}
+
 /// A step near its timeout can finish on some replicas only.
 #[test]
 fn timeouts_on_any_subset_of_the_replicas_keep_agreement() {
