@@ -51,7 +51,8 @@ impl Controller for DefectiveController {
     fn step(&self, state: &mut u64, input: &Input, setpoints: &mut [f32]) {
         static TABLE: LazyLock<f32> = LazyLock::new(compute_table);
         static RARE_TABLE: LazyLock<f32> = LazyLock::new(compute_table);
-        setpoints[0] = *TABLE + *state as f32;
+        // This is 1 in the deployment, but not in the trial run, which has another period.
+        setpoints[0] = *TABLE * (input.period_ns / 20_000_000) as f32 + *state as f32;
         match input.command.map_or(0.0, |command| command[0]) {
             1001.0 => loop {
                 tracing::warn!("the solver has not converged");
@@ -69,7 +70,7 @@ impl Controller for DefectiveController {
     }
 
     fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
-        if held[0] == 1.0 && black_box(std::env::args().any(|argument| argument == "actuator")) {
+        if held[0] == 1.0 {
             std::process::abort();
         }
         held.copy_from_slice(declared);
