@@ -146,27 +146,22 @@ fn run_test() {
     // Killing the processes that execute a replica's steps fails no step.
     list_children(Pid::from_child(&nodes[2].0)).into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
 
-    // An aborted step stores no command, so each is sent again until its effect shows.
+    // An aborted step stores no command, so its client gets no confirmation, and is not awaited.
     let has_failed = |loop_id: usize, cause| {
         read_log()
             .lines()
             .any(|line| line.contains(&format!("step failed on loop {loop_id}: ")) && line.contains(cause))
     };
     let dispatch = |loop_id, defect| format!("dispatch --loop {loop_id} defect={defect}");
-    for (loop_id, cause) in (1..).zip(CAUSES) {
-        let mut client = None;
-        wait_until(cause, || {
-            if client.as_mut().is_none_or(|client: &mut Node| client.0.try_wait().unwrap().is_some()) {
-                let mut command = create_command(directory, &dispatch(loop_id, 1000.0 + loop_id as f32));
-                client = Some(Node(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()));
-            }
-            has_failed(loop_id, cause)
-        });
-    }
+    let start_client = |loop_id| {
+        let mut command = create_command(directory, &dispatch(loop_id, 1000.0 + loop_id as f32));
+        Node(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    // Its process must be the first that times out, since only one is kept running.
+    run_command(directory, &dispatch(6, RARE_BRANCH));
+    let _clients = Vec::from_iter((1..=CAUSES.len()).map(start_client));
+    (1..).zip(CAUSES).for_each(|(loop_id, cause)| wait_until(cause, || has_failed(loop_id, cause)));
     assert!(read_log().contains("the solver has not converged"));
-    wait_until("the rare table is complete", || {
-        create_command(directory, &dispatch(6, RARE_BRANCH)).output().unwrap().status.success()
-    });
     wait_until("all loops but the one that panics are controlled", || {
         let status: Value = serde_json::from_str(&read_output(directory, "status --json")).unwrap();
         status["sites"][0]["controlled_loop_count"] == 6

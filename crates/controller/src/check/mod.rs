@@ -6,12 +6,14 @@
 mod recording;
 mod report;
 
+use std::panic::resume_unwind;
 use std::sync::Barrier;
 use std::time::Duration;
 
 use fastrand::Rng;
 use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, Trial};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::{Program, Registration, StepError};
@@ -61,6 +63,17 @@ impl Default for CheckSettings {
 /// Reports nondeterminism, hidden global state, failed steps, setpoints that never changed, and the step time against
 /// its budget.
 pub fn check_controller(registration: &Registration, settings: &CheckSettings) -> CheckReport {
+    let run_on_one_core = || {
+        // A hand-over to a step process is several times quicker within a core.
+        let mut cores = CpuSet::new();
+        cores.set(sched_getcpu());
+        _ = sched_setaffinity(None, &cores);
+        run_trials(registration, settings)
+    };
+    std::thread::scope(|scope| scope.spawn(run_on_one_core).join()).unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn run_trials(registration: &Registration, settings: &CheckSettings) -> CheckReport {
     let program = &registration.program.with_isolation(true);
     let Recording { mut steps, have_setpoints_changed } = record_steps(registration, settings);
     let failure = find_step_failure(&steps);

@@ -1,5 +1,5 @@
 //! What a step process does. It first sends its process id. Each byte from its caller then starts or continues a batch,
-//! and gets one in answer: [`FINISHED`], [`PAUSED`], or the number of the signal that is about to end the process.
+//! and gets one in answer: [`FINISHED`], [`PAUSED`], or the number of the signal of a fault.
 
 use std::ffi::{c_int, c_void};
 use std::io;
@@ -101,26 +101,28 @@ fn start_timer() {
     }
 }
 
-/// Waits for the caller's next byte, and then returns into the step. It makes only system calls that leave `errno` alone.
+/// Waits for the caller's next byte, and then returns into the step.
 extern "C" fn pause_step(_signal: c_int) {
     // Otherwise the signal is from a timer that expired between two batches.
     if read_monotonic_time() >= TIMER_EXPIRES_AT.load(Relaxed) {
-        // SAFETY: the socket stays open for as long as the signal can be delivered.
-        let socket = unsafe { BorrowedFd::borrow_raw(SOCKET.load(Relaxed)) };
-        _ = send(socket, &[PAUSED], SendFlags::NOSIGNAL);
-        _ = retry_on_intr(|| recv(socket, &mut [0], RecvFlags::empty()));
+        send_answer(PAUSED);
         start_timer();
     }
 }
 
-/// Tells the caller the cause, and sooner than the end of the process would. The handler is reset by now, so the
-/// signal that it raises again ends the process.
+/// Tells the caller the cause, and waits to be killed: ending now would keep the caller from its core for a millisecond.
 extern "C" fn report_fault(signal: c_int) {
-    // SAFETY: both calls are async-signal-safe, and the byte outlives `send`.
-    unsafe {
-        libc::send(SOCKET.load(Relaxed), [signal as u8].as_ptr().cast(), 1, libc::MSG_NOSIGNAL);
-        libc::raise(signal);
-    }
+    send_answer(signal as u8);
+    // SAFETY: `_exit` is async-signal-safe.
+    unsafe { libc::_exit(1) }
+}
+
+/// Returns once the caller has sent its next byte, or has closed the socket. It leaves `errno` alone.
+fn send_answer(answer: u8) {
+    // SAFETY: the socket stays open for as long as a step runs.
+    let socket = unsafe { BorrowedFd::borrow_raw(SOCKET.load(Relaxed)) };
+    _ = send(socket, &[answer], SendFlags::NOSIGNAL);
+    _ = retry_on_intr(|| recv(socket, &mut [0], RecvFlags::empty()));
 }
 
 fn install_handlers() -> io::Result<()> {

@@ -160,6 +160,13 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
+        // The id of a process that has ended may be another's.
+        if !wait_for_message(&self.pidfd, 0) {
+            // The end of a process takes many times as long as a batch, so a worker on its core must preempt it.
+            let parameters = libc::sched_param { sched_priority: 0 };
+            // SAFETY: `parameters` outlives the call.
+            unsafe { libc::sched_setscheduler(self.pid.as_raw_pid(), libc::SCHED_IDLE, &parameters) };
+        }
         _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
     }
 }

@@ -62,7 +62,6 @@ impl Pool {
             }
             result = spare.into_process().map(Some);
             if result.is_ok() {
-                _ = self.request_spares(program);
                 break;
             }
         }
@@ -140,6 +139,8 @@ struct SuspendedStep {
 impl SuspendedStep {
     /// Returns false if the step is still suspended.
     fn run_slice(&mut self, step: &mut Step, time_slice: i64) -> Result<bool, StepError> {
+        // A fork may take this core for a while, so it waits for idle time too. After an error, spares come on demand.
+        _ = lock_mutex(&self.pool).request_spares(&self.program);
         let mut execution = match self.execution.take() {
             Some(execution) => execution,
             None => {
@@ -269,6 +270,7 @@ impl StepRunner {
         if program.is_isolated() {
             let process = pool.take_spare(program, INITIALIZATION_TIMEOUT)?;
             pool.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
+            pool.request_spares(program)?;
         }
         Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })
     }

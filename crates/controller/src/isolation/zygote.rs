@@ -156,9 +156,7 @@ fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
     _ = rustix::thread::set_name(c"step-zygote");
-    if warms_up {
-        warm_up_controller(program)?;
-    }
+    let has_quick_step = warms_up && warm_up_controller(program)?;
     limit_allocations();
     send(&socket, &[0], SendFlags::NOSIGNAL)?;
     let zygote_pid = getpid();
@@ -166,14 +164,19 @@ fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<
         // SAFETY: this process has one thread. If the call fails, the requester sees its socket closed.
         if unsafe { libc::fork() } == 0 {
             drop(socket);
+            if has_quick_step {
+                // A fork copies no page table of the code, so the first batch would wait for those faults.
+                program.iterate_trial_steps().next();
+            }
             return child::run_step_process(program, zygote_pid, step_socket, file);
         }
     }
     Ok(())
 }
 
-/// Executes steps, so that all step processes inherit what the controller computes on first use.
-fn warm_up_controller(program: &Program) -> io::Result<()> {
+/// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
+/// step then takes a small part of [`WARM_UP_DURATION`].
+fn warm_up_controller(program: &Program) -> io::Result<bool> {
     let set_timers = |timeout_s| {
         // A step that blocks uses no processor time.
         for (timer, tv_sec) in [(libc::ITIMER_PROF, timeout_s), (libc::ITIMER_REAL, 2 * timeout_s)] {
@@ -185,9 +188,12 @@ fn warm_up_controller(program: &Program) -> io::Result<()> {
     set_timers(INITIALIZATION_TIMEOUT / 1_000_000_000);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
     program.iterate_trial_steps().take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    let started_at = read_monotonic_time();
+    program.iterate_trial_steps().next();
+    let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;
     set_timers(0);
     match std::fs::read_dir("/proc/self/task").map_or(1, Iterator::count) {
-        1 => Ok(()),
+        1 => Ok(is_quick),
         _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),
     }
 }
