@@ -26,87 +26,91 @@ failing loop an epoch change where a skip would cost one period. Agreeing on the
 The price of the first rule: a panic on one replica only, which needs corrupt memory, used to silence that replica at once.
 It now gives it a diverged state until the next checkpoint, like any other corruption.
 
-## Ending a step
+## Ending a step: the guard, and why it went
 
-These options were compared by reasoning; only the last was built.
+Version 0.2.0 ran a step on a stack of its own and left it from a signal handler. A process for the steps had been rejected by
+reasoning alone, for its two context switches per batch. The guard then needed assembly, an unwinder in a signal handler, a list
+of the C library's locks, a sampling timer and a check of the allocator: 850 lines, and one hang of CI for 90 minutes. An audit
+still broke it five ways:
 
-| Option | Why not, or why |
+| Step | Result under the guard |
 |---|---|
-| A process for the steps | Two context switches or a spinning core per batch, on the 2 ms path |
-| Let the process die, and quarantine the loop in a file | Every loop loses an epoch change per failing loop. A candidate that is never decided would disable a loop until an operator acts |
-| Abandon the hung thread and start another | The thread spins for ever, the loop needs a process restart, and it does nothing for a segfault |
-| A separate stack, left by a signal handler | One mechanism for both, no cost for other loops, and the loop can be retried |
+| Times out within `thread::scope` | Its thread kept writing to the abandoned stack, and another loop returned a wrong setpoint |
+| Computes a table on first use | Was ended with the table's lock held, so every loop stopped for good |
+| Times out in a log call | Deadlocked the main thread |
+| Recursion that allocates, a double `free`, `process::exit`, an array of 8 MB | Killed all four replicas |
+| Hangs once beside a loop that is sometimes slow | Shortened that loop's timeout, which then failed for good |
 
-The risk of continuing after a fault is that the step has overwritten something before. All pointers that it gets for
-writing lead into its own stack, which has 1 MiB of inaccessible pages on both sides, so a linear overrun faults first. The
-caller's stack pointer is kept outside that stack. A wild write that hits mapped memory raises no signal under any option but the first.
+The first four have one cause: the node shared an address space with code that it had abandoned. The last came from rules that
+shortened timeouts, because a worker was blocked for as long as it waited.
 
-## Locks of the runtime
+## Step processes
 
-Ending a step inside `malloc` leaves an arena locked, and the next allocation or `fork` then blocks for ever. Two designs
-sampled an overdue step again until it was outside the C library, and ended it anyway at a limit. A limit of 64 samples
-deadlocked at once. A limit of 1,024 was released in 0.2.0 and hung CI for 90 minutes. Under load, 8 of 218 runs of the guard's
-tests hung, and gdb showed a thread waiting in `malloc` for the lock of its own arena. A loop around `malloc` needed 122 samples
-on average, so about e^(-1024/122) of its timeouts had to reach the limit: 8 of 17,300 did, and 6 of those deadlocked. None
-came from the other suspects, a system call under the lock or a lost wake-up. The design also missed callbacks from the C
-library, the loader, other signals' handlers and Rust's `print!`.
+A zygote is forked before the node reads its key, runs the trial's first steps for 2 ms, and forks each step process. So
+common lazy tables exist once, are shared, and survive a crash. If the warm-up crashes, hangs or starts a thread (a lazy
+pool would be dead in every fork), a second zygote skips it. Executing the binary again was no option: a controller that is
+registered in a test's function cannot be found again.
 
-| Option | Why not, or why |
-|---|---|
-| Sample without a limit | Safe, but a loop around `sleep` or a long `memset` is almost never outside the library |
-| Single-step to the return | AArch64 has no trap flag in user mode |
-| Bind a library's imports to wrappers | Does nothing for Rust controllers |
-| Walk the stack, and replace the return address of the outermost call of the runtime with a trap | Exact, and ends the step at the earliest safe instruction |
+Results are copied out only from a process that has finished its batch. After a crash or a suspension the rest of the batch is
+executed again elsewhere. A crashed step is repeated alone in an unused process before it is blamed, since the cause may be
+another step's leak, or an operator's `kill`. What remains is a write through a wild pointer that hits mapped memory and causes
+no fault. Excluding that needs a process per loop, or two `mprotect` calls per step.
 
-The walk uses libgcc's unwinder in the signal handler, and only for an overdue step. `_Unwind_SetGR` writes the return address
-wherever the callee keeps it. On AArch64 that was tried only in a C model under QEMU, where 1,453 of 1,453 calls trapped.
-A fault of the unwinder on a corrupt stack ends the step like any other. The functions that hold the locks of Rust's `stdout`
-and `stderr` are found by walking the stack once from within an empty `print!`. Functions that only wait, such as
-`pthread_mutex_lock` and `read`, are listed by name, and a step is ended in them if it has called them itself.
+## Suspending instead of shortening timeouts
 
-Two cases have no safe end: a call that never returns, and a crash that leaves an arena locked, as a double `free` does. The
-second is found by calling `mallinfo` under a timeout after a crash in the C library. In both the process aborts after 3.3 s,
-which the protocol and the service manager handle. A deadlocked replica would stay down.
+With a blocking wait, "no loop's timeout is shortened" and "each further hung loop costs half a period" contradict each other.
+So a step that outlasts a slice keeps its stopped process, and its worker resumes it in idle time, the least served first. That
+removed the short timeout, the burst and the retry turns, and it also solves the slow neighbour: with one step of 3 ms among 200
+loops, the others' misses fell from 39 to 0, even with one worker. A step that has timed out goes on for up to 5 s, one per
+worker, in case it computes a table on a rare branch. If it returns, its process takes over.
 
-With this design the tests that had hung passed 1,698 runs on 2 cores and 4,668 on 18, on a heavily loaded machine. Together
-with the new tests they passed 1,080 runs on 18 cores, 86 on 2 cores with a fifth of their time stolen, and 18 under `strace`.
-Six of the new tests failed in each of 5 runs on the previous code. A C++ loop around `throw` is ended too, but sometimes
-through `std::terminate`, which prints a line: the trap hides the handler from the unwinder.
+Two things went wrong on the way:
 
-## Detecting the timeout
+- Six hung loops on one worker never recovered. A timeout now takes tens of periods of wall time and ends at different times,
+  so a restarted replica rejoined from peers that were still busy with the same step, and hung again. A replayed step that has
+  timed out on this replica now fails at once.
+- The worker stopped a process at the end of each slice, even one that had not got a core yet, or only long enough to handle
+  the signals. It now stops only one that overruns.
 
-A watchdog thread would compete with the hung worker for its core. A CPU-time timer has the scheduler tick's resolution and
-misses a blocked step. A timer set for each step costs two system calls. Instead each worker has a one-shot timer that a step
-sets only if it is not running: one system call and one signal in two periods. The handler counts how often it finds the same
-step, and sets the timer again. A preemption or a pause of any length is one sample, so it cannot cause a timeout.
+The price: hung loops share the idle time, so 200 of them take seconds to time out, where the short timeout took 200 periods.
 
-That was not enough on a loaded virtual machine. In 1 of 1,433 test runs, and always under `strace`, a handler took longer to
-return than the 125 us that it had set, so 9 samples arrived with no instruction between them and a correct step timed out.
-A late sample at the previous one's address now does not count, and makes the next delay longer.
+## The hand-over
 
-## Retries
+Measured on one core of a loaded virtual machine, as the median round trip of an empty batch:
 
-A loop that still hangs is retried in every new epoch, so the full timeout would cost the other loops 5.5 periods each time.
-After the first timeout the loop gets a third of a period, runs alone, executes no quick candidates, and waits for a turn that
-the node grants once per period. For 4 periods after a first timeout all loops have the short timeout, because one reading
-of the grid reaches many of them.
+| Wake-up | No timer | The child sets and cancels a timer | The parent has a short timeout too |
+|---|---|---|---|
+| Socket | 12.5 us | 41 us | 64 us |
+| Pipes | 8.0 us | 35 us | 58 us |
+| Futex | 7.3 us | 34 us | 56 us |
 
-## Measurements
+The first version had both timers and cost 50 to 85 us per batch. The wrong guess was that the context switches would dominate:
+programming the timer leaves the virtual machine, at 12 us each time. The child needs its own timer, because the fair scheduler
+does not promise that a waking worker preempts a hung step before its slice of milliseconds is over. Now one timer of 500 us serves
+all batches of a period and is never cancelled, and the parent's timeout is longer than the scheduler's tick. The socket stayed,
+for 5 us, because it also reports the end of the process and carries the signal's number. Spinning was not tried: on 4 cores there
+is no core for it.
 
-In the dev profile on a loaded machine, a guarded call of a trivial function takes 13 ns, and a step that sets the timer takes
-2 us more. The effect on a period's latency was not measured.
-
-| Run of 130 loops with a C controller, one of which fails | The failing loop | The others |
+| Batch of the reference inverter, median on one core | On the worker | In a step process |
 |---|---|---|
-| `simulate`, NaN in one period | 1 miss | 0 |
-| `simulate`, a segfault or an endless loop in one period | 69 misses | 0 |
-| Daemons with 2 workers and a 20 ms period, an endless loop for 8 s | Missed until the reading ended | About 3 periods (395 misses under `slow_step`) |
+| 1 step | 0.4 us | 12.6 us |
+| 44 steps | 12.6 us | 28.8 us |
 
-The simulator's 0 for the endless loop is optimistic: it finishes one worker's poll before another repeats the step, so the
-repetition already has the short timeout.
+The main job has at least 3 batches in about 400 us of work, so step processes would add 12% or more, and the built-in controllers
+stay on the worker. `isolate_steps` and the benchmark cases `steps/*` compare both.
 
-Without the binding of math functions described below, the daemon test, in which two replicas have
-`GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2`, never becomes healthy.
+A batch of 10 with one crash takes about 0.45 ms, and with one hang 1.0 ms, of which 0.5 ms is the shared timer. The crash took
+1.6 ms while the dying process kept the worker's core. It now reports the signal and waits, and is killed under `SCHED_IDLE`. The
+simulator charges a suspension only its slice, so it is optimistic by these amounts.
+
+## Tests that changed
+
+| Before | Now |
+|---|---|
+| `guard.rs` and `guard/locks.rs`, on the guard's signals, samples and runtime locks | `isolation.rs`: the same crashes and hangs and 5 more, a held lock, blocked signals, no early timeout, a long pause, and steps that do not add up. Each failing step is in a batch whose other results must be exact. The tests of sample counts and of deferred ends went with their mechanism |
+| `a_thread_local_value_fails_on_other_threads` | `a_value_that_depends_on_the_process_fails_in_concurrent_processes`. Each step process has one thread, and all inherit the same thread-local values |
+| Hung steps cost the other loops at most 10 periods | They cost 0 |
+| 130 loops with a hung step for 80 ms | 1,040 ms with the recovery assertions again, as before 54ca840 |
 
 ## C libraries
 
@@ -118,3 +122,8 @@ Refusing every library that calls `sin` would have excluded most control laws.
 `check-controller` passed C code with global state because noise between -1 and 1 never reached the control law. It now
 compares the library's writable sections around steps, which needs no effect on the outputs, and fails a run in which no
 setpoint changed.
+
+Without the binding of math functions, the daemon test, in which two replicas have
+`GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2`, never becomes healthy.
+
+Every global symbol that a library defines now binds to the library itself. A function named `step` used to bind to the C library's.

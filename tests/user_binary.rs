@@ -147,10 +147,9 @@ fn run_test() {
     list_children(Pid::from_child(&nodes[2].0)).into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
 
     // An aborted step stores no command, so its client gets no confirmation, and is not awaited.
-    let has_failed = |loop_id: usize, cause| {
-        read_log()
-            .lines()
-            .any(|line| line.contains(&format!("step failed on loop {loop_id}: ")) && line.contains(cause))
+    let has_failed = |loop_id: usize, cause: &str| {
+        let subject = format!("step failed on loop {loop_id}: ");
+        read_log().lines().any(|line| line.contains(&subject) && line.contains(cause))
     };
     let dispatch = |loop_id, defect| format!("dispatch --loop {loop_id} defect={defect}");
     let start_client = |loop_id| {
@@ -158,9 +157,14 @@ fn run_test() {
         Node(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
     };
     // Its process must be the first that times out, since only one is kept running.
-    run_command(directory, &dispatch(6, RARE_BRANCH));
-    let _clients = Vec::from_iter((1..=CAUSES.len()).map(start_client));
-    (1..).zip(CAUSES).for_each(|(loop_id, cause)| wait_until(cause, || has_failed(loop_id, cause)));
+    wait_until("the rare table is complete", || {
+        create_command(directory, &dispatch(6, RARE_BRANCH)).output().unwrap().status.success()
+    });
+    let mut clients = Vec::new();
+    for (loop_id, cause) in (1..).zip(CAUSES) {
+        clients.push(start_client(loop_id));
+        wait_until(cause, || has_failed(loop_id, cause));
+    }
     assert!(read_log().contains("the solver has not converged"));
     wait_until("all loops but the one that panics are controlled", || {
         let status: Value = serde_json::from_str(&read_output(directory, "status --json")).unwrap();

@@ -9,7 +9,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::Function;
 use super::child::{FAULT_SIGNALS, FINISHED, PAUSED};
@@ -162,7 +162,10 @@ impl Drop for Process {
     fn drop(&mut self) {
         // The id of a process that has ended may be another's.
         if !wait_for_message(&self.pidfd, 0) {
-            // The end of a process takes many times as long as a batch, so a worker on its core must preempt it.
+            // The end of a process takes many times as long as a batch, so it should take only an idle core.
+            let mut cores = CpuSet::new();
+            (0..CpuSet::MAX_CPU).for_each(|core| cores.set(core));
+            _ = sched_setaffinity(Some(self.pid), &cores);
             let parameters = libc::sched_param { sched_priority: 0 };
             // SAFETY: `parameters` outlives the call.
             unsafe { libc::sched_setscheduler(self.pid.as_raw_pid(), libc::SCHED_IDLE, &parameters) };
