@@ -246,7 +246,10 @@ impl StepBatch {
         let ready = steps.filter(|(_, suspended)| !suspended.step.is_retry || now >= self.retry_at);
         let (index, SuspendedStep { slice_count, step: claimed, .. }) =
             ready.min_by_key(|(_, suspended)| suspended.slice_count).ok_or(self.retry_at)?;
-        let (time_slice, suspension) = (node.cluster.settings.timing.delay_bound_ns / 2, claimed.suspension.take());
+        // In a long period, the polls between thousands of short slices would cost a step its deadline.
+        let timing = node.cluster.settings.timing;
+        let (time_slice, suspension) =
+            ((timing.delay_bound_ns / 2).max(timing.period_ns / 20), claimed.suspension.take());
         let mut step = create_step(&mut claimed.job, node);
         host.note_work(Work::TimeSlice(suspension.expect("the step is suspended").resume_step(&mut step, time_slice)));
         let outcome = take_outcome(step);

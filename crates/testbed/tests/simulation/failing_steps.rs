@@ -106,6 +106,12 @@ fn a_step_of_3_ms_costs_the_other_loops_of_its_shard_nothing() {
 }
 
 #[test]
+fn a_step_that_nearly_fills_a_long_period_meets_its_deadlines() {
+    Run::simulate("period_us = 1000000; duration_ms = 8000; load = [{ extra_step_us = 999190 }]", &[""; 0])
+        .expect_no_miss();
+}
+
+#[test]
 fn a_hang_in_one_loop_does_not_shorten_the_timeout_of_another() {
     // Loop 1 needs half a period just after the hang, and again later.
     let loads =
