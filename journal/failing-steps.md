@@ -62,7 +62,9 @@ With a blocking wait, "no loop's timeout is shortened" and "each further hung lo
 So a step that outlasts a slice keeps its stopped process, and its worker resumes it in idle time, the least served first. That
 removed the short timeout, the burst and the retry turns, and it also solves the slow neighbour: with one step of 3 ms among 200
 loops, the others' misses fell from 39 to 0, even with one worker. A step that has timed out goes on for up to 5 s, one per
-worker, in case it computes a table on a rare branch. If it returns, its process takes over.
+worker, in case it computes a table on a rare branch. If it returns, its process takes over. That table is lost with its process:
+in a test, a loop that needed one missed for 10 s more after other loops had hung, because a hung step held the one position.
+Making that process the new zygote would keep the table, but also any damage from its earlier steps, for good.
 
 Two things went wrong on the way:
 

@@ -20,7 +20,7 @@ const RARE_BRANCH: f32 = 1010.0;
 
 /// Takes several timeouts.
 fn compute_table() -> f32 {
-    (0..4_000_000).map(|index| black_box(math::sin(f64::from(index)))).fold(1.0, |first, _| first)
+    (0..2_500_000).map(|index| black_box(math::sin(f64::from(index)))).fold(1.0, |first, _| first)
 }
 
 fn recurse(depth: u64) -> u64 {
@@ -52,7 +52,7 @@ impl Controller for DefectiveController {
         static TABLE: LazyLock<f32> = LazyLock::new(compute_table);
         static RARE_TABLE: LazyLock<f32> = LazyLock::new(compute_table);
         // This is 1 in the deployment, but not in the trial run, which has another period.
-        setpoints[0] = *TABLE * (input.period_ns / 20_000_000) as f32 + *state as f32;
+        setpoints[0] = *TABLE * (input.period_ns / 10_000_000) as f32 + *state as f32;
         match input.command.map_or(0.0, |command| command[0]) {
             1001.0 => loop {
                 tracing::warn!("the solver has not converged");
@@ -126,7 +126,7 @@ fn run_test() {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, [high, low]) = (temporary.path(), quorumloop_node::draw_random_bytes().unwrap());
     let [a, b, c, d, sensor, actuator] = [1, 2, 3, 4, 5, 6].map(|host| format!("127.{}.{low}.{host}", high | 1));
-    let timing = "--period-us 20000 --delay-bound-us 2500";
+    let timing = "--period-us 10000 --delay-bound-us 1250";
     run_command(
         directory,
         &format!("init --replicas {a},{b},{c},{d} --site {sensor},{actuator} --loop-count 7 {timing}"),
@@ -148,8 +148,12 @@ fn run_test() {
 
     // An aborted step stores no command, so its client gets no confirmation, and is not awaited.
     let has_failed = |loop_id: usize, cause: &str| {
-        let subject = format!("step failed on loop {loop_id}: ");
-        read_log().lines().any(|line| line.contains(&subject) && line.contains(cause))
+        // A line lists all loops with one cause.
+        let names_loop = |line: &str| {
+            let loops = line.split_once("WARN step failed on loop").and_then(|(_, rest)| rest.split(':').next());
+            loops.is_some_and(|loops| loops.contains(&loop_id.to_string()))
+        };
+        read_log().lines().any(|line| names_loop(line) && line.contains(cause))
     };
     let dispatch = |loop_id, defect| format!("dispatch --loop {loop_id} defect={defect}");
     let start_client = |loop_id| {
@@ -160,6 +164,8 @@ fn run_test() {
     wait_until("the rare table is complete", || {
         create_command(directory, &dispatch(6, RARE_BRANCH)).output().unwrap().status.success()
     });
+    // The table lasts only as long as its process, which the failures below end.
+    run_command(directory, &dispatch(6, 0.0));
     let mut clients = Vec::new();
     for (loop_id, cause) in (1..).zip(CAUSES) {
         clients.push(start_client(loop_id));
