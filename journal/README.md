@@ -49,7 +49,7 @@ describes the code at the time of writing, and later entries replace some of the
 ## Controllers and equipment
 
 - [c-interface](c-interface.md): a C controller exports one function that returns its description.
-- [failing-steps](failing-steps.md): which failures of a step may become state, and how version 0.2.0 ended a step.
+- [failing-steps](failing-steps.md): users' steps run in processes that a node can kill and replace.
 - [mpc-step](mpc-step.md): the inverter solves its optimization exactly instead of iterating.
 - [inverter-feedback](inverter-feedback.md): after misses, the inverter resumes from the actuator's feedback.
 - [inverter-transitions](inverter-transitions.md): the inverter stands by without a command, and distrusts implausible readings.
