@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
-use quorumloop_controller::{CheckSettings, Registration, Registry, check_controller};
+use quorumloop_check::{CheckSettings, check_controller};
+use quorumloop_controller::{Registration, Registry};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;

@@ -8,7 +8,6 @@
 
 mod c_library;
 mod channel_merge;
-mod check;
 mod closed_loop;
 mod command;
 mod command_history;
@@ -29,7 +28,6 @@ mod step;
 mod trial;
 
 pub use c_library::LibraryError;
-pub use check::{CheckReport, CheckSettings, Finding, Trial, check_controller};
 pub use closed_loop::ClosedLoop;
 pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandOrder, CommandValues};
 pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory};

@@ -319,6 +319,11 @@ impl Program {
         self.parts.channel_uses[channel_index].1
     }
 
+    /// Returns where the controller's own state starts within a loop's state.
+    pub fn get_controller_state_offset(&self) -> usize {
+        self.parts.description.channels.len() * CHANNEL_STATE_SIZE
+    }
+
     /// Returns the age of each channel in `state`, as little-endian `u16`.
     #[inline]
     pub fn get_channel_ages<'a>(&self, state: &'a [u8]) -> &'a [u8] {

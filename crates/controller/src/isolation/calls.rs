@@ -95,7 +95,22 @@ impl Program {
         self.finish_calls(Function::Step, timeout, steps);
     }
 
-    pub(crate) fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
+    /// Like [`finish_steps`](Self::finish_steps) for one step, with `command` in place of the one in its state. Returns
+    /// its result and its duration in a step process.
+    pub fn finish_step_with_command(
+        &self,
+        timeout: i64,
+        step: Step,
+        command: Option<&[f32]>,
+    ) -> (Result<(), StepError>, i64) {
+        let mut steps = [step];
+        steps[0].frames[COMMAND_SOURCE] = command.unwrap_or_default().as_bytes();
+        self.finish_calls(Function::StepWithCommand, timeout, &mut steps);
+        let [Step { result, duration, .. }] = steps;
+        (result, duration.unwrap_or(0))
+    }
+
+    fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
         if !self.is_isolated() {
             return silence_panics(|| steps.iter_mut().for_each(|step| function.call_directly(self, step)));
         }
@@ -106,7 +121,7 @@ impl Program {
     }
 
     /// Returns a hash of a library's writable memory in the step process that the last blocking call has used.
-    pub(crate) fn hash_global_variables(&self) -> u64 {
+    pub fn hash_global_variables(&self) -> u64 {
         let mut hash = [0; size_of::<u64>()];
         let step = Step::new(StepContext::default(), Default::default(), &mut hash, &mut []);
         self.finish_calls(Function::HashGlobalVariables, INITIALIZATION_TIMEOUT, &mut [step]);

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use quorumloop_check::*;
 use quorumloop_controller::*;
 
 use crate::check::{create_short_settings, get_failed_trials};

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 
+use quorumloop_check::*;
 use quorumloop_controller::*;
 
 use crate::program::TestController;

@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use quorumloop_check::*;
 use quorumloop_controller::*;
 use zerocopy::IntoBytes;
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::StepError;
+use quorumloop_controller::StepError;
 
 /// A way of executing recorded steps again. A pure step gives the recorded result in all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,6 +3,8 @@
 //! The check records closed-loop runs, then executes the recorded steps again in the ways that replicas do and compares
 //! every bit. It finds impurity only on the paths that the recorded inputs reach.
 
+#![warn(missing_docs)]
+
 mod recording;
 mod report;
 
@@ -15,8 +17,7 @@ use recording::{RecordedStep, Recording, StepInput, StepOutput, record_steps};
 pub use report::{CheckReport, Finding, Trial};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::{Program, Registration, StepError};
+use quorumloop_controller::{Program, Registration, StepError};
 
 const TIMING_PASS_COUNT: usize = 5;
 /// Added to the budget, it gives the time after which a step counts as one that never returns.
@@ -229,7 +230,7 @@ impl Replay<'_> {
 
     /// Gives the offset within the controller's own state.
     fn describe_state_difference(&self, first: &[u8], second: &[u8]) -> Option<String> {
-        let start = self.program.get_description().channels.len() * CHANNEL_STATE_SIZE;
+        let start = self.program.get_controller_state_offset();
         let (first, second) = (&first[start..], &second[start..]);
         let offset = find_difference(first, second)?;
         Some(format!("state byte {offset} was {:#04x}, then {:#04x}", first[offset], second[offset]))

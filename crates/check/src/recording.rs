@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use zerocopy::IntoBytes;
 
 use super::CheckSettings;
-use crate::isolation::Function;
-use crate::{COMMAND_SOURCE, ClosedLoop, PlantSettings, Program, Registration, Step, StepContext, StepError, math};
+use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Registration, Step, StepContext, StepError, math};
 
 const LOOP_COUNT: u32 = 4;
 const SEARCH_LOOP_COUNT: u32 = 4;
@@ -36,13 +34,12 @@ pub struct RecordedStep {
 impl StepInput {
     /// Executes the step in a step process. Also returns its duration.
     pub fn execute_timed(&self, program: &Program, timeout: i64) -> (Result<StepOutput, StepError>, Duration) {
-        let mut frames = std::array::from_fn(|index| self.frames.get(index).map_or(&[][..], Vec::as_slice));
-        frames[COMMAND_SOURCE] = self.command.as_deref().unwrap_or_default().as_bytes();
+        let frames = std::array::from_fn(|index| self.frames.get(index).map_or(&[][..], Vec::as_slice));
         let (mut state, mut setpoints) = (self.state.clone(), program.get_default_setpoints());
-        let mut steps = [Step::new(self.context, frames, &mut state, &mut setpoints)];
-        program.with_isolation(true).finish_calls(Function::StepWithCommand, timeout, &mut steps);
-        let [Step { result, duration, .. }] = steps;
-        (result.map(|()| StepOutput { state, setpoints }), Duration::from_nanos(duration.unwrap_or(0) as u64))
+        let step = Step::new(self.context, frames, &mut state, &mut setpoints);
+        let (result, duration) =
+            program.with_isolation(true).finish_step_with_command(timeout, step, self.command.as_deref());
+        (result.map(|()| StepOutput { state, setpoints }), Duration::from_nanos(duration as u64))
     }
 }
 
