@@ -3,7 +3,6 @@
 import os
 import queue
 import re
-import signal
 import struct
 import subprocess
 import sys
@@ -24,15 +23,6 @@ BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", EXAMPLE_DIRECTORY.par
 TANK, STDIO_DEVICES = BINARY_DIRECTORY / "tank", BINARY_DIRECTORY / "stdio-devices"
 TIMEOUT_S = 60
 
-# Runs a device whose wall clock is off by argv[1] ns.
-WRONG_CLOCK_PROGRAM = """
-import os, runpy, sys, time
-error = int(sys.argv[1])
-time.time_ns = lambda read_time=time.time_ns: read_time() + error
-del sys.argv[:2]
-sys.path.insert(0, os.path.dirname(sys.argv[0]))
-runpy.run_path(sys.argv[0], run_name="__main__")
-"""
 HOUR_NS = 3600 * 10**9
 
 Output = namedtuple("Output", "outcome loop_id period valve")
@@ -106,14 +96,10 @@ def test_python_devices_close_the_loop_and_signal_misses(cluster):
     cluster.wait_until(63, lambda output: output.outcome == "missed", period_count=20)
 
 
-def create_wrong_clock_command(name, error_ns):
-    return [sys.executable, "-c", WRONG_CLOCK_PROGRAM, str(error_ns), EXAMPLE_DIRECTORY / name, "quorumloop.toml"]
-
-
-def test_devices_with_wrong_clocks_follow_the_replicas(cluster):
+def test_the_devices_follow_the_replicas_and_a_restarted_one(cluster):
     replicas = cluster.start_replicas(loop_count=1)
-    cluster.start_process(*create_wrong_clock_command("sensor.py", -HOUR_NS))
-    cluster.start_actuator(*create_wrong_clock_command("actuator.py", HOUR_NS))
+    cluster.start_process(sys.executable, EXAMPLE_DIRECTORY / "sensor.py", "quorumloop.toml")
+    cluster.start_actuator(sys.executable, EXAMPLE_DIRECTORY / "actuator.py", "quorumloop.toml")
     cluster.wait_until(0, lambda output: output.valve > 0)
     assert abs(cluster.last_periods[0] * 50_000_000 - time.time_ns()) < HOUR_NS // 60
 

@@ -13,9 +13,14 @@ impl Timeline {
         let [range, wide_range] =
             [range, bounds.widen_range(range)].map(|range| (range.0.max(offset_min), range.1.max(offset_min)));
         let wall_offset = bounds.find_common_shift(None).map(|shift| self.wall_offset.saturating_add(shift));
-        let offset = (wall_offset.filter(|&offset| bounds.is_plausible(offset, wide_range, self.offset)))
-            .or(Some(self.offset).filter(|offset| (range.0..=range.1).contains(offset)))
-            .unwrap_or(bounds.estimate_offset(range, self.offset));
+        let wall_offset = wall_offset.filter(|&offset| bounds.is_plausible(offset, wide_range, self.offset));
+        let is_within = |(lowest, highest)| (lowest..=highest).contains(&self.offset);
+        let (offset, is_estimate) = match wall_offset {
+            _ if !self.is_estimate && is_within(wide_range) => (self.offset, false),
+            Some(offset) => (offset, false),
+            None if is_within(range) => (self.offset, true),
+            None => (bounds.estimate_offset(range, self.offset), true),
+        };
         let is_confirmed = match is_actuator {
             // Of 3 replicas, one is correct and took part in the last decision that an earlier process can have applied.
             true => {
@@ -24,6 +29,7 @@ impl Timeline {
             }
             false => bounds.select_supporters(offset).count() >= bounds.get_weak_quorum(),
         };
+        self.is_estimate = is_estimate;
         self.set_offset(offset, self.is_tentative && !is_confirmed);
     }
 

@@ -36,6 +36,8 @@ pub struct Timeline {
     /// See [`ClockMessage::timeline_id`].
     id: u32,
     is_tentative: bool,
+    /// The offset is not one that the wall clock gave. Only then can that clock replace it, so that no step has an effect.
+    is_estimate: bool,
     needs_announcement: bool,
     bounds: ReplicaBounds,
     replica: replica::ReplicaState,
@@ -56,6 +58,7 @@ impl Timeline {
             wall_offset: wall.get_offset(),
             id: (seed >> 40).max(1) as u32,
             is_tentative: !replicas.is_empty(),
+            is_estimate: true,
             needs_announcement: true,
             bounds: ReplicaBounds::new(settings.timing, replicas, wall.monotonic, seed, phase),
             replica: Default::default(),

@@ -62,23 +62,29 @@ impl Timeline {
         self.timing.get_tick(saved_period + CHECKPOINT_PERIODS) + CHECKPOINT_AGE_MAX
     }
 
-    /// Returns the offset that the peers' answers call for. A difference within Δ is no fault, and correcting it by
-    /// estimates could move all replicas on without end.
-    fn find_peer_offset(&self) -> Option<Time> {
+    /// Returns the offset that the peers' answers call for, and whether it is an estimate. A difference within Δ is no
+    /// fault, and correcting it by estimates could move all replicas on without end.
+    fn find_peer_offset(&self) -> Option<(Time, bool)> {
         let (bounds, range) = (&self.bounds, self.bounds.find_range()?);
-        let is_tolerated =
-            self.offset.abs_diff(self.offset.clamp(range.0, range.1)) <= self.timing.delay_bound_ns as u64;
-        // A tentative shift may be that of a wrong clock.
-        let own_shift = (!self.is_tentative).then_some(self.offset - self.wall_offset);
+        let (wide_range, tolerance) = (bounds.widen_range(range), self.timing.delay_bound_ns);
+        let (lowest, highest) = if self.is_tentative { wide_range } else { (range.0 - tolerance, range.1 + tolerance) };
+        let is_tolerated = (lowest..=highest).contains(&self.offset);
         let find_wall_offset = |shift| {
             let offset = self.wall_offset.saturating_add(shift);
-            bounds.is_plausible(offset, bounds.widen_range(range), self.offset).then_some(offset)
+            let offset = if self.timing.is_same_offset(offset, self.offset) { self.offset } else { offset };
+            bounds.is_plausible(offset, wide_range, self.offset).then_some(offset)
         };
-        let common_offset = bounds.find_common_shift(own_shift).and_then(find_wall_offset);
-        (common_offset.filter(|&offset| !self.timing.is_same_offset(offset, self.offset)))
-            .or(is_tolerated.then_some(self.offset))
-            .or_else(|| bounds.get_answers().find_map(|answer| find_wall_offset(answer.shift)))
-            .or(Some(bounds.estimate_offset(range, self.offset)))
+        // A tentative shift may be that of a wrong clock.
+        let common_shift = bounds.find_common_shift((!self.is_tentative).then_some(self.offset - self.wall_offset));
+        Some(match common_shift.and_then(find_wall_offset) {
+            _ if is_tolerated && !self.is_estimate => (self.offset, false),
+            Some(offset) => (offset, false),
+            None if is_tolerated => (self.offset, true),
+            None => {
+                let peer_offset = bounds.get_answers().find_map(|answer| find_wall_offset(answer.shift));
+                (peer_offset.unwrap_or(bounds.estimate_offset(range, self.offset)), true)
+            }
+        })
     }
 
     /// True if a weak quorum of peers that are not tentative is at `offset`.
@@ -89,7 +95,8 @@ impl Timeline {
 
     pub(super) fn update_replica(&mut self, wall: Clock, used: UsedPeriods) {
         let (timing, now) = (self.timing, wall.monotonic);
-        let Some(mut target) = self.find_peer_offset() else { return };
+        let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
+        let mut target = peer_offset;
         self.replica.is_new_timeline &= used.offered.is_some();
         let used_period = used.logged.max(used.offered.filter(|_| self.replica.is_new_timeline).unwrap_or(0));
         let is_behind_log = |offset: Time| timing.get_period(now + offset) + 1 < used_period;
@@ -118,6 +125,7 @@ impl Timeline {
         if self.is_tentative && has_quorum {
             self.replica.is_new_timeline = !self.is_established_offset(target);
         }
+        self.is_estimate = is_estimate || target != peer_offset;
         self.set_offset(target, self.is_tentative && !has_quorum);
     }
 }

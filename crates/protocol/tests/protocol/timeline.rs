@@ -141,7 +141,7 @@ impl Shard {
 #[test]
 fn no_step_of_any_wall_clocks_moves_a_timeline() {
     for nodes in 1..1 << NODE_COUNT {
-        for step in [3 * HOP, PERIOD, HOUR + 1234, ABSURD_ERROR, -3 * HOP, -SECOND, -HOUR - 1234] {
+        for step in [HOP / 2, 3 * HOP, PERIOD, HOUR + 1234, ABSURD_ERROR, -HOP / 2, -SECOND, -HOUR - 1234] {
             let mut shard = Shard::start();
             shard.wall_errors = std::array::from_fn(|node| step * (nodes >> node & 1));
             shard.run_periods(70);

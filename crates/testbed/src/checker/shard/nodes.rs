@@ -160,9 +160,9 @@ impl ShardChecker {
         let indexes = self.get_loop_indexes(visit.role);
         let previous_shift = self.reporter.period_shifts[indexes.start];
         self.reporter.period_shifts[indexes.clone()].fill(visit.period_shift);
-        if visit.period_shift - previous_shift < self.timing.round_to_periods(distance) {
-            // Rounding assigns the actuator's periods to later true ones from now on, and none to one of these.
-            self.timeline.update_periods(visit.period - 1..=visit.period + 1, |facts| {
+        if visit.period_shift != previous_shift || distance.abs() > self.timing.delay_bound_ns {
+            // The actuator's ticks have moved, so one of these true periods may have none of its periods.
+            self.timeline.update_periods(visit.period - 2..=visit.period + 1, |facts| {
                 indexes.clone().for_each(|index| facts.signalled.add_member(index))
             });
         }
