@@ -1,11 +1,12 @@
 //! The actuator node: verifies signed batches of votes, applies agreed setpoints and signals missed periods.
 
-use crate::constants::{IMMEDIATE_BATCH_COUNT, WITNESS_PERIODS};
+use crate::constants::WITNESS_PERIODS;
 use crate::lane::Lane;
 use crate::link::{Datagram, Inbox, select_next_link};
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::simulation_guard::DeviceKind;
 use crate::timeline::{ClockOutbox, LaneTimeline};
+use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::HeldSetpoints;
@@ -52,6 +53,7 @@ struct ActuatorShard {
     timeline: LaneTimeline,
     /// The clock's offset when the lane's timer was set.
     timer_offset: Time,
+    unused_votes: UnusedVotes,
 }
 
 struct ActuatorService {
@@ -80,7 +82,8 @@ pub fn create_actuator_workers(
             held: HeldSetpoints::new(&cluster.program, cluster.ride_through),
         });
         let timeline = LaneTimeline::new(&node, shard, clock);
-        Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset: clock.get_offset() })
+        let (timer_offset, unused_votes) = (clock.get_offset(), UnusedVotes::default());
+        Lane::new(&node, shard, ActuatorShard { loops: loops.collect(), timeline, timer_offset, unused_votes })
     };
     let lanes = node.get_shards().map(create_lane).collect();
     let shared: Arc<[_]> = node.get_shards().map(|shard| SharedLane::new(&node, shard, clock)).collect();
@@ -138,21 +141,23 @@ impl ActuatorService {
         let WorkerContext { pool, inbox, sender, block, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let Some((mut state, wall)) = lane.lock_state(now, host) else { return };
-        let ActuatorShard { loops, timeline, timer_offset } = &mut *state;
+        let ActuatorShard { loops, timeline, timer_offset, unused_votes } = &mut *state;
         let clock = timeline.update_clock((lane, inbox), wall, &mut self.clock_outbox, Default::default);
         let timeline = &mut timeline.timeline;
         block.start_shifted_block(clock, clock.now - wall.now);
         inbox.record_late_hops(node, lane, clock, block);
         let has_moved = std::mem::replace(timer_offset, clock.get_offset()) != clock.get_offset();
         let is_due = lane.take_repeat(block) || lane.is_due(clock.monotonic) || has_moved;
-        if is_witness_period(node, clock) {
-            self.record_surplus_votes(lane, inbox, block);
-        }
         let period = node.cluster.settings.timing.get_period(clock.now);
+        let admit_unused =
+            &mut |replica, payload: &[u8]| unused_votes.admit_batch(replica, payload, period, lane.shard.loops.len());
+        if is_witness_period(node, clock) {
+            self.record_surplus_votes(lane, inbox, block, admit_unused);
+        }
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
         let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
         inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
-            if let Err(reason) = store_votes(lane, (loops, timeline), datagram, clock, block, host) {
+            if let Err(reason) = store_votes(lane, (loops, timeline), datagram, clock, (block, admit_unused), host) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         });
@@ -214,11 +219,18 @@ impl ActuatorService {
         });
     }
 
-    fn record_surplus_votes(&self, lane: &Lane<ActuatorShard>, inbox: &Inbox, block: &mut BlockWriter) {
+    fn record_surplus_votes(
+        &self,
+        lane: &Lane<ActuatorShard>,
+        inbox: &Inbox,
+        block: &mut BlockWriter,
+        admit_unused: &mut impl FnMut(usize, &[u8]) -> bool,
+    ) {
         let datagrams = inbox.get_datagrams().filter(|datagram| !self.verified.contains(&datagram.index));
-        // The limit keeps a flood out of the recording.
-        for Datagram { link_index, kind, payload, .. } in datagrams.take(2 * IMMEDIATE_BATCH_COUNT) {
-            if let (Kind::Outputs, Role::Replica(replica)) = (kind, lane.links[link_index].role) {
+        for Datagram { link_index, kind, payload, .. } in datagrams {
+            if let (Kind::Outputs, Role::Replica(replica)) = (kind, lane.links[link_index].role)
+                && admit_unused(replica, payload)
+            {
                 block.push_record(&Record::SurplusVotes { replica, payload });
             }
         }
@@ -332,22 +344,25 @@ fn store_votes(
     (loops, timeline): (&mut [Loop], &mut Timeline),
     datagram: Datagram,
     clock: Clock,
-    block: &mut BlockWriter,
+    (block, admit_unused): (&mut BlockWriter, &mut impl FnMut(usize, &[u8]) -> bool),
     host: &mut dyn Host,
 ) -> Result<(), DropReason> {
     let Role::Replica(replica) = lane.links[datagram.link_index].role else { return Err(DropReason::Malformed) };
     if !timeline.check_voter(replica, datagram.timeline_id, clock.monotonic) {
         return Err(DropReason::OutOfRange);
     }
-    block.push_record(&Record::Votes { replica, payload: datagram.payload });
-    let statements = SignedBatch::parse(datagram.payload)?.get_statements();
+    let (mut statements, mut is_used) = (SignedBatch::parse(datagram.payload)?.get_statements(), false);
     host.note_work(Work::Messages(statements.len()));
-    for statement in statements {
+    let result = statements.try_for_each(|statement| {
         let vote = OutputStatement::parse(statement)?;
         let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-        loops[loop_index].actuator.store_vote(replica, &vote, clock)?;
+        is_used |= loops[loop_index].actuator.store_vote(replica, &vote, clock)?;
+        Ok(())
+    });
+    if is_used || admit_unused(replica, datagram.payload) {
+        block.push_record(&Record::Votes { replica, payload: datagram.payload });
     }
-    Ok(())
+    result
 }
 
 impl Service for ActuatorService {

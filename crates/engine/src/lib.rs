@@ -23,6 +23,7 @@ mod schedule;
 mod sensor;
 mod simulation_guard;
 mod timeline;
+mod unused_votes;
 mod vote_demand;
 mod vote_verifier;
 

@@ -76,26 +76,29 @@ impl Tally {
         if is_valid { Ok(()) } else { Err(Rejection::Malformed) }
     }
 
-    /// `vote` must have passed [`Self::check_vote`]. The votes of another period are discarded.
+    /// `vote` must have passed [`Self::check_vote`]. The votes of another period are discarded. Returns true if `vote` is the
+    /// first of its type from `replica`.
     #[inline]
-    pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement) {
+    pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement) -> bool {
         if self.period != vote.period {
             (self.period, self.final_votes.positions) = (vote.period, [None; _]);
             (self.final_voters, self.has_quorum) = (ReplicaSet::EMPTY, false);
             self.early_votes.iter_mut().for_each(|votes| votes.positions = [None; _]);
         }
-        match (vote.early_slot, &mut self.early_votes) {
+        let is_first = match (vote.early_slot, &mut self.early_votes) {
             (None, _) => self.store_final_vote(replica, vote),
-            (Some(slot), Some(votes)) => _ = votes.store_vote(replica, (vote.epoch, slot), vote.setpoints),
-            (Some(_), None) => {}
-        }
+            (Some(slot), Some(votes)) => votes.store_vote(replica, (vote.epoch, slot), vote.setpoints),
+            (Some(_), None) => false,
+        };
         self.has_quorum = !self.final_voters.is_empty() || self.find_early_quorum().is_some();
+        is_first
     }
 
     /// Only the new vote can complete a quorum, so it is the only one that is compared with the others.
     #[inline]
-    fn store_final_vote(&mut self, replica: usize, vote: &OutputStatement) {
-        if self.final_votes.store_vote(replica, vote.epoch, vote.setpoints) {
+    fn store_final_vote(&mut self, replica: usize, vote: &OutputStatement) -> bool {
+        let is_first = self.final_votes.store_vote(replica, vote.epoch, vote.setpoints);
+        if is_first {
             let voters = ReplicaSet::from_predicate(|other| {
                 other == replica || self.final_votes.find_vote(other) == Some((vote.epoch, vote.setpoints))
             });
@@ -103,6 +106,7 @@ impl Tally {
                 self.final_voters = voters;
             }
         }
+        is_first
     }
 
     /// True if [`Self::find_quorum`] succeeds.

@@ -16,7 +16,7 @@ fn create_statement((_, early_slot, setpoints): Vote) -> OutputStatement<'static
 /// Returns the voters of the application, or none.
 fn apply_votes(votes: &[Vote]) -> Vec<usize> {
     let (mut actuator, clock) = (Actuator::new(&create_settings(), create_clock(EPOCH, 0)), create_clock(PERIOD, 3));
-    votes.iter().for_each(|&vote| actuator.store_vote(vote.0, &create_statement(vote), clock).unwrap());
+    votes.iter().for_each(|&vote| _ = actuator.store_vote(vote.0, &create_statement(vote), clock).unwrap());
     let has_quorum = actuator.has_quorum();
     let Some(Action::Apply { setpoints, voters, .. }) = actuator.poll_action(clock) else { return Vec::new() };
     assert!(has_quorum && setpoints == b"true");

@@ -56,3 +56,17 @@ fn a_flood_costs_no_deadline_if_another_replica_crashes_after_its_end() {
         }
     }
 }
+
+/// An actuator node reads a flood in all its idle time, but its ring of records has a fixed size.
+#[test]
+fn a_flood_of_votes_at_most_doubles_the_records_of_an_actuator() {
+    let count_bytes = |faults: &[String]| -> usize {
+        let run = Run::simulate("duration_ms = 200; loop_count = 50; shard_count = 1", faults).expect_no_miss();
+        run.blocks.iter().filter(|(node, _)| *node == ACTUATOR_NODE).map(|(_, bytes)| bytes.len()).sum()
+    };
+    let usual_size = count_bytes(&[]);
+    for is_signed in [false, true] {
+        let size = count_bytes(&[format!("kind = 'vote_flood', node = 'replica3', is_signed = {is_signed}")]);
+        assert!(size < 2 * usual_size, "is_signed={is_signed}, size={size}, usual_size={usual_size}");
+    }
+}

@@ -1,0 +1,25 @@
+//! Limits the records of votes that changed nothing, so that a flood of them displaces no other record.
+
+use quorumloop_wire::{Period, REPLICA_COUNT, SignedBatch};
+
+/// For one lane of an actuator node.
+#[derive(Default)]
+pub struct UnusedVotes {
+    period: Period,
+    /// By replica: those recorded in `period`.
+    vote_counts: [usize; REPLICA_COUNT],
+}
+
+impl UnusedVotes {
+    /// Returns true if the batch `payload` is to be recorded. In one period a correct replica's vote for each of
+    /// `loop_count` loops arrives, and at most its late ones of the period before.
+    pub fn admit_batch(&mut self, replica: usize, payload: &[u8], period: Period, loop_count: usize) -> bool {
+        if self.period != period {
+            *self = Self { period, ..Self::default() };
+        }
+        let Ok(batch) = SignedBatch::parse(payload) else { return false };
+        let is_admitted = self.vote_counts[replica] < 2 * loop_count;
+        self.vote_counts[replica] += batch.get_statements().len();
+        is_admitted
+    }
+}
