@@ -43,6 +43,8 @@ pub struct Context {
     pub awaited_peers: ReplicaSet,
     /// The loops that may propose no value, because their execution lags.
     pub lagging_loops: LoopSet,
+    /// The loops that adopt no observation of a single peer, because they are skipping a period.
+    pub catching_up_loops: LoopSet,
 }
 
 /// The scalar state of one slot.

@@ -182,7 +182,7 @@ impl Agreement {
             let value_id = if self.masks.decided.contains(slot) {
                 Some(self.slots[slot].decided_id).filter(|&id| self.get_value(slot, id).period <= period)
             } else {
-                has_peer_observation.contains(slot).then(|| self.find_adoption(slot, now)).flatten().or_else(|| {
+                has_peer_observation.contains(slot).then(|| self.find_adoption(slot, context)).flatten().or_else(|| {
                     let value = may_propose
                         .contains(slot)
                         .then(|| self.frames.get_local_value(get_loop_index(slot), period))?;
@@ -209,7 +209,7 @@ impl Agreement {
 
     /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
     #[inline]
-    fn find_adoption(&mut self, slot: usize, now: Time) -> Option<ValueId> {
+    fn find_adoption(&mut self, slot: usize, context: &Context) -> Option<ValueId> {
         let (index, periods) = (get_loop_index(slot), self.slots[slot].earliest_period..=self.period);
         if let Some(Vote { value_id, .. }) = self.observations.find_repeated_vote(slot, WEAK_QUORUM_SIZE, 0)
             && let value = &self.values[usize::from(value_id)][slot]
@@ -221,7 +221,7 @@ impl Agreement {
         let is_local = |value: &Value| {
             periods.contains(&value.period)
                 && self.period - value.period < FRAME_PERIODS
-                && self.get_ready_loops(value.period, now).contains(index)
+                && (self.get_ready_loops(value.period, context.now) - context.catching_up_loops).contains(index)
                 && self.frames.get_local_value(index, value.period) == *value
         };
         let ids = self.get_peers().iter().filter_map(|peer| Some(self.observations.find_vote(peer, slot)?.value_id));

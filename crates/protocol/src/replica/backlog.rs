@@ -13,12 +13,16 @@ pub struct Backlog {
     /// They had one throughout the last period, which a backlog of quick steps does not last. They propose no value in
     /// this period. If their peers lag too, the loop so skips periods until a step can start at its tick.
     pub lasting_loops: LoopSet,
+    /// They are among `lasting_loops`, or were in the last period. One replica without a backlog cannot meet a deadline
+    /// alone, so its observation must not make the others execute the period that they skip.
+    pub catching_up_loops: LoopSet,
     /// They start no step, so that a worker is free when the certificate arrives.
     pub skipping_loops: LoopSet,
 }
 
 impl Backlog {
     pub fn enter_period(&mut self, unexecuted_loops: LoopSet) {
+        self.catching_up_loops = self.lasting_loops | self.recent_loops;
         self.lasting_loops = std::mem::replace(&mut self.recent_loops, unexecuted_loops);
     }
 }

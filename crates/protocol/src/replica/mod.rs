@@ -247,6 +247,7 @@ impl Replica {
                 now: self.clock.now,
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
                 lagging_loops: self.select_lagging_loops(2) | self.backlog.lasting_loops,
+                catching_up_loops: self.backlog.catching_up_loops,
             };
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
             self.postpone_fetches(self.agreement.select_open_loops(voted));
