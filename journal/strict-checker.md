@@ -29,7 +29,9 @@ gets 2 ms per 80 loops. With those periods, 100 scenarios each of `large-shard` 
 ## Selective liars
 
 Lies take `to`, and `omit` and `random_lies` are new. On the first version of fair queueing, 7 of 300 scenarios of `selective-liar` missed, all
-for one cause: a replica that forged certificates in one loop was not awaited in the others, where it was correct.
+for one cause: a replica that forged certificates in one loop was not awaited in the others, where it was correct. After that fix, 2 of 1,100 missed
+deadlines (seeds 695 and 1046: 64 loops without receive offload). They pass since the replies to `FETCH` became smaller, but other changes
+moved their timing too, so that cause is not established. 450 further seeds pass.
 
 ## The worst liar
 
