@@ -52,7 +52,7 @@ The constants for reports, returns, start-up, ignored requests and alignment are
 
 | Test | Change |
 |---|---|
-| `protocol/timeline.rs`, all 11 | They tested the owner and the follower. 16 tests of the new rules replace them |
+| `protocol/timeline.rs`, all 11 | They tested the owner and the follower. 18 tests of the new rules replace them |
 | `protocol/actuator.rs` | The jump is injected directly; 2 tests are new |
 | `clocks.rs` in `simulation`: leap second of other periods, clocks ahead together, any set of clocks | They allowed 2 to 60 misses, and now none. The timeline must not jump |
 | The same: a restarted replica that does not know the shift; a sensor node on its wall clock | The cut links are now those to the replicas, which have the time |
@@ -66,4 +66,4 @@ The constants for reports, returns, start-up, ignored requests and alignment are
 | Python: replicas follow an actuator | Devices follow the replicas. Its variant with a sensor node on the wall clock remains only in `simulation` |
 | Swarm | Misses may repeat their numbers in the timeline scenarios; applications may not. "Never late" is judged from the voters' ticks. The cut is between all nodes' clock messages, and the actuator restarts beside any number of replicas |
 | Checker | No clock step excuses a miss. A bad link from an actuator node, or its own flood, now counts against its own loops on any timeline |
-| Mutations | 12 of the old rules are replaced by 15 |
+| Mutations | 12 of the old rules are replaced by 15. `one-voting-loop-ends-fence-guard` survived 1,500 schedules, and now has a test instead of a seed |

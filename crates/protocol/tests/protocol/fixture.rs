@@ -128,7 +128,7 @@ impl Node {
         Self::start_shard(0..1, index, create_clock(period, hop_count))
     }
 
-    fn start_shard(loop_ids: Range<LoopId>, index: usize, clock: Clock) -> Self {
+    pub fn start_shard(loop_ids: Range<LoopId>, index: usize, clock: Clock) -> Self {
         let mut replica = Replica::new(&create_settings(), loop_ids.clone(), index, 0, |_, state| state.fill(0), clock);
         for loop_id in loop_ids.clone() {
             let certificate = encode_certificate(&Checkpoint { loop_id, ..create_checkpoint(0) }, &[0; 8]);

@@ -1,7 +1,7 @@
 //! The timelines of a shard's nodes, under clock steps, restarts, lies and delayed messages.
 
-use crate::fixture::{TIMING, create_settings};
-use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
+use crate::fixture::{EPOCH, Node, TIMING, create_clock, create_settings};
+use quorumloop_protocol::{Clock, FenceGuard, SavedTimeline, Settings, Timeline, TimelineRole, UsedPeriods};
 use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, Time};
 use std::collections::VecDeque;
 
@@ -350,6 +350,7 @@ fn an_actuator_with_slow_answers_is_never_behind_the_replicas() {
                 shard.run_periods(1);
                 assert!(shard.get_errors()[ACTUATOR].is_none_or(|error| error >= -HOP), "error={error}");
             }
+            assert!(shard.counts_votes(0), "error={error}");
             shard.delays = [HOP / 4; _];
             shard.run_periods(40);
             assert!(shard.get_errors()[ACTUATOR].is_some_and(|error| error.abs() <= HOP), "error={error}");
@@ -372,4 +373,34 @@ fn an_actuator_counts_no_vote_from_a_timeline_that_is_ahead_or_unknown() {
     assert!(!shard.counts_votes(0));
     shard.run_periods(30);
     assert!(shard.get_errors()[ACTUATOR].is_some_and(|error| error >= 5 * PERIOD - HOP) && shard.counts_votes(0));
+}
+
+/// Starts a replica of 2 loops, of which the first decides 5 slots. A replica without peers is never tentative.
+fn run_guarded_node(replica_count: usize) -> (Node, FenceGuard, Timeline) {
+    let (settings, clock) = (Settings { replica_count, ..create_settings() }, create_clock(EPOCH + 1, 0));
+    let timeline = Timeline::new(&settings, TimelineRole::Replica(0), clock, 1, 0);
+    let (mut node, mut guard) = (Node::start_shard(0..2, 0, clock), FenceGuard::new(&timeline, clock));
+    node.loop_ids = 0..1;
+    for slot in 1..=5 {
+        guard.set_clock(&timeline, create_clock(EPOCH + slot, 0), &mut node.replica, &mut node.recorder);
+        node.run_slots(slot..=slot);
+    }
+    (node, guard, timeline)
+}
+
+#[test]
+fn a_tentative_replica_stays_fenced() {
+    assert_eq!([4, 1].map(|replica_count| run_guarded_node(replica_count).0.replica.is_voting(0)), [false, true]);
+}
+
+#[test]
+fn a_loop_that_has_not_voted_is_fenced_again_while_the_log_is_ahead() {
+    for is_log_ahead in [false, true] {
+        let (mut node, mut guard, timeline) = run_guarded_node(1);
+        node.replica.set_saved_period(if is_log_ahead { EPOCH + 100 } else { 0 });
+        guard.set_clock(&timeline, create_clock(EPOCH + 6, 0), &mut node.replica, &mut node.recorder);
+        node.loop_ids = 1..2;
+        node.run_slots(1..=5);
+        assert_eq!([0, 1].map(|index| node.replica.is_voting(index)), [true, !is_log_ahead]);
+    }
 }
