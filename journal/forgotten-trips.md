@@ -28,7 +28,8 @@ The first version assumed a trip for any loop that had had readings. A cluster t
 tripped without ever having run, so the assumption now starts with the first command, which is saved at once. A state of version 3 starts
 without it, because its actuator node wrote no `stopped_loops`.
 
-Trip timers count the whole gap if the first reading is in their range or missing. The undervoltage case trips at 20.9 s. After a
+Trip timers count the whole gap if the first reading is in their range. A missing reading first counted too, which tripped a
+SunSpec site after an orderly restart, because polled equipment has no reading in most periods. The site now stands by until one arrives. The undervoltage case trips at 20.9 s. After a
 short outage with an old checkpoint the power still ramps from 0, in 5.8 s for 1,500 kW: the controller cannot tell a 0.6 s outage after
 4 s of lost steps from a 4.6 s outage.
 

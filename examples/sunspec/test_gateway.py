@@ -40,6 +40,7 @@ class ObservedEquipment(Equipment):
     def __init__(self, port: int, **options: Any) -> None:
         super().__init__(**options)
         self.port, self.powers_w = port, list[float]()
+        self.reactive_powers_var = list[float]()
         self.repair_faults()
         self.start_serving()
 
@@ -75,6 +76,7 @@ class ObservedEquipment(Equipment):
         super().write_point(name, data)
         self.advance_time()
         self.powers_w.append(self.get_value("701.W"))
+        self.reactive_powers_var.append(self.get_value("701.Var"))
         return None
 
     async def handle_request(
@@ -207,6 +209,7 @@ FAULTS = {
 
 def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(tmp_path: Path) -> None:
     deployment = Deployment(tmp_path, period_ms=100, loop_count=len(FAULTS) + 1, settings="interval_ms = 100")
+    deployment.replace_text("limit = 1210", "limit = 70")
     with ExitStack() as stack:
         *faulty, healthy = all_equipment = [
             stack.enter_context(serve_equipment(FIRST_PORT + index, base_address=[40000, 0, 50000][index % 3]))
@@ -236,6 +239,9 @@ def test_each_fault_stops_only_its_own_loop_with_an_alarm_until_it_is_repaired(t
         call_between_requests(faulty[0].set_value, "802.Evt1", 1 << 4)
         call_between_requests(healthy.set_value, "802.Evt1", 1 << 1)
         healthy.wait_for_state("0 kW, 0 kvar, disconnected")
+        deployment.run_command("dispatch", "--loop=1", "active_power_kw=100", "reactive_power_kvar=-90", "mode=1")
+        deployment.wait_for_alarm(1, r"704.VarSet is -70 for a setpoint of -9\d, beyond limit = 70")
+        assert min(faulty[1].reactive_powers_var) == -70_000
         faulty[0].wait_for_command()
     for name, equipment in zip([*FAULTS, "healthy"], all_equipment, strict=True):
         assert 0 <= min(equipment.powers_w) <= max(equipment.powers_w) <= POWER_MAX_W, name

@@ -101,6 +101,13 @@ fn the_power_returns_after_an_orderly_restart_of_all_nodes_and_a_deferred_stop_i
     assert_eq!(site.restart_replicas().last().unwrap(), "1");
     site.wait_for_power();
 
+    // Polled equipment has no reading in the first periods.
+    REPLICA_NAMES.iter().for_each(|name| site.stop_node(name, Signal::TERM));
+    site.impose_reading(FREQUENCY, f32::NAN);
+    assert_eq!(site.restart_replicas(), ["0"; 25]);
+    site.impose_reading(FREQUENCY, 60.0);
+    site.wait_for_power();
+
     site.impose_reading(FREQUENCY, 60.05);
     site.run_command("dispatch --loop 0 active_power_kw=0 reactive_power_kvar=0 mode=1", 0);
     let status = site.wait_for_status("controller warning on loop 0: command deferred: droop holds");

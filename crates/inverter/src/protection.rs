@@ -122,8 +122,9 @@ impl Protection {
         self.reported_cause = if is_as_requested { Cause::NONE } else { self.trip_cause };
     }
 
-    /// Losing a sensor during an excursion does not prevent a trip: a stale reading still counts, and a timer that has
-    /// started keeps running while there is none.
+    /// Losing a sensor during an excursion does not prevent a trip, because a stale reading still counts. After lost state a
+    /// timer keeps running until the first reading decides, which polled equipment gives only some periods later. The site
+    /// stands by meanwhile.
     fn find_trip_cause(
         &mut self,
         settings: &Settings,
@@ -136,8 +137,9 @@ impl Protection {
             if let Some(limit) = limit {
                 let observation = readings.evaluate_condition(limit.condition);
                 let is_met = observation.unwrap_or(timer.is_running());
-                if timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms) {
-                    expired_limit = Some(observation.map_or(Cause::LOST_STATE, |_| Cause::from_trip_limit(index)));
+                let has_expired = timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms);
+                if has_expired && observation.is_some() {
+                    expired_limit = Some(Cause::from_trip_limit(index));
                 }
             }
         }

@@ -49,14 +49,24 @@ fn an_excursion_that_started_after_the_checkpoint_trips_no_later_than_its_limit(
 }
 
 #[test]
-fn a_normal_reading_ends_the_assumed_excursion_and_a_missing_one_does_not() {
-    for (frequency_hz, expected_mode) in [(60.0, Mode::Run), (f32::NAN, Mode::Trip)] {
-        let mut site = create_settled_loop(Settings::new_ieee_1547());
-        let checkpoint = site.state.clone();
-        restore_checkpoint(&mut site, &checkpoint, 400.0);
-        run_periods(&mut site, 1, |readings| readings[channel::FREQUENCY] = frequency_hz);
-        run_seconds(&mut site, 1.0, impose_grid(0.8, 60.0));
-        assert_eq!(get_mode(&site), expected_mode);
+fn the_first_reading_decides_on_the_assumed_excursion_and_the_site_stands_by_until_then() {
+    let cases = [(1.0, 60.0, Mode::Run), (0.8, 60.0, Mode::Trip), (1.0, 58.0, Mode::Trip)];
+    for (voltage_pu, frequency_hz, expected_mode) in cases {
+        // Equipment that is polled has no reading in most periods.
+        for missing_count in [0, 1, 20, 2000] {
+            let mut site = create_settled_loop(Settings::new_ieee_1547());
+            let checkpoint = site.state.clone();
+            restore_checkpoint(&mut site, &checkpoint, 400.0);
+            for _ in 0..missing_count {
+                run_periods(&mut site, 1, |readings| readings[..channel::FEEDBACK.start].fill(f32::NAN));
+                assert_eq!(site.applied, site.program.get_default_setpoints());
+            }
+            run_periods(&mut site, 1, impose_grid(voltage_pu, frequency_hz));
+            assert_eq!(get_mode(&site), expected_mode, "missing_count={missing_count}");
+            // A new excursion gets its whole time.
+            run_seconds(&mut site, 1.0, impose_grid(0.8, 60.0));
+            assert_eq!(get_mode(&site), expected_mode, "missing_count={missing_count}");
+        }
     }
 }
 
