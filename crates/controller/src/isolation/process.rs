@@ -14,7 +14,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use super::Function;
 use super::child::{FAULT_SIGNALS, FINISHED, PAUSED};
 use super::exchange::{Exchange, read_results, write_arguments};
-use super::zygote::create_socket_pair;
+use super::zygote::{count_threads, create_socket_pair};
 use crate::{Program, Step, StepError};
 
 /// A process that has been requested, and may not exist yet.
@@ -135,6 +135,10 @@ impl Process {
             }
         }
         time.tv_sec * 1_000_000_000 + time.tv_nsec
+    }
+
+    pub fn has_further_threads(&self) -> bool {
+        count_threads(self.pid) > 1
     }
 
     /// Gives the process the calling thread's cores and policy. A real-time priority is one lower, so that the thread

@@ -163,6 +163,8 @@ impl SuspendedStep {
             None if !execution.has_timed_out(self.timeout) => self.execution = Some(execution),
             // The step returned just as it was suspended, and the next one of its batch hangs.
             None if !self.is_alone && execution.process.get_step_index() != execution.index => {}
+            // A thread that an earlier step has left running may have used the time, or may hold a lock.
+            None if !self.is_alone && execution.process.has_further_threads() => {}
             None => {
                 lock_mutex(&self.pool).initializing.get_or_insert(execution);
                 return Err(StepError::Timeout);

@@ -37,6 +37,11 @@ pub fn create_socket_pair() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
 }
 
+/// Returns 1 if `/proc` does not list the process.
+pub fn count_threads(pid: Pid) -> usize {
+    std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).map_or(1, Iterator::count)
+}
+
 impl Program {
     /// Forks the process from which step processes are made, unless it exists or the controller is not isolated. The
     /// first use does that too, but a lock that another thread holds at that moment stays held in every step process.
@@ -192,7 +197,7 @@ fn warm_up_controller(program: &Program) -> io::Result<bool> {
     program.iterate_trial_steps().next();
     let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;
     set_timers(0);
-    match std::fs::read_dir("/proc/self/task").map_or(1, Iterator::count) {
+    match count_threads(getpid()) {
         1 => Ok(is_quick),
         _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),
     }

@@ -174,6 +174,24 @@ fn a_controller_with_a_thread_pool_gets_its_threads_in_each_process() {
 }
 
 #[test]
+fn a_thread_that_a_step_leaves_running_causes_no_timeout_of_another_loop() {
+    static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let program = create_program(|_, input, _| {
+        if (input.period, input.loop_id) != (PERIOD, 0) {
+            return drop(LOCK.lock());
+        }
+        std::thread::spawn(|| {
+            let _guard = LOCK.lock();
+            (0..u64::MAX).for_each(|index| _ = black_box(index));
+        });
+        while LOCK.try_lock().is_ok() {}
+    });
+    let runner = StepRunner::new(&program).unwrap();
+    assert!(execute_batch(&runner, &program, &LONG_LIMITS, &[0])[0].is_ok());
+    assert_eq!(execute_batch(&runner, &program, &SHORT_LIMITS, &[100]).remove(0).err(), None);
+}
+
+#[test]
 fn a_leak_in_every_step_ends_its_process_and_fails_no_step() {
     let program = create_program(|_, input, setpoints| {
         if input.period == PERIOD {
