@@ -71,7 +71,10 @@ impl Actuator {
         if clock.get_offset() != self.offset {
             // Periods that the timeline jumps over took no time, so the open period only gets a new number.
             self.open_period += self.timing.round_to_periods(clock.get_offset() - self.offset);
-            self.offset = clock.get_offset();
+            if std::mem::replace(&mut self.offset, clock.get_offset()) < clock.get_offset() {
+                // Rounding up must not skip a period that has yet to begin.
+                self.open_period = self.open_period.min(self.timing.get_period(clock.now) + 1);
+            }
         }
         let period = self.timing.get_period(clock.now);
         if period > self.open_period {

@@ -172,3 +172,11 @@ fn a_restart_just_before_a_tick_skips_that_period_too() {
     device.deliver_quorums(START + 1..=START + 2, 4);
     assert_eq!((device.applied, device.missed), (vec![START + 2], vec![START + 1]));
 }
+
+#[test]
+fn a_move_by_most_of_a_period_skips_none() {
+    let mut device = Device::start_at(START, 0);
+    device.jump = TIMING.period_ns * 5 / 8;
+    (START..=START + 2).for_each(|period| device.deliver_votes(period, 1, &[]));
+    assert_eq!(device.missed, [START + 1]);
+}
