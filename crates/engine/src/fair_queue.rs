@@ -123,11 +123,7 @@ impl FairQueue {
     /// One replica is always the first to send. The quarter of Δ by which it may lead covers its messages of a usual round.
     #[inline]
     fn get_share(&self, link_index: usize) -> i64 {
-        let get_replica_share = || {
-            let others = list_links(self.replica_links & !(1 << link_index));
-            others.map(|index| self.links[index].service.load(Relaxed)).fold(0, Time::max)
-                + self.timing.delay_bound_ns / 4
-        };
+        let get_replica_share = || self.get_highest_other_service(link_index) + self.timing.delay_bound_ns / 4;
         self.links[link_index].datagram_rate.map_or_else(get_replica_share, |rate| rate as i64)
     }
 
@@ -136,10 +132,17 @@ impl FairQueue {
         self.links[link_index].service.load(Relaxed) > self.get_share(link_index)
     }
 
-    /// True if the link's input is served by the datagram. A device's costs little, and is served as it is read.
+    /// True if the link is a replica's, and has had more time than any other. A device's input costs little, and is served as it is read.
     #[inline]
-    pub fn is_replica_link(&self, link_index: usize) -> bool {
+    pub fn is_leading_replica(&self, link_index: usize) -> bool {
         self.replica_links >> link_index & 1 == 1
+            && self.links[link_index].service.load(Relaxed) > self.get_highest_other_service(link_index)
+    }
+
+    #[inline]
+    fn get_highest_other_service(&self, link_index: usize) -> Time {
+        let others = list_links(self.replica_links & !(1 << link_index));
+        others.map(|index| self.links[index].service.load(Relaxed)).fold(0, Time::max)
     }
 
     /// Notes that input waits on a link that is over its share.

@@ -98,8 +98,8 @@ impl Inbox {
         Datagram { index, link_index, kind, timeline_id, payload: &self.bytes[payload] }
     }
 
-    /// Passes the datagrams that `is_selected` accepts to `serve`, and charges the time to their links. After one quantum, a
-    /// replica that is over its share waits until another has caught up. If none does, its datagrams are postponed to a later visit.
+    /// Passes the datagrams that `is_selected` accepts to `serve`, and charges the time to their links. After one quantum, the
+    /// busiest replica waits until another has caught up. If none does, its datagrams are postponed to a later visit.
     #[inline]
     pub fn serve_datagrams<State>(
         &mut self,
@@ -123,8 +123,7 @@ impl Inbox {
             let (mut waiting_links, last_count): (LinkSet, _) = (0, pending_count);
             for index in 0..self.datagrams.len() {
                 let Entry { link_index, is_pending: true, .. } = self.datagrams[index] else { continue };
-                let must_wait =
-                    now >= quantum_ends_at && queue.is_replica_link(link_index) && queue.is_over_share(link_index);
+                let must_wait = now >= quantum_ends_at && queue.is_leading_replica(link_index);
                 waiting_links |= LinkSet::from(must_wait) << link_index;
                 if waiting_links >> link_index & 1 == 0 {
                     serve(self.get_datagram(index), host);

@@ -1,7 +1,7 @@
 //! What a replica reports to its caller.
 
-use crate::StepFailure;
-use quorumloop_wire::{CheckpointId, LoopId, Message, Period, ReplicaSet, Time, Value};
+use crate::{LoopSet, StepFailure};
+use quorumloop_wire::{CheckpointId, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
 
 pub trait Effects {
     /// `recipients` never includes the sender. Consecutive messages usually fit in one group.
@@ -38,6 +38,24 @@ pub struct Evidence {
     pub faulty: ReplicaSet,
     /// Committed or announced a decided value.
     pub agreeing: ReplicaSet,
+}
+
+/// The [`Evidence`] of all loops since their last checkpoints, by replica.
+#[derive(Clone, Default)]
+pub(crate) struct ShardEvidence {
+    pub faulty: [LoopSet; REPLICA_COUNT],
+    pub agreeing: [LoopSet; REPLICA_COUNT],
+}
+
+impl ShardEvidence {
+    pub fn take_evidence(&mut self, index: usize) -> Evidence {
+        let [faulty, agreeing] = [&mut self.faulty, &mut self.agreeing].map(|loops| {
+            let replicas = ReplicaSet::from_predicate(|replica| loops[replica].contains(index));
+            loops.iter_mut().for_each(|loops| loops.set_member(index, false));
+            replicas
+        });
+        Evidence { faulty, agreeing }
+    }
 }
 
 /// When a slot passed each stage, on the shared clock; 0 for a stage that it skipped.

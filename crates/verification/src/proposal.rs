@@ -1,6 +1,6 @@
 //! Values over a small alphabet of readings, so that random choices often collide and traces are short.
 
-use quorumloop_wire::{Digest, Input, Period, Value};
+use quorumloop_wire::{Digest, Input, Period, Value, ValueDigest};
 use std::fmt;
 
 pub const SOURCE_COUNT: usize = 3;
@@ -36,6 +36,19 @@ impl Proposal {
             (ABSENT..FORGED).find(|&variant| compute_digest(variant) == value.frames[source]).unwrap_or(FORGED)
         });
         Self { period: value.period, variants }
+    }
+
+    /// Returns `None` for the digest of no proposal, which only a faulty replica sends.
+    pub fn find_by_digest(digest: &ValueDigest) -> Option<Self> {
+        let count = usize::from(FORGED);
+        let create_proposal = |number: usize| {
+            let get_variant = |source: usize| 1 + (number / count.pow(source as u32) % count) as Variant;
+            let variants = std::array::from_fn(|source| get_variant(source) * (digest.sources >> source & 1));
+            Self { period: digest.period, variants }
+        };
+        (0..count.pow(SOURCE_COUNT as u32))
+            .map(create_proposal)
+            .find(|proposal| proposal.to_value().compute_digest() == *digest)
     }
 
     pub fn to_input(self) -> Input<'static> {

@@ -94,11 +94,8 @@ impl GroupWriter {
     #[inline(always)]
     pub fn push_message(&mut self, message: &Message, consume: impl FnOnce(&[u8])) {
         let (body, row_offset) = (&message.body, self.bytes.len());
-        let header = Some(GroupHeader {
-            message_type: body.get_type(),
-            slot: message.slot,
-            ballot: body.get_ballot().unwrap_or(0),
-        });
+        let header =
+            Some(GroupHeader { message_type: body.get_type(), slot: message.slot, ballot: body.get_header_ballot() });
         body.encode_row(&mut self.bytes);
         let bit = message.loop_id.wrapping_sub(self.first_loop_id);
         if header == self.header && self.mask.checked_shr(bit) == Some(0) && self.bytes.len() <= PAYLOAD_SIZE_MAX {

@@ -41,7 +41,7 @@ pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, Report};
 pub use sample::Sample;
 pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
-pub use value::{Frames, Input, Value};
+pub use value::{Frames, Input, Value, ValueDigest};
 pub use verifying_key::VerifyingKey;
 
 /// Nanoseconds on the shared clock or on the monotonic clock.

@@ -2,8 +2,8 @@
 
 use crate::codec::write_sized_bytes;
 use crate::{
-    Ballot, CheckpointId, DecodeError, Epoch, Input, LoopId, Period, REPLICA_COUNT, Reader, ReplicaSet, Report, Status,
-    Value,
+    Ballot, CheckpointId, DecodeError, Digest, Epoch, Input, LoopId, Period, REPLICA_COUNT, Reader, ReplicaSet, Report,
+    SOURCE_COUNT_MAX, Status, Value, ValueDigest,
 };
 
 /// Bytes of an encoded [`Certificate`](crate::Certificate) in each part but the last.
@@ -28,6 +28,8 @@ pub struct Message<'a> {
 pub enum Body<'a> {
     /// In ballot 0, this is the sender's observation.
     Prepare(Ballot, Value),
+    /// The sender's observation, for a recipient that holds the same frames. Its period takes the place of the ballot in the header.
+    Observed(ValueDigest),
     Commit(Ballot, Value),
     /// `COMMIT` of ballot 0 for the sender's observation.
     CommitObserved,
@@ -94,10 +96,11 @@ pub enum MessageType {
     Fetch,
     Checkpoint,
     Report,
+    Observed,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Prepare,
         Self::Commit,
         Self::CommitObserved,
@@ -111,6 +114,7 @@ impl MessageType {
         Self::Fetch,
         Self::Checkpoint,
         Self::Report,
+        Self::Observed,
     ];
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -132,6 +136,7 @@ impl<'a> Body<'a> {
     pub fn get_type(&self) -> MessageType {
         match self {
             Self::Prepare(..) => MessageType::Prepare,
+            Self::Observed(_) => MessageType::Observed,
             Self::Commit(..) => MessageType::Commit,
             Self::CommitObserved => MessageType::CommitObserved,
             Self::Decided(_) => MessageType::Decided,
@@ -153,9 +158,24 @@ impl<'a> Body<'a> {
         match *self {
             Self::Prepare(ballot, _) | Self::Commit(ballot, _) => Some(ballot),
             Self::Status(ballot, _) | Self::Relay(ballot, _) => Some(ballot),
-            Self::CommitObserved => Some(0),
+            Self::Observed(_) | Self::CommitObserved => Some(0),
             _ => None,
         }
+    }
+
+    /// Returns the digest of an observation in either form.
+    pub fn find_observation(&self) -> Option<ValueDigest> {
+        match self {
+            Self::Prepare(0, value) => Some(value.compute_digest()),
+            Self::Observed(digest) => Some(*digest),
+            _ => None,
+        }
+    }
+
+    /// Returns what the group's header holds as the ballot.
+    #[inline(always)]
+    pub(crate) fn get_header_ballot(&self) -> Ballot {
+        if let Self::Observed(digest) = self { digest.period } else { self.get_ballot().unwrap_or(0) }
     }
 
     /// Appends everything but the type and the ballot, which are in the group's header.
@@ -163,6 +183,10 @@ impl<'a> Body<'a> {
     pub(crate) fn encode_row(&self, output: &mut Vec<u8>) {
         match self {
             Self::Prepare(_, value) | Self::Commit(_, value) | Self::Decided(value) => value.encode(output),
+            Self::Observed(ValueDigest { sources, digest, .. }) => {
+                output.push(*sources);
+                output.extend_from_slice(&digest.0);
+            }
             Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
@@ -192,6 +216,11 @@ impl<'a> Body<'a> {
     ) -> Result<Self, DecodeError> {
         Ok(match message_type {
             MessageType::Prepare => Self::Prepare(ballot, Value::decode(reader)?),
+            MessageType::Observed => Self::Observed(ValueDigest {
+                period: ballot,
+                sources: reader.read_index("source_mask", 1 << SOURCE_COUNT_MAX)? as u8,
+                digest: Digest(reader.read_array()?),
+            }),
             MessageType::Commit => Self::Commit(ballot, Value::decode(reader)?),
             MessageType::CommitObserved => Self::CommitObserved,
             MessageType::Decided => Self::Decided(Value::decode(reader)?),

@@ -33,11 +33,43 @@ impl PartialEq for Input<'_> {
     }
 }
 
+/// Stands for a [`Value`] in a third of its bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ValueDigest {
+    pub period: Period,
+    /// Bit `i` is set if the frame of source `i` is present.
+    pub sources: u8,
+    /// Of the present frames' digests, in the order of their sources.
+    pub digest: Digest,
+}
+
 impl Value {
     pub(crate) const ENCODED_SIZE_MAX: usize = 8 + 1 + SOURCE_COUNT_MAX * Digest::SIZE;
 
     pub fn create_empty(period: Period) -> Self {
         Self { period, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn compute_digest(&self) -> ValueDigest {
+        let (mut frames, mut count, mut sources) = ([[0; Digest::SIZE]; SOURCE_COUNT_MAX], 0, 0);
+        for (source, frame) in self.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent()) {
+            frames[count] = frame.0;
+            (count, sources) = (count + 1, sources | 1 << source);
+        }
+        ValueDigest { period: self.period, sources, digest: Digest::compute(&[frames[..count].as_flattened()]) }
+    }
+
+    /// Returns the value that has only the frames of `sources`, or `None` if one of those is absent.
+    pub fn select_frames(mut self, sources: u8) -> Option<Self> {
+        for (source, frame) in self.frames.iter_mut().enumerate() {
+            match sources >> source & 1 {
+                0 => *frame = Digest::ABSENT,
+                _ if frame.is_absent() => return None,
+                _ => {}
+            }
+        }
+        Some(self)
     }
 
     #[inline(always)]

@@ -53,7 +53,12 @@ impl Outbox {
     pub fn push_message(&mut self, recipients: ReplicaSet, message: &Message) {
         self.is_urgent |= matches!(
             message.body,
-            Body::Prepare(..) | Body::Commit(..) | Body::CommitObserved | Body::Status(..) | Body::Relay(..)
+            Body::Observed(_)
+                | Body::Prepare(..)
+                | Body::Commit(..)
+                | Body::CommitObserved
+                | Body::Status(..)
+                | Body::Relay(..)
         );
         if recipients != self.recipients {
             self.finish_group();

@@ -31,7 +31,7 @@ impl Agreement {
             return (changed, changed);
         }
         let observed = self.observations.present[own];
-        let outvoted = self.observations.find_outvoted(own);
+        let outvoted = self.get_outvoted_slots();
         let disputed = changed & (outvoted | self.masks.recovering | (self.masks.contested - observed));
         let undisputed = (changed & observed) - disputed - self.masks.speculated;
         self.masks.changed -= changed;

@@ -101,6 +101,11 @@ impl FrameStore {
         if value.period == period { *value } else { Value::create_empty(period) }
     }
 
+    #[inline]
+    pub fn is_local_value(&self, index: usize, value: &Value) -> bool {
+        self.get_local_value(index, value.period) == *value
+    }
+
     pub fn get_local_values(&self, index: usize) -> [Value; STORED_FRAME_PERIODS] {
         std::array::from_fn(|column| self.values[self.get_row(column, index)])
     }

@@ -7,6 +7,7 @@
 mod candidates;
 mod carry;
 mod choice;
+mod digests;
 mod frames;
 mod recovery;
 mod rules;
@@ -17,15 +18,16 @@ mod tally;
 pub use candidates::Priority;
 pub use carry::CarryContext;
 
+use crate::effects::ShardEvidence;
 use crate::memory::Column;
-use crate::{Evidence, FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
+use crate::{FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
 use frames::FrameStore;
-use quorumloop_wire::{Ballot, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value};
+use quorumloop_wire::{Ballot, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest};
 use statuses::StatusStore;
 use std::ops::Range;
-use tally::{DECIDED_BALLOT, ReplicaSlots, Tally, ValueId, Vote};
+use tally::{DECIDED_BALLOT, OBSERVED_ID, PAIRS, ReplicaSlots, Tally, ValueId, Vote, unite_slots};
 
-/// Three votes per replica, the choice of rule V, the decision, and the value that is being stored.
+/// Three votes per replica, the choice of rule V, the decision, and the value that is being stored. One is the observation.
 const VALUE_COUNT_MAX: usize = 3 * REPLICA_COUNT + 3;
 /// The name of a slot that is not in use. No message decodes to it.
 const UNUSED_SLOT_ID: SlotId = SlotId { epoch: -1, previous_period: -1 };
@@ -56,7 +58,8 @@ struct Slot {
     ballot: Ballot,
     observed_at: Time,
     committed_at: Time,
-    value_count: ValueId,
+    /// The highest id in use. [`OBSERVED_ID`] is reserved.
+    last_value_id: ValueId,
     /// The last choice of rule V, in whatever ballot.
     chosen_id: Option<ValueId>,
     decided_id: ValueId,
@@ -67,6 +70,8 @@ struct Slot {
 struct Masks {
     open: SlotSet,
     decided: SlotSet,
+    /// The decision is this replica's observation.
+    decided_observed: SlotSet,
     /// The replica may have voted here before a restart, or has signed a `RESET` that replaces the slot.
     fenced: SlotSet,
     /// The earliest period has begun.
@@ -88,23 +93,37 @@ struct Masks {
     changed: SlotSet,
     /// The observation has been offered as a candidate.
     speculated: SlotSet,
+    /// The observation is a local value, whose frames have not been copied.
+    has_local_frames: SlotSet,
     /// By recipient.
     sent_readings: ReplicaSlots,
-    /// By sender: its vote among the commits is a `DECIDED`.
-    announced: ReplicaSlots,
+    /// By sender: its observation has arrived only as a digest, for which this replica has found no value.
+    unresolved: ReplicaSlots,
+    /// A digest or a frame has arrived since the local frames were last tried on the digests.
+    resolvable: SlotSet,
 }
 
 impl Masks {
     fn remove_slots(&mut self, slots: SlotSet) {
         let Self { open, decided, fenced, eligible, contested, settled, observed_now, observed_late, .. } = self;
         let Self { committed, recovering, sent_contested, sent_decided, changed, speculated, .. } = self;
+        let Self { decided_observed, has_local_frames, .. } = self;
         for mask in [open, decided, fenced, eligible, contested, settled, observed_now, observed_late] {
             *mask -= slots;
         }
-        for mask in [committed, recovering, sent_contested, sent_decided, changed, speculated] {
+        for mask in [
+            committed,
+            recovering,
+            sent_contested,
+            sent_decided,
+            changed,
+            speculated,
+            decided_observed,
+            has_local_frames,
+        ] {
             *mask -= slots;
         }
-        self.sent_readings.iter_mut().chain(&mut self.announced).for_each(|mask| *mask -= slots);
+        self.sent_readings.iter_mut().chain(&mut self.unresolved).for_each(|mask| *mask -= slots);
     }
 }
 
@@ -121,6 +140,8 @@ pub struct Agreement {
     masks: Masks,
     /// By value id. Each distinct value of a slot is stored once, so votes compare as bytes.
     values: [Column<Value>; VALUE_COUNT_MAX],
+    /// By replica: the digest of this one's observation, and the unresolved ones of the peers.
+    digests: [Column<ValueDigest>; REPLICA_COUNT],
     observations: Tally,
     /// Of recovery ballots.
     prepares: Tally,
@@ -165,6 +186,7 @@ impl Agreement {
             slots: Column::new(loop_count),
             masks: Masks::default(),
             values: std::array::from_fn(|_| Column::new(loop_count)),
+            digests: std::array::from_fn(|_| Column::new(loop_count)),
             observations: Tally::new(loop_count),
             prepares: Tally::new(loop_count),
             commits: Tally::new(loop_count),
@@ -178,14 +200,28 @@ impl Agreement {
 
     /// Call whenever the period changes, before the input of the new one.
     pub fn enter_period(&mut self, period: Period) {
+        self.keep_expiring_frames(period);
         self.period = period;
         self.masks.observed_now = SlotSet::EMPTY;
         // If two observations are equal, a correct replica either joins them or is outvoted, and then contests the slot itself.
         self.count_votes();
-        let (equal, differing) = self.observations.compare_pairs(&[SlotSet::ALL; _]);
-        self.masks.contested |= (differing & self.masks.open) - equal;
+        let observed = self.masks.open & unite_slots(0..REPLICA_COUNT, |replica| self.get_observing_slots(replica));
+        self.masks.contested |= observed.select_members(|slot| {
+            let results = PAIRS.map(|pair| self.compare_observations(slot, pair.into()));
+            results.contains(&Some(false)) && !results.contains(&Some(true))
+        });
         self.masks.eligible = self.masks.open.select_members(|slot| self.slots[slot].earliest_period <= period);
         self.statuses.enter_period(period, self.masks.open | self.masks.decided, |slot| self.ids[slot].previous_period);
+    }
+
+    /// An observation's frames stay among the local ones for as long as no frame of `period` or the next can replace them.
+    fn keep_expiring_frames(&mut self, period: Period) {
+        let is_next_period = period == self.period + 1;
+        let recent = self.masks.observed_now.keep_if(is_next_period);
+        for slot in self.masks.has_local_frames - recent {
+            self.frames.keep_observed_frames(slot, &self.values[usize::from(OBSERVED_ID)][slot]);
+        }
+        self.masks.has_local_frames &= recent;
     }
 
     /// Forgets all about `slots`.
@@ -209,7 +245,7 @@ impl Agreement {
         let slots = loops.to_slots();
         self.remove_votes(self.get_peers(), slots);
         self.statuses.remove_peer_statuses(slots);
-        self.masks.announced.iter_mut().for_each(|announced| *announced -= slots);
+        self.masks.unresolved.iter_mut().for_each(|unresolved| *unresolved -= slots);
         self.masks.settled -= slots & self.masks.open;
     }
 
@@ -282,7 +318,7 @@ impl Agreement {
 
     #[inline(always)]
     fn find_observation_id(&self, slot: usize) -> Option<ValueId> {
-        self.observations.find_vote(self.replica_index, slot).map(|vote| vote.value_id)
+        self.observations.present[self.replica_index].contains(slot).then_some(OBSERVED_ID)
     }
 
     /// Returns the observation of `replica`, if it is stored.
@@ -311,7 +347,7 @@ impl Agreement {
     /// True if a recovery ballot has decided another value in `slot` than this replica observed.
     #[inline]
     pub fn was_observation_discarded(&self, slot: usize) -> bool {
-        self.masks.recovering.contains(slot) && self.find_observation_id(slot) != Some(self.slots[slot].decided_id)
+        self.masks.recovering.contains(slot) && !self.masks.decided_observed.contains(slot)
     }
 
     #[inline]
@@ -320,17 +356,25 @@ impl Agreement {
         Milestones { observed_at, committed_at, decided_at, needed_recovery: ballot > 0 }
     }
 
-    /// Adds what `slot` shows about the replicas, if it is decided. No correct replica sends a `DECIDED` against the
+    /// Adds what the decided ones of `slots` show about the replicas. No correct replica sends a `DECIDED` against the
     /// decision, or a `COMMIT` of ballot 0 against a quorum of observations.
     #[inline]
-    pub fn collect_evidence(&self, slot: usize, evidence: &mut Evidence) {
-        let commits = (0..REPLICA_COUNT).filter_map(|sender| Some((sender, self.commits.find_vote(sender, slot)?)));
-        for (sender, Vote { ballot, value_id }) in commits.filter(|_| self.masks.decided.contains(slot)) {
-            let contradicts_observations = || self.find_observed_quorum(slot).is_some_and(|id| id != value_id);
-            if value_id == self.slots[slot].decided_id {
-                evidence.agreeing = evidence.agreeing.add_replica(sender);
-            } else if ballot == DECIDED_BALLOT || (ballot == 0 && contradicts_observations()) {
-                evidence.faulty = evidence.faulty.add_replica(sender);
+    pub(crate) fn collect_evidence(&self, slots: SlotSet, evidence: &mut ShardEvidence) {
+        let slots = slots & self.masks.decided;
+        let unanimous = slots & self.observations.find_matching_quorums() & self.masks.decided_observed;
+        for sender in 0..REPLICA_COUNT {
+            let agreeing = unanimous & self.commits.matching[sender];
+            let pending = self.pending_commits[0][sender] | self.pending_commits[1][sender];
+            evidence.agreeing[sender] |= agreeing.to_loops();
+            evidence.faulty[sender] |= (unanimous & pending & self.masks.unresolved[sender]).to_loops();
+            for slot in (slots & self.commits.present[sender]) - agreeing {
+                let Vote { ballot, value_id } = self.commits.find_vote(sender, slot).expect("the commit is present");
+                let contradicts_observations = || self.find_observed_quorum(slot).is_some_and(|id| id != value_id);
+                if value_id == self.slots[slot].decided_id {
+                    evidence.agreeing[sender].add_member(get_loop_index(slot));
+                } else if ballot == DECIDED_BALLOT || (ballot == 0 && contradicts_observations()) {
+                    evidence.faulty[sender].add_member(get_loop_index(slot));
+                }
             }
         }
     }

@@ -55,14 +55,22 @@ impl Agreement {
 
     /// The slots whose ballot 0 began in this period and should go on. The timeouts of R and V do not move, so an earlier
     /// start leaves the rounds more time. A faulty replica alone cannot make a quorum of observations impossible.
-    fn get_waiting_slots(&self, now: Time) -> SlotSet {
+    fn get_waiting_slots(&self, slots: SlotSet, now: Time) -> SlotSet {
         let has_passed = |hop_count| now >= self.timing.get_hop_time(self.period, hop_count);
         // A replica that observed late or missed the first round has stalled or is overloaded, and its peers may be
         // too. Ballot 0 is then the faster and much cheaper way, unless one of them has abandoned it.
         let late = if has_passed(BALLOT_START_HOP_COUNT + 1) { SlotSet::ALL } else { self.masks.observed_late };
         let abandoned = unite_slots(self.get_peers().iter(), |peer| self.statuses.has_status[peer]);
         let waiting = if has_passed(BALLOT_START_HOP_COUNT) { late - abandoned } else { SlotSet::ALL };
-        waiting & self.masks.observed_now & self.observations.find_possible_quorums()
+        let waiting = slots & waiting & self.masks.observed_now;
+        // A quorum is impossible once this replica is outvoted, and two peers differ as well.
+        let peers = [1, 2, 3].map(|offset| (self.replica_index + offset) % REPLICA_COUNT);
+        let split = (waiting & self.get_outvoted_slots()).select_members(|slot| {
+            (0..peers.len()).any(|index| {
+                self.compare_observations(slot, [peers[index], peers[(index + 1) % peers.len()]]) == Some(false)
+            })
+        });
+        waiting - split
     }
 
     /// Rule S.
@@ -71,7 +79,7 @@ impl Agreement {
         if pending.is_empty() {
             return pending;
         }
-        let started = (pending - self.get_waiting_slots(now)).select_members(|slot| {
+        let started = (pending - self.get_waiting_slots(pending, now)).select_members(|slot| {
             let ballot = self.statuses.get_due_ballot(slot);
             let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_observation(slot).period;
             if is_enabled {

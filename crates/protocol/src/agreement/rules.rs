@@ -1,6 +1,7 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
-use super::tally::{DECIDED_BALLOT, ReplicaSlots, ValueId, Vote, unite_slots};
+use super::digests::{HashedValue, compute_digest};
+use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LoopSet, SlotSet};
 use quorumloop_wire::{
@@ -25,15 +26,15 @@ impl Agreement {
 
     /// Updates the masks that follow from the stored votes.
     pub(super) fn count_votes(&mut self) {
+        self.resolve_digests();
         self.resolve_pending_commits();
         self.prepares.compare_votes();
-        if self.observations.compare_votes() {
-            // If the 3 correct replicas differ, one of them is outvoted by 2Δ, and its `CONTESTED` arrives when the ballot is
-            // due. A faulty replica alone outvotes none.
-            self.masks.contested |= self.observations.find_outvoted(self.replica_index);
-        }
+        self.observations.compare_votes();
+        // If the 3 correct replicas differ, one of them is outvoted by 2Δ, and its `CONTESTED` arrives when the ballot is due.
+        // A faulty replica alone outvotes none.
+        self.masks.contested |= self.get_outvoted_slots();
         if self.commits.compare_votes() {
-            let (equal, differing) = self.commits.compare_pairs(&self.masks.announced);
+            let (equal, differing) = self.commits.compare_announcements();
             self.masks.settled |= equal;
             self.masks.contested |= differing;
         }
@@ -56,7 +57,8 @@ impl Agreement {
         self.count_votes();
         let committed =
             ((self.commits.find_quorums() | self.masks.settled) & self.masks.open) - blocked_loops.to_slots();
-        let decided = committed.select_members(|slot| {
+        let matching = committed & self.commits.find_matching_quorums();
+        let decided = (committed - matching).select_members(|slot| {
             let Some(id) = self.find_committed_id(slot) else { return false };
             let (value, observation_id) = (&self.values[usize::from(id)][slot], self.find_observation_id(slot));
             // Only two liars can commit an earlier period. The next slot would then have the name of an old one.
@@ -65,9 +67,11 @@ impl Agreement {
             if is_decided && observation_id.is_none() {
                 self.frames.keep_observed_frames(slot, value);
             }
-            self.slots[slot].decided_id = id;
+            self.slots[slot].decided_id = if is_decided { id } else { OBSERVED_ID };
+            self.masks.decided_observed.set_member(slot, is_decided && id == OBSERVED_ID);
             is_decided
-        });
+        }) | matching;
+        self.masks.decided_observed |= matching;
         self.masks.open -= decided;
         self.masks.decided |= decided;
         decided
@@ -116,8 +120,7 @@ impl Agreement {
         self.send_messages(peers, masks.contested - masks.sent_contested, send, |_| Body::Contested);
         // If a decided step crashes, replicas that have restarted would pass the decision on for ever, and never stall.
         let decided = (masks.contested & masks.decided) - masks.sent_decided - masks.fenced;
-        let observed =
-            decided.select_members(|slot| self.find_observation_id(slot) == Some(self.slots[slot].decided_id));
+        let observed = decided & masks.decided_observed;
         self.send_messages(peers, observed, send, |_| Body::DecidedObserved);
         let create_body = |slot| Body::Decided(*self.get_value(slot, self.slots[slot].decided_id));
         self.send_messages(peers, decided - observed, send, create_body);
@@ -132,7 +135,7 @@ impl Agreement {
         earlier.select_members(|slot| self.period - self.get_observation(slot).period >= FRAME_PERIODS)
     }
 
-    /// Sends the readings of the observation to each peer that has observed something else.
+    /// Sends the whole observation and its readings to each peer that has observed something else.
     ///
     /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
     /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
@@ -142,10 +145,11 @@ impl Agreement {
         let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
         let early = self.masks.observed_now.keep_if(now <= self.timing.get_hop_time(self.period, 2));
         for peer in self.get_peers().iter() {
-            let lagging = (self.masks.decided | self.masks.recovering) - self.observations.present[peer] - early;
-            let lacking = contested & (self.observations.get_differing(self.replica_index, peer) | lagging);
-            let lacking = lacking | (outdated - self.observations.present[peer]);
+            let lagging = (self.masks.decided | self.masks.recovering) - self.get_observing_slots(peer) - early;
+            let lacking = contested & (self.get_differing_slots(peer) | lagging);
+            let lacking = lacking | (outdated - self.get_observing_slots(peer));
             let (recipient, unsent) = (ReplicaSet::from_replica(peer), lacking - self.masks.sent_readings[peer]);
+            self.send_messages(recipient, unsent, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
             self.send_messages(recipient, unsent, send, |slot| self.create_readings(slot, self.get_observation(slot)));
             self.masks.sent_readings[peer] |= lacking;
         }
@@ -177,40 +181,53 @@ impl Agreement {
         }
         let is_timely = self.timing.is_proposal_timely(period, now);
         let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
-        let has_peer_observation = unite_slots(self.get_peers().iter(), |peer| self.observations.present[peer]);
+        let has_peer_observation = unite_slots(self.get_peers().iter(), |peer| self.get_observing_slots(peer));
         let observed = (pending & (self.masks.decided | has_peer_observation | may_propose)).select_members(|slot| {
-            let value_id = if self.masks.decided.contains(slot) {
-                Some(self.slots[slot].decided_id).filter(|&id| self.get_value(slot, id).period <= period)
+            let hashed = &mut None;
+            let value = if self.masks.decided.contains(slot) {
+                self.find_decision(slot).copied().filter(|value| value.period <= period)
             } else {
-                has_peer_observation.contains(slot).then(|| self.find_adoption(slot, context)).flatten().or_else(|| {
-                    let value = may_propose
-                        .contains(slot)
-                        .then(|| self.frames.get_local_value(get_loop_index(slot), period))?;
-                    Some(self.intern_value(slot, &value))
-                })
+                let local =
+                    may_propose.contains(slot).then(|| self.frames.get_local_value(get_loop_index(slot), period));
+                let may_adopt = has_peer_observation.contains(slot)
+                    && !local.as_ref().is_some_and(|local| self.is_confirmed(slot, local, hashed));
+                may_adopt
+                    .then(|| self.find_adoption(slot, context, hashed))
+                    .flatten()
+                    .map(|id| *self.get_value(slot, id))
+                    .or(local)
             };
-            value_id.map(|value_id| self.store_own_observation(slot, value_id, now)).is_some()
+            value.map(|value| self.store_own_observation(slot, &value, now, hashed)).is_some()
         });
-        self.send_messages(self.get_peers(), observed, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+        self.observations.store_matching_votes(own, observed, 0);
+        self.send_messages(self.get_peers(), observed, send, |slot| Body::Observed(self.digests[own][slot]));
         self.masks.changed |= observed;
+        self.masks.decided_observed |= observed & self.masks.decided;
         observed
     }
 
     #[inline(always)]
-    fn store_own_observation(&mut self, slot: usize, value_id: ValueId, now: Time) {
-        let value = &self.values[usize::from(value_id)][slot];
+    fn store_own_observation(&mut self, slot: usize, value: &Value, now: Time, hashed: &mut HashedValue) {
         assert!(value.period > self.ids[slot].previous_period && value.period <= self.period, "value={value:?}");
-        self.frames.keep_observed_frames(slot, value);
+        if value.period == self.period && self.frames.is_local_value(get_loop_index(slot), value) {
+            self.masks.has_local_frames.add_member(slot);
+        } else {
+            self.frames.keep_observed_frames(slot, value);
+        }
         self.masks.observed_now.set_member(slot, value.period == self.period);
         self.masks.observed_late.set_member(slot, self.timing.is_observation_late(value.period, now));
-        self.observations.store_vote(self.replica_index, slot, Vote { ballot: 0, value_id });
+        self.intern_observation(slot, value);
+        self.resolve_equal_digests(slot, compute_digest(value, hashed));
         self.slots[slot].observed_at = now;
     }
 
     /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
     #[inline]
-    fn find_adoption(&mut self, slot: usize, context: &Context) -> Option<ValueId> {
+    fn find_adoption(&mut self, slot: usize, context: &Context, hashed: &mut HashedValue) -> Option<ValueId> {
         let (index, periods) = (get_loop_index(slot), self.slots[slot].earliest_period..=self.period);
+        if self.masks.resolvable.contains(slot) {
+            self.resolve_local_digests(slot, hashed);
+        }
         if let Some(Vote { value_id, .. }) = self.observations.find_repeated_vote(slot, WEAK_QUORUM_SIZE, 0)
             && let value = &self.values[usize::from(value_id)][slot]
             && periods.contains(&value.period)
@@ -222,7 +239,7 @@ impl Agreement {
             periods.contains(&value.period)
                 && self.period - value.period < FRAME_PERIODS
                 && (self.get_ready_loops(value.period, context.now) - context.catching_up_loops).contains(index)
-                && self.frames.get_local_value(index, value.period) == *value
+                && self.frames.is_local_value(index, value)
         };
         let ids = self.get_peers().iter().filter_map(|peer| Some(self.observations.find_vote(peer, slot)?.value_id));
         ids.filter(|&id| is_local(self.get_value(slot, id))).max_by_key(|&id| self.get_value(slot, id).period)
@@ -235,16 +252,20 @@ impl Agreement {
             return pending;
         }
         let prepared = (self.observations.find_quorums() - recovering) | (self.prepares.find_quorums() & recovering);
-        let committed = (pending & prepared).select_members(|slot| {
+        let matching = (pending & self.observations.find_matching_quorums()) - recovering;
+        assert!((matching & self.commits.present[self.replica_index]).is_empty(), "a second commit in ballot 0");
+        self.commits.store_matching_votes(self.replica_index, matching, 0);
+        let others = ((pending & prepared) - matching).select_members(|slot| {
             let ballot = self.slots[slot].ballot;
-            let vote =
-                if ballot == 0 { &self.observations } else { &self.prepares }.find_repeated_vote(slot, QUORUM_SIZE, 0);
+            let tally = if ballot == 0 { &self.observations } else { &self.prepares };
+            let vote = tally.find_repeated_vote(slot, QUORUM_SIZE, 0);
             let Some(vote) = vote.filter(|vote| vote.ballot == ballot) else { return false };
             assert!(self.commits.accepts_vote(self.replica_index, slot, ballot), "a second commit in ballot={ballot}");
             self.commits.store_vote(self.replica_index, slot, vote);
-            self.slots[slot].committed_at = now;
             true
         });
+        let committed = matching | others;
+        committed.into_iter().for_each(|slot| self.slots[slot].committed_at = now);
         self.masks.committed |= committed;
         self.send_own_commits(self.get_peers(), committed, send);
         committed
@@ -252,9 +273,7 @@ impl Agreement {
 
     fn send_own_commits(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
         let get_commit = |slot| self.commits.find_vote(self.replica_index, slot).expect("the replica has committed");
-        let observed = slots.select_members(|slot| {
-            get_commit(slot).ballot == 0 && self.find_observation_id(slot) == Some(get_commit(slot).value_id)
-        });
+        let observed = slots & self.commits.matching[self.replica_index];
         self.send_messages(recipients, observed, send, |_| Body::CommitObserved);
         let create_body =
             |slot| Body::Commit(get_commit(slot).ballot, *self.get_value(slot, get_commit(slot).value_id));

@@ -1,7 +1,7 @@
 //! Stores frames and votes, within a fixed size whatever a peer sends. It applies no rule.
 
-use super::tally::{DECIDED_BALLOT, ValueId, Vote};
-use super::{Agreement, VALUE_COUNT_MAX, get_loop_index};
+use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ValueId, Vote};
+use super::{Agreement, VALUE_COUNT_MAX, get_loop_index, get_other_slot};
 use crate::{FRAME_PERIODS, Rejection};
 use quorumloop_wire::{Ballot, Body, Input, Period, REPLICA_COUNT, Value};
 
@@ -23,6 +23,8 @@ impl Agreement {
             return Err(Rejection::OutOfRange);
         }
         self.frames.store_local_frame(index, period, source, readings);
+        self.masks.resolvable.add_member(index);
+        self.masks.resolvable.add_member(get_other_slot(index));
         Ok(())
     }
 
@@ -31,6 +33,7 @@ impl Agreement {
     pub fn store_message(&mut self, sender: usize, slot: usize, body: &Body) -> Result<(), Rejection> {
         match *body {
             Body::Prepare(ballot, ref value) => self.store_prepare(sender, slot, ballot, value),
+            Body::Observed(ref digest) => self.store_digest(sender, slot, digest),
             Body::Commit(ballot, ref value) => self.store_commit_value(sender, slot, ballot, value),
             Body::Decided(ref value) => self.store_commit_value(sender, slot, DECIDED_BALLOT, value),
             Body::CommitObserved => self.pending_commits[0][sender].add_member(slot),
@@ -68,22 +71,24 @@ impl Agreement {
     }
 
     #[inline(always)]
-    fn store_prepare(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
+    pub(super) fn store_prepare(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
         if [&self.observations, &self.prepares][usize::from(ballot > 0)].accepts_vote(sender, slot, ballot) {
             let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
             if ballot == 0 { &mut self.observations } else { &mut self.prepares }.store_vote(sender, slot, vote);
             self.masks.changed.add_member(slot);
+            if ballot == 0 {
+                self.masks.unresolved[sender].set_member(slot, false);
+            }
         }
     }
 
     #[inline]
     fn store_commit_value(&mut self, sender: usize, slot: usize, ballot: Ballot, value: &Value) {
         // A settled slot runs no ballot, so it must keep the `DECIDED`s that it waits for the readings of.
-        let is_final = self.masks.settled.contains(slot) && self.masks.announced[sender].contains(slot);
+        let is_final = self.masks.settled.contains(slot) && self.commits.announced[sender].contains(slot);
         if self.commits.accepts_vote(sender, slot, ballot) && !is_final {
             let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
             self.commits.store_vote(sender, slot, vote);
-            self.masks.announced[sender].set_member(slot, ballot == DECIDED_BALLOT);
         }
     }
 
@@ -96,25 +101,49 @@ impl Agreement {
                 }
                 let resolved = pending[sender] & self.observations.present[sender];
                 pending[sender] -= resolved;
-                let settled = self.masks.settled & self.masks.announced[sender];
-                for slot in resolved - if ballot == 0 { self.commits.present[sender] } else { settled } {
+                let settled = self.masks.settled & self.commits.announced[sender];
+                let accepted = resolved - if ballot == 0 { self.commits.present[sender] } else { settled };
+                self.commits.store_matching_votes(sender, accepted & self.observations.matching[sender], ballot);
+                for slot in accepted - self.observations.matching[sender] {
                     let observation = self.observations.find_vote(sender, slot).expect("the observation is present");
                     self.commits.store_vote(sender, slot, Vote { ballot, ..observation });
                 }
-                self.masks.announced[sender] |= resolved.keep_if(ballot == DECIDED_BALLOT);
             }
         }
+    }
+
+    #[inline(always)]
+    fn find_value_id(&self, slot: usize, value: &Value) -> Option<ValueId> {
+        let first_id = self.find_observation_id(slot).unwrap_or(OBSERVED_ID + 1);
+        (first_id..self.slots[slot].last_value_id + 1).find(|&id| self.get_value(slot, id) == value)
+    }
+
+    /// Stores `value` under [`OBSERVED_ID`], and renames whatever names it by another id. The caller then stores its vote.
+    #[inline(always)]
+    pub(super) fn intern_observation(&mut self, slot: usize, value: &Value) {
+        if let Some(id) = self.find_value_id(slot, value) {
+            [&mut self.observations, &mut self.prepares, &mut self.commits]
+                .into_iter()
+                .for_each(|tally| tally.rename_value(slot, id));
+            let state = &mut self.slots[slot];
+            for stored_id in
+                state.chosen_id.iter_mut().chain([&mut state.decided_id]).filter(|stored_id| **stored_id == id)
+            {
+                *stored_id = OBSERVED_ID;
+            }
+        }
+        self.values[usize::from(OBSERVED_ID)][slot] = *value;
     }
 
     /// The id stays valid only if a vote, the choice or the decision takes it before the next call.
     #[inline(always)]
     pub(super) fn intern_value(&mut self, slot: usize, value: &Value) -> ValueId {
-        let value_count = self.slots[slot].value_count;
-        if let Some(id) = (0..value_count).find(|&id| self.get_value(slot, id) == value) {
+        if let Some(id) = self.find_value_id(slot, value) {
             return id;
         }
-        let id = if usize::from(value_count) < VALUE_COUNT_MAX { value_count } else { self.find_unused_id(slot) };
-        self.slots[slot].value_count = value_count.max(id + 1);
+        let next_id = self.slots[slot].last_value_id + 1;
+        let id = if usize::from(next_id) < VALUE_COUNT_MAX { next_id } else { self.find_unused_id(slot) };
+        self.slots[slot].last_value_id = id.max(next_id - 1);
         self.values[usize::from(id)][slot] = *value;
         id
     }
@@ -126,7 +155,7 @@ impl Agreement {
             tallies.flat_map(|tally| (0..REPLICA_COUNT).filter_map(move |sender| tally.find_vote(sender, slot)));
         let used_ids =
             votes.map(|vote| vote.value_id).chain(self.slots[slot].chosen_id).chain([self.slots[slot].decided_id]);
-        let mut ids = 0..VALUE_COUNT_MAX as ValueId;
+        let mut ids = OBSERVED_ID + 1..VALUE_COUNT_MAX as ValueId;
         ids.find(|&id| used_ids.clone().all(|used_id| used_id != id)).expect("there are more values than votes")
     }
 }

@@ -1,4 +1,7 @@
 //! One type of vote of all replicas in all slots. Quorums are a few operations on the masks of pairwise equality.
+//!
+//! Loops in lockstep vote for what this replica has observed. Such a vote is one bit, so any set of those slots is counted at once.
+//! Only the other votes have a row.
 
 use crate::SlotSet;
 use crate::memory::Column;
@@ -6,7 +9,9 @@ use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet};
 
 /// The ballot of a `DECIDED`, which counts as a `COMMIT` of every ballot.
 pub const DECIDED_BALLOT: Ballot = Ballot::MAX;
-const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)];
+/// The id of this replica's observation, in every slot.
+pub const OBSERVED_ID: ValueId = 0;
+pub const PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)];
 /// The indexes in [`PAIRS`] of the pairs within each set of 3 replicas.
 const TRIPLES: [[usize; 3]; 4] = [[0, 1, 3], [0, 2, 4], [1, 2, 5], [3, 4, 5]];
 
@@ -33,6 +38,10 @@ impl Vote {
 #[derive(Clone)]
 pub struct Tally {
     pub present: ReplicaSlots,
+    /// The votes for [`OBSERVED_ID`] in ballot 0, or as a `DECIDED`.
+    pub matching: ReplicaSlots,
+    /// The votes that are a `DECIDED`.
+    pub announced: ReplicaSlots,
     /// The votes that were stored since the last [`Self::compare_votes`], and their senders.
     uncompared: ReplicaSlots,
     uncompared_senders: ReplicaSet,
@@ -53,13 +62,21 @@ pub fn unite_slots<T>(items: impl IntoIterator<Item = T>, get_slots: impl Fn(T) 
 
 impl Tally {
     pub fn new(loop_count: usize) -> Self {
-        let (present, uncompared, uncompared_senders, equal) = Default::default();
-        Self { present, uncompared, uncompared_senders, equal, votes: Column::new(loop_count) }
+        let (present, matching, announced, uncompared, uncompared_senders, equal) = Default::default();
+        Self { present, matching, announced, uncompared, uncompared_senders, equal, votes: Column::new(loop_count) }
     }
 
     #[inline(always)]
     pub fn find_vote(&self, sender: usize, slot: usize) -> Option<Vote> {
-        self.present[sender].contains(slot).then(|| self.votes[slot][sender])
+        self.present[sender].contains(slot).then(|| self.get_vote(sender, slot))
+    }
+
+    #[inline(always)]
+    fn get_vote(&self, sender: usize, slot: usize) -> Vote {
+        if !self.matching[sender].contains(slot) {
+            return self.votes[slot][sender];
+        }
+        Vote { ballot: if self.announced[sender].contains(slot) { DECIDED_BALLOT } else { 0 }, value_id: OBSERVED_ID }
     }
 
     /// A `DECIDED` replaces an earlier one, because a liar may be repaired and then needed.
@@ -71,21 +88,54 @@ impl Tally {
     /// [`Self::compare_votes`] must follow before the next query of equal votes.
     #[inline(always)]
     pub fn store_vote(&mut self, sender: usize, slot: usize, vote: Vote) {
-        self.votes[slot][sender] = vote;
+        let is_matching = vote.value_id == OBSERVED_ID && matches!(vote.ballot, 0 | DECIDED_BALLOT);
+        if !is_matching {
+            self.votes[slot][sender] = vote;
+        }
+        self.matching[sender].set_member(slot, is_matching);
+        self.announced[sender].set_member(slot, vote.ballot == DECIDED_BALLOT);
         self.present[sender].add_member(slot);
         self.uncompared[sender].add_member(slot);
         self.uncompared_senders = self.uncompared_senders.add_replica(sender);
     }
 
+    /// Stores a vote for [`OBSERVED_ID`] in each of `slots`. `ballot` is 0 or [`DECIDED_BALLOT`].
+    #[inline]
+    pub fn store_matching_votes(&mut self, sender: usize, slots: SlotSet, ballot: Ballot) {
+        self.announced[sender] = (self.announced[sender] - slots) | slots.keep_if(ballot == DECIDED_BALLOT);
+        for masks in [&mut self.present, &mut self.matching, &mut self.uncompared] {
+            masks[sender] |= slots;
+        }
+        self.uncompared_senders = self.uncompared_senders.add_replica(sender);
+    }
+
+    /// Turns the votes for `value_id` into votes for [`OBSERVED_ID`].
+    pub fn rename_value(&mut self, slot: usize, value_id: ValueId) {
+        for sender in 0..REPLICA_COUNT {
+            if let Some(vote) = self.find_vote(sender, slot).filter(|vote| vote.value_id == value_id) {
+                self.store_vote(sender, slot, Vote { value_id: OBSERVED_ID, ..vote });
+            }
+        }
+    }
+
+    /// The slots in which 3 replicas have a matching vote.
+    #[inline]
+    pub fn find_matching_quorums(&self) -> SlotSet {
+        let [first, second, third, fourth] = self.matching;
+        first & second & (third | fourth) | third & fourth & (first | second)
+    }
+
     /// Returns false if no vote was stored since the last call.
     pub fn compare_votes(&mut self) -> bool {
         let senders = std::mem::take(&mut self.uncompared_senders);
-        for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
+        for (index, (first, second)) in PAIRS.into_iter().enumerate() {
             if senders.contains(first) || senders.contains(second) {
                 let changed =
                     (self.uncompared[first] | self.uncompared[second]) & self.present[first] & self.present[second];
-                let is_equal = |slot: usize| self.votes[slot][first].matches(self.votes[slot][second]);
-                *equal = (*equal - changed) | changed.select_members(is_equal);
+                let matching = changed & self.matching[first] & self.matching[second];
+                let is_equal = |slot: usize| self.get_vote(first, slot).matches(self.get_vote(second, slot));
+                self.equal[index] =
+                    (self.equal[index] - changed) | matching | (changed - matching).select_members(is_equal);
             }
         }
         senders.iter().for_each(|sender| self.uncompared[sender] = SlotSet::EMPTY);
@@ -93,7 +143,9 @@ impl Tally {
     }
 
     pub fn remove_votes(&mut self, senders: ReplicaSet, slots: SlotSet) {
-        senders.iter().for_each(|sender| self.present[sender] -= slots);
+        for masks in [&mut self.present, &mut self.matching, &mut self.announced] {
+            senders.iter().for_each(|sender| masks[sender] -= slots);
+        }
         for (equal, (first, second)) in self.equal.iter_mut().zip(PAIRS) {
             if senders.contains(first) || senders.contains(second) {
                 *equal -= slots;
@@ -107,24 +159,9 @@ impl Tally {
         (self.present[first] & self.present[second]) - self.equal[pair_index]
     }
 
-    /// The slots in which the votes of two replicas are present and differ.
-    #[inline]
-    pub fn get_differing(&self, first: usize, second: usize) -> SlotSet {
-        let pair = (first.min(second), first.max(second));
-        self.get_differing_pair(PAIRS.iter().position(|&other| other == pair).expect("the replicas differ"))
-    }
-
-    /// The slots in which the votes of 2 other replicas differ from that of `replica`.
-    #[inline]
-    pub fn find_outvoted(&self, replica: usize) -> SlotSet {
-        let [first, second, third] =
-            [1, 2, 3].map(|offset| self.get_differing(replica, (replica + offset) % REPLICA_COUNT));
-        first & (second | third) | second & third
-    }
-
-    /// The slots in which 2 of `voters` have equal votes, and those in which 2 have different ones.
-    pub fn compare_pairs(&self, voters: &ReplicaSlots) -> (SlotSet, SlotSet) {
-        let get_voters = |pair_index: usize| voters[PAIRS[pair_index].0] & voters[PAIRS[pair_index].1];
+    /// The slots in which 2 replicas have sent equal `DECIDED`s, and those in which 2 have sent different ones.
+    pub fn compare_announcements(&self) -> (SlotSet, SlotSet) {
+        let get_voters = |pair_index: usize| self.announced[PAIRS[pair_index].0] & self.announced[PAIRS[pair_index].1];
         (
             unite_slots(0..PAIRS.len(), |index| self.equal[index] & get_voters(index)),
             unite_slots(0..PAIRS.len(), |index| self.get_differing_pair(index) & get_voters(index)),
@@ -134,11 +171,6 @@ impl Tally {
     /// The slots with 3 equal votes.
     pub fn find_quorums(&self) -> SlotSet {
         unite_slots(TRIPLES, |[first, second, third]| self.equal[first] & self.equal[second] & self.equal[third])
-    }
-
-    /// The slots in which 3 equal votes exist or can still arrive.
-    pub fn find_possible_quorums(&self) -> SlotSet {
-        unite_slots(TRIPLES, |pairs| SlotSet::ALL - unite_slots(pairs, |index| self.get_differing_pair(index)))
     }
 
     /// Returns a vote of at least `ballot_min` that `count_min` replicas have cast in `slot`.

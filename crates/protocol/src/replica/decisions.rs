@@ -22,9 +22,7 @@ impl Replica {
             }
             let loops = decided.to_loops();
             let retired: SlotSet = loops.to_slots() - decided;
-            for slot in retired {
-                self.agreement.collect_evidence(slot, &mut self.progress[get_loop_index(slot)].evidence);
-            }
+            self.agreement.collect_evidence(retired, &mut self.evidence);
             decided.into_iter().for_each(|slot| self.log_decision(slot));
             self.agreement.clear_slots(retired);
             let (mut first_period, mut last_period) = (Period::MAX, Period::MIN);

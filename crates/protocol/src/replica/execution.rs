@@ -165,7 +165,7 @@ impl Replica {
         self.executor.loops[index].has_output = is_voted && failure.is_none();
         let is_new_interval = self.get_checkpoint_period(index, period) > previous_period;
         let evidence = (is_new_interval && is_voted).then(|| {
-            let mut evidence = std::mem::take(&mut self.progress[index].evidence);
+            let mut evidence = self.evidence.take_evidence(index);
             evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
             evidence
         });

@@ -54,7 +54,11 @@ impl Replica {
 
     pub(super) fn postpone_fetches(&mut self, loops: LoopSet) {
         let fetch_at = self.get_postponed_fetch_time();
-        loops.into_iter().for_each(|index| self.progress[index].fetch_at = fetch_at.max(self.progress[index].fetch_at));
+        let in_flight_until = self.sending_at + self.settings.timing.delay_bound_ns;
+        for index in loops {
+            let progress = &mut self.progress[index];
+            (progress.fetch_at, progress.in_flight_until) = (fetch_at.max(progress.fetch_at), in_flight_until);
+        }
     }
 
     /// Call when a slot opens. Only a timely decision shows that the network has recovered, and ends the backoff. After a
@@ -198,7 +202,11 @@ impl Replica {
             let (distance, open_slot) =
                 (self.log.heads[index].position.slot - first_slot, self.agreement.get_open_slot(index));
             slots.set_member(get_other_slot(open_slot), (0..slot_count).contains(&distance));
-            slots.set_member(open_slot, distance < slot_count);
+            // A peer in the same slot has asked before that vote arrived. Repeating it would double the load of a slow round.
+            let needs_readings = self.requests[peer].requests[index].1.missing_value.is_some();
+            let is_crossed =
+                distance < 0 && !needs_readings && self.clock.monotonic < self.progress[index].in_flight_until;
+            slots.set_member(open_slot, distance < slot_count && !is_crossed);
         }
         self.agreement.resend_votes(peer, slots, &mut create_sink(effects), |slot| {
             let (open_slot, request) = self.requests[peer].requests[get_loop_index(slot)];

@@ -24,7 +24,7 @@ impl Replica {
         }
         let mut result = Ok(());
         if is_vote {
-            if message_type == MessageType::Prepare {
+            if matches!(message_type, MessageType::Prepare | MessageType::Observed) {
                 self.voted_at[sender] = self.clock.monotonic;
             }
             let early_mask = self.store_votes(sender, group, &mut result);

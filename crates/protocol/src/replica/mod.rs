@@ -14,13 +14,14 @@ pub use execution::Output;
 use crate::agreement::{Agreement, Context};
 use crate::checkpoints::Checkpoints;
 use crate::deferred::DeferredMessages;
+use crate::effects::ShardEvidence;
 use crate::executor::Executor;
 use crate::fence::Fence;
 use crate::fetch_window::FetchWindow;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
 use crate::transfer::Transfers;
-use crate::{Clock, Effects, Evidence, LoopSet, STALL_PERIODS, Settings, allocate_vector};
+use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use backlog::Backlog;
 use epoch_change::EpochChange;
 use fetch::Requests;
@@ -43,11 +44,11 @@ struct Progress {
     /// The monotonic time from which a `FETCH` is allowed, and the delay after the next one.
     fetch_at: Time,
     fetch_interval: Time,
+    /// The monotonic time until which the last vote in the open slot may still be on its way.
+    in_flight_until: Time,
     late_join_budget: LateJoinBudget,
     /// The last slot was decided at least Δ before its deadline.
     was_timely: bool,
-    /// Since the last checkpoint.
-    evidence: Evidence,
 }
 
 /// What a loop needs for checkpoints, restarts and new epochs, and not in a usual period.
@@ -93,6 +94,7 @@ pub struct Replica {
     agreement: Agreement,
     deferred: [DeferredMessages; REPLICA_COUNT],
     log: Log,
+    evidence: ShardEvidence,
     executor: Executor,
     backlog: Backlog,
     fetch_window: FetchWindow,
@@ -174,6 +176,7 @@ impl Replica {
             voted_at: [clock.monotonic; _],
             agreement: Agreement::new(timing, frame_layout, replica_index, loop_ids.clone(), period),
             deferred: std::array::from_fn(|peer| create_deferred(peer).unwrap_or_default()),
+            evidence: ShardEvidence::default(),
             log: Log::new(frame_layout, loop_count),
             executor: Executor::new(settings, loop_count),
             backlog: Backlog::default(),

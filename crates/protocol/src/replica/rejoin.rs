@@ -175,6 +175,7 @@ impl Replica {
         let recovery = &mut self.recoveries[index];
         (recovery.fence, recovery.epoch_change) = (Fence::new(self.settings.timing, self.clock), Default::default());
         recovery.checkpoints.clear(self.period);
+        self.evidence.take_evidence(index);
         self.executor.install_state(index, CheckpointId::default(), 0, recovery.checkpoints.get_certified_state());
         self.progress[index] =
             Progress { highest_period: self.period, stalled_since: Time::MIN, ..Progress::default() };

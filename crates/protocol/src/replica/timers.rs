@@ -78,8 +78,7 @@ impl Replica {
         let refilled_loops = self.late_loops.select_members(|index| {
             let (is_decided, open_slot) = (self.log.heads[index].period == period, self.agreement.get_open_slot(index));
             let slot = if is_decided { get_other_slot(open_slot) } else { open_slot };
-            let has_joined =
-                |replica| self.agreement.find_observation(replica, slot).is_some_and(|value| value.period == period);
+            let has_joined = |replica| self.agreement.find_observed_period(replica, slot) == Some(period);
             if self.agreement.is_contested(slot) { voters.iter().all(has_joined) } else { is_decided }
         });
         refilled_loops.into_iter().for_each(|index| self.progress[index].late_join_budget = LateJoinBudget::default());

@@ -6,6 +6,7 @@ mod ballots;
 mod bit_set;
 mod cluster;
 mod deferral;
+mod digests;
 mod documented_trace;
 mod early_votes;
 mod epochs;

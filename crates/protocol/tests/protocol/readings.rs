@@ -43,7 +43,7 @@ fn an_uncontested_slot_is_decided_without_readings() {
     let mut node = Node::start_voting(0);
     node.observe_slot(1);
     decide_slot(&mut node, 1);
-    assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"true"))));
+    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"true").compute_digest())));
     assert_eq!(get_readings_recipients(&node, 1), []);
 }
 
@@ -65,10 +65,14 @@ fn a_reply_omits_what_the_fetch_lists_as_stored() {
         node.advance_time(EPOCH + 1, 3);
         let stored_votes = StoredVotes { observations, statuses, relays };
         let request = Request { certified: create_checkpoint(0).id, stored_votes, ..Request::default() };
-        node.receive_message(&[3], 1, Body::Fetch(request));
-        node.recorder.sent.clear();
-        node.replica.answer_requests(3, 1, &mut node.recorder);
-        assert_eq!(Vec::from_iter(node.get_sent_messages().map(|message| message.body.get_type())), expected);
+        // The first request has crossed the votes.
+        for (hop_count, expected) in [(3, &[][..]), (4, expected)] {
+            node.set_time(EPOCH + 1, hop_count);
+            node.receive_message(&[3], 1, Body::Fetch(request));
+            node.recorder.sent.clear();
+            node.replica.answer_requests(3, 1, &mut node.recorder);
+            assert_eq!(Vec::from_iter(node.get_sent_messages().map(|message| message.body.get_type())), expected);
+        }
     }
 }
 
@@ -146,7 +150,7 @@ fn only_the_first_frame_of_a_source_and_period_is_stored() {
     let mut node = Node::start_voting(0);
     node.receive_frame(EPOCH + 1, b"else");
     node.observe_slot(1);
-    assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"else"))));
+    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"else").compute_digest())));
 }
 
 /// The replica is stopped between storing a peer's digests and applying its rules, until the frames are replaced.
@@ -270,5 +274,5 @@ fn the_digest_of_another_period_is_not_adopted() {
     node.receive_message(&[3], 1, Body::Prepare(0, Value { period: EPOCH + 1, ..get_value(0, b"true") }));
     node.receive_observation(&[3], 1, create_input(EPOCH, b"true"));
     node.observe_slot(1);
-    assert!(node.has_sent(1, |body| body == Body::Prepare(0, get_value(1, b"true"))));
+    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"true").compute_digest())));
 }

@@ -90,6 +90,7 @@ fn a_repeated_relay_equals_the_first() {
     node.receive_message(&[1, 2], 1, Body::Status(BALLOT, Status::UNKNOWN));
     node.advance_time(BALLOT, 4);
     node.receive_message(&[3], 1, Body::Status(BALLOT, Status::UNKNOWN));
+    node.set_time(BALLOT, 5);
     node.receive_message(&[1], 1, Body::Fetch(Default::default()));
     node.recorder.sent.clear();
     node.replica.answer_requests(1, 1, &mut node.recorder);

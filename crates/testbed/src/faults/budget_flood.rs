@@ -13,7 +13,7 @@ use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
     DATAGRAM_SIZE_MAX, Digest, FRAME_SIZE_MAX, History, Input, Kind, LoopId, Message, NodeId, Period, Proof, Report,
-    Request, ShardId, SlotId, Status, Time, Value, parse_datagram,
+    Request, ShardId, SlotId, Status, Time, Value, ValueDigest, parse_datagram,
 };
 use std::collections::HashMap;
 use std::ops::Range;
@@ -40,12 +40,11 @@ pub struct BudgetFlooder {
     certificate: Vec<u8>,
 }
 
-fn decode_observations(datagrams: &[u8]) -> impl Iterator<Item = (Message<'_>, Value)> {
+fn decode_observations(datagrams: &[u8]) -> impl Iterator<Item = (Message<'_>, ValueDigest)> {
     let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
     let messages =
         datagrams.filter(|&(_, kind, _)| kind == Kind::Messages).flat_map(|(.., bytes)| decode_messages(bytes));
-    messages
-        .filter_map(|message| if let Body::Prepare(0, value) = message.body { Some((message, value)) } else { None })
+    messages.filter_map(|message| Some((message, message.body.find_observation()?)))
 }
 
 fn create_value(period: Period, number: u64) -> Value {
@@ -81,7 +80,9 @@ impl BudgetFlooder {
             _ => None,
         };
         let Some((input, interval_periods)) = route.active.0.iter().find_map(find_flood) else { return };
-        let Some((Message { slot, .. }, Value { period, .. })) = decode_observations(datagrams).next() else { return };
+        let Some((Message { slot, .. }, ValueDigest { period, .. })) = decode_observations(datagrams).next() else {
+            return;
+        };
         let (node, shard) = (&route.injector.node, route.header.shard);
         let flooded_period = self.flooded_periods.entry((shard, route.peer)).or_default();
         if period % interval_periods != 0 || period <= *flooded_period {
@@ -94,8 +95,8 @@ impl BudgetFlooder {
         if matches!(input, FloodInput::TinyDatagrams | FloodInput::StaggeredCommits) {
             let is_staggered = input == FloodInput::StaggeredCommits;
             token_count /= 1 + usize::from(is_staggered);
-            let commits = decode_observations(datagrams).map(|(message, value)| match is_staggered {
-                true => Message { body: Body::Commit(0, value), ..message },
+            let commits = decode_observations(datagrams).map(|(message, _)| match is_staggered {
+                true => Message { body: Body::CommitObserved, ..message },
                 false => Message { body: Body::Decided(create_value(period, message.loop_id.into())), ..message },
             });
             self.send_single_messages(route, commits.collect(), token_count, host);

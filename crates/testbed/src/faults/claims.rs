@@ -5,7 +5,7 @@ use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_protocol::FRAME_PERIODS;
 use quorumloop_wire::{
-    Input, Kind, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Sample, SlotId, Value, parse_datagram,
+    Input, Kind, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Sample, SlotId, Value, ValueDigest, parse_datagram,
 };
 use std::ops::Range;
 
@@ -18,7 +18,7 @@ const SLOT_COUNT: usize = 2;
 struct SlotClaims {
     id: SlotId,
     /// The true observation.
-    observation: Value,
+    observation: ValueDigest,
     /// By the peer's replica index.
     claims: [Value; REPLICA_COUNT],
 }
@@ -84,7 +84,7 @@ impl ClaimStore {
 
     /// Keeps the readings of `observation`, so that it is falsified equally whenever it is sent again.
     #[inline]
-    pub fn store_observation(&mut self, loop_index: usize, id: SlotId, observation: &Value) {
+    pub fn store_observation(&mut self, loop_index: usize, id: SlotId, observation: &ValueDigest) {
         let mut slot_index = self.get_slot_index(loop_index, id);
         if self.slots[loop_index][slot_index].id != id {
             slot_index ^= 1;
@@ -92,7 +92,7 @@ impl ClaimStore {
         let slot = &mut self.slots[loop_index][slot_index];
         if slot.id != id || slot.observation != *observation {
             (slot.id, slot.observation) = (id, *observation);
-            for source in (0..SOURCE_COUNT_MAX).filter(|&source| !observation.frames[source].is_absent()) {
+            for source in (0..SOURCE_COUNT_MAX).filter(|&source| observation.sources >> source & 1 == 1) {
                 let received = self.get_received_range(observation.period, loop_index, source);
                 let destination = self.get_byte_range(RECEIVED_ROW_COUNT + slot_index, loop_index, source).start;
                 self.rows.copy_within(received, destination);
@@ -104,7 +104,7 @@ impl ClaimStore {
     pub fn get_observed_input(&self, loop_index: usize, id: SlotId) -> Input<'_> {
         let slot_index = self.get_slot_index(loop_index, id);
         let observation = &self.slots[loop_index][slot_index].observation;
-        let get_frame = |source: usize| match observation.frames[source].is_absent() {
+        let get_frame = |source: usize| match observation.sources >> source & 1 == 0 {
             true => &[][..],
             false => &self.rows[self.get_byte_range(RECEIVED_ROW_COUNT + slot_index, loop_index, source)],
         };

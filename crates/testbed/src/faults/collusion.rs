@@ -9,7 +9,7 @@ use quorumloop_engine::{Decision, Host, Node, Role, Shard};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
     DATAGRAM_SIZE_MAX, DatagramBuffer, Digest, Input, Kind, LoopId, MerkleTree, Message, NodeId, Period, REPLICA_COUNT,
-    SignedBatch, SlotId, Time, Value, parse_datagram,
+    SignedBatch, SlotId, Time, parse_datagram,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
@@ -152,7 +152,7 @@ impl Colluder {
         let messages = datagrams.filter(|&(_, kind, _)| kind == Kind::Messages);
         let (mut loops, mut signed) = (self.lock_loops(), Vec::new());
         for vote in messages.flat_map(|(_, _, payload)| decode_messages(payload)) {
-            let Body::Prepare(0, Value { period, .. }) = vote.body else { continue };
+            let Some(period) = vote.body.find_observation().map(|digest| digest.period) else { continue };
             let (lies, SlotId { epoch, previous_period }) = (loops.entry(vote.loop_id).or_default(), vote.slot);
             // The record of the last decision may follow this vote.
             let (head_id, head_period) =

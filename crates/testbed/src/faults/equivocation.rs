@@ -39,7 +39,7 @@ pub fn alter_input<'a>(input: Input, mask: u16, storage: &'a mut Vec<u8>) -> Inp
 #[inline]
 fn classify_message(body: &Body) -> MessageClass {
     match body {
-        Body::Prepare(0, _) => MessageClass::Observation,
+        Body::Observed(_) | Body::Prepare(0, _) => MessageClass::Observation,
         Body::Prepare(..) => MessageClass::Prepare,
         Body::Commit(..) | Body::CommitObserved => MessageClass::Commit,
         Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => MessageClass::Decision,
@@ -154,12 +154,12 @@ impl Equivocator {
         outgoing: &mut Outgoing,
     ) {
         let (loop_index, slot) = (outgoing.get_loop_index(message.loop_id), message.slot);
-        if let Body::Prepare(0, observation) = &message.body {
+        if let Some(observation) = &message.body.find_observation() {
             store.store_observation(loop_index, slot, observation);
             let mask = plan.get_mask(loop_index, observation.period, lie.first_variant);
             let altered = alter_input(store.get_observed_input(loop_index, slot), mask, &mut self.readings);
             *store.get_claim_mut(loop_index, slot, plan.peer) = altered.compute_value();
-            self.observed_slots.push((message.loop_id, slot));
+            self.observed_slots.extend(matches!(message.body, Body::Observed(_)).then_some((message.loop_id, slot)));
         }
         let claim = store.get_claim_mut(loop_index, slot, plan.peer);
         let body = match message.body {
@@ -168,6 +168,8 @@ impl Equivocator {
             // They would replace the readings of the claim.
             Body::Readings(_) => return,
             Body::Logged(input) => Body::Logged(alter_input(input, u16::MAX, &mut self.readings)),
+            // A peer could do less with the digest of a false value.
+            Body::Observed(_) => Body::Prepare(0, *claim),
             Body::Prepare(ballot, _) => Body::Prepare(ballot, *claim),
             Body::Commit(ballot, _) => Body::Commit(ballot, *claim),
             Body::Decided(_) => Body::Decided(*claim),

@@ -59,6 +59,7 @@ fn push_relabelled_group(old: MessageGroup, current: SlotId, outgoing: &mut Outg
     let slot = SlotId { previous_period: current.previous_period + outgoing.random.i64(0..2), ..current };
     for Message { loop_id, mut body, .. } in old.get_messages() {
         match &mut body {
+            Body::Observed(digest) => digest.period = outgoing.period,
             Body::Readings(input) | Body::Logged(input) => input.period = outgoing.period,
             Body::Prepare(_, value) | Body::Commit(_, value) | Body::Decided(value) => value.period = outgoing.period,
             _ => {}

@@ -21,7 +21,7 @@ fn get_messages(run: &Run, replica: usize, periods: Range<Period>) -> impl Itera
 /// Returns the numbers of observations and of commits for them.
 fn count_votes(run: &Run, replica: usize, periods: Range<Period>) -> [usize; 2] {
     get_messages(run, replica, periods).fold([0, 0], |[observation_count, commit_count], message| match message.body {
-        Body::Prepare(0, _) => [observation_count + 1, commit_count],
+        Body::Observed(_) | Body::Prepare(0, _) => [observation_count + 1, commit_count],
         Body::CommitObserved => [observation_count, commit_count + 1],
         _ => [observation_count, commit_count],
     })
@@ -93,8 +93,8 @@ fn votes_are_replayed_unchanged_and_relabelled() {
     let run = simulate_late_fault("replay");
     let mut periods_by_digest: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     for message in get_messages(&run, 0, LATE_PERIODS) {
-        if let Body::Prepare(0, value) = message.body {
-            periods_by_digest.entry(value.frames).or_default().insert(value.period);
+        if let Some(value) = message.body.find_observation() {
+            periods_by_digest.entry(value.digest).or_default().insert(value.period);
         }
     }
     assert!(periods_by_digest.values().any(|periods| periods.len() > 1), "no observation was relabelled");

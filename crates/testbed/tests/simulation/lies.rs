@@ -61,7 +61,7 @@ fn equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more
     assert_eq!(count_messages(0, |body| matches!(body, Body::CommitObserved | Body::DecidedObserved)), 0);
     // 99 periods, 4 loops, 3 peers, and an observation and a commit for each.
     assert!(count_messages(1, |body| body == Body::CommitObserved) >= 99 * 4 * 3, "{run}");
-    assert_eq!(count_messages(1, |body| !matches!(body, Body::Prepare(0, _) | Body::CommitObserved)), 0, "{run}");
+    assert_eq!(count_messages(1, |body| !matches!(body, Body::Observed(_) | Body::CommitObserved)), 0, "{run}");
 }
 
 #[test]
@@ -72,8 +72,8 @@ fn a_liar_echoes_the_divergent_frames_of_each_peer_in_every_other_period() {
         let get_observations = |sender, recipient| -> BTreeSet<_> {
             let messages = run.get_messages(sender);
             let messages = messages.filter(|(delivery, _)| delivery.recipient == get_replica_node(recipient));
-            let observations = messages.filter_map(|(_, message)| match message.body {
-                Body::Prepare(0, value) if value.period - run.first_period < 100 => Some((message.loop_id, value)),
+            let observations = messages.filter_map(|(_, message)| match message.body.find_observation() {
+                Some(value) if value.period - run.first_period < 100 => Some((message.loop_id, value)),
                 _ => None,
             });
             observations.collect()

@@ -2,16 +2,16 @@
 
 use crate::fixture::*;
 use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::{Body, LoopId, NodeId, SlotId, Value};
+use quorumloop_wire::{LoopId, NodeId, SlotId, ValueDigest};
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEYS: &str = "loop_count = 4; shard_count = 1";
 
 /// The first observation of `replica` that each peer received for each loop and slot.
-fn collect_observations(run: &Run, replica: usize) -> BTreeMap<(NodeId, LoopId, SlotId), Value> {
+fn collect_observations(run: &Run, replica: usize) -> BTreeMap<(NodeId, LoopId, SlotId), ValueDigest> {
     let mut observations = BTreeMap::new();
     for (delivery, message) in run.get_messages(replica) {
-        if let Body::Prepare(0, value) = message.body {
+        if let Some(value) = message.body.find_observation() {
             observations.entry((delivery.recipient, message.loop_id, message.slot)).or_insert(value);
         }
     }

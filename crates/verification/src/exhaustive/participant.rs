@@ -101,7 +101,12 @@ impl Participant {
         loop {
             let voted = self.agreement.apply_rules(&context, &mut |recipients, message: &Message| {
                 match &message.body {
-                    Body::Prepare(0, value) => votes.observation = Proposal::from_value(value),
+                    Body::Observed(digest) => {
+                        votes.observation = Proposal::find_by_digest(digest).expect("the replica holds its frames")
+                    }
+                    Body::Prepare(0, value) => {
+                        assert_eq!(votes.observation, Proposal::from_value(value), "a second observation")
+                    }
                     Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
                     Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
                     Body::CommitObserved => votes.commits.push((0, votes.observation)),

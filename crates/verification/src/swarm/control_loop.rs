@@ -112,7 +112,7 @@ impl<'a> ControlLoop<'a> {
         match packet.class {
             Some(Class::Signature) => self.safety.record_signature(sender, packet.decode_checkpoint()),
             Some(Class::Observation | Class::Prepare | Class::Commit) => {
-                let message = packet.decode_message();
+                let message = packet.expand_message();
                 self.safety.epochs.record_message(sender, &message);
                 if let Body::Prepare(0, value) = message.body {
                     let has_true_clock = matches!(node_fault, NodeFault::CommonClockStep(_)) || clock_error == 0;

@@ -41,7 +41,7 @@ impl Class {
 
     fn from_body(body: &Body) -> Self {
         match body {
-            Body::Prepare(0, _) => Self::Observation,
+            Body::Observed(_) | Body::Prepare(0, _) => Self::Observation,
             Body::Prepare(..) => Self::Prepare,
             Body::Commit(..) | Body::CommitObserved => Self::Commit,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => Self::Decided,
@@ -101,6 +101,13 @@ impl Packet {
         decode_group(&self.bytes).get_messages().next().expect("an encoded message decodes")
     }
 
+    /// As [`Self::decode_message`], but with the value of an observation that was sent as a digest.
+    pub fn expand_message(&self) -> Message<'_> {
+        let message = self.decode_message();
+        let proposal = if let Body::Observed(digest) = message.body { Proposal::find_by_digest(&digest) } else { None };
+        proposal.map_or(message, |proposal| Message { body: Body::Prepare(0, proposal.to_value()), ..message })
+    }
+
     pub fn decode_sample(&self) -> Sample<'_> {
         Sample::decode(&mut Reader::new(&self.bytes)).expect("an encoded sample decodes")
     }
@@ -145,6 +152,7 @@ impl fmt::Debug for Packet {
         let Message { loop_id, slot, body } = self.decode_message();
         write!(formatter, "loop={loop_id} epoch={} previous={} ", slot.epoch, slot.previous_period)?;
         match &body {
+            Body::Observed(digest) => write!(formatter, "Observed({:?})", Proposal::find_by_digest(digest)),
             Body::Logged(input) => write!(formatter, "Logged({:?})", Proposal::from_input(input)),
             Body::Readings(input) => write!(formatter, "Readings({:?})", Proposal::from_input(input)),
             Body::Prepare(ballot, value) => write!(formatter, "Prepare({ballot}, {:?})", Proposal::from_value(value)),

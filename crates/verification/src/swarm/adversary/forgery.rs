@@ -40,6 +40,7 @@ impl Forger<'_> {
             (Body::Prepare(0, _), Some(proposal)) if self.random.draw_chance(self.strategy.readings_percent) => {
                 return vec![self.create_packet(body), self.create_packet(Body::Readings(proposal.to_input()))];
             }
+            (Body::Prepare(0, value), _) if keeps_form => Body::Observed(value.compute_digest()),
             (Body::CommitObserved, Some(proposal)) if !keeps_form => Body::Commit(0, proposal.to_value()),
             (Body::DecidedObserved, Some(proposal)) if !keeps_form => Body::Decided(proposal.to_value()),
             _ => body,
@@ -105,7 +106,8 @@ impl Forger<'_> {
     }
 
     /// A digest may name a frame that nobody holds, or one of another period. The readings may be those of another
-    /// value. They and a vote for the observation arrive before it or after it.
+    /// value. They and a vote for the observation arrive before it or after it. It comes whole, as a digest, or as both,
+    /// which may differ.
     fn forge_observation(&mut self, proposal: Proposal) -> Vec<Packet> {
         let (mut value, mut pushed) = (proposal.to_value(), proposal);
         match self.random.draw_index(12) {
@@ -117,7 +119,10 @@ impl Forger<'_> {
             8 => pushed = self.draw_proposal(),
             _ => {}
         }
-        let mut bodies = vec![Body::Prepare(0, value)];
+        let mut digest = self.random.draw_item(&[value, value, pushed.to_value()]).compute_digest();
+        digest.sources ^= self.random.draw_item(&[0, 0, 0, 0, 1, 16]);
+        let forms = [Body::Observed(digest), Body::Prepare(0, value)];
+        let mut bodies = self.random.draw_item(&[&forms[..1], &forms[1..], &forms[1..], &forms[..]]).to_vec();
         bodies.extend(self.random.draw_chance(75).then(|| Body::Readings(pushed.to_input())));
         bodies.extend([Body::CommitObserved, Body::DecidedObserved].into_iter().filter(|_| self.random.draw_chance(8)));
         self.random.shuffle_items(&mut bodies);

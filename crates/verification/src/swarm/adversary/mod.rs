@@ -123,7 +123,7 @@ impl<'a> Adversary<'a> {
                 self.run_epoch_attack(|adversary| adversary.answer_reset(view, packet.sender, checkpoint));
             }
         } else {
-            let message = packet.decode_message();
+            let message = packet.expand_message();
             slot = message.slot;
             is_new |= self.knowledge.record_message(packet.sender, &message);
             if let Body::Report(report) = message.body {
@@ -167,7 +167,7 @@ impl<'a> Adversary<'a> {
             }),
             Class::Status => self.broadcast_status(view, slot, packet),
             _ => self.send_forgery(view, time, recipient, slot, |forger| {
-                forger.echo_message(packet.sender, packet.decode_message().body)
+                forger.echo_message(packet.sender, packet.expand_message().body)
             }),
         }
     }

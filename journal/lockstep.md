@@ -1,0 +1,45 @@
+# Loops in lockstep
+
+## Problem
+
+Beside a quiet liar, a replica of 0.2.0 took about 3.6 times the work of a program that runs only the unanimous path. With one worker per node, a
+stall then pushed the shard into `FETCH` replies and recovery ballots that took longer than a period, so the overload fed itself.
+
+## One digest per loop, not per range
+
+The plan was one digest for a run of 64 observations. It cannot tell a receiver which loop differs. One lost frame or one inconsistent source so delays all 64
+loops by the hop that fetches their rows, and the replicas that are not outvoted learn of the contest at 4Δ, one hop after the ballot is due. That
+breaks the bound of 8 hops and the isolation of loops. The alternatives that were considered, none of them built:
+
+| Option | Why not |
+|---|---|
+| A short hash per loop beside the range digest | A source can make it collide, and the other 63 loops still wait for rows |
+| A parity row, from which one differing loop is rebuilt | A lost datagram takes 6 consecutive loops |
+| The XOR of the frames' digests | Wagner's algorithm finds a collision in about 2^40 steps |
+| An 8-byte keyed hash per link | Three hashes per loop, and keys in the protocol crate, for 12 bytes |
+| One hash of the readings, with frame digests on demand | Saves 4 of 7 SHA-256 blocks per loop, but records and the checker identify frames by digest. It is the next step |
+
+So an observation is 21 bytes per loop instead of 69, and ranges are bit masks. A vote for the replica's own observation is a bit, and commits, decisions and evidence are
+computed for all such slots at once. Any set of loops can leave or join, so there is no expansion and no second path. The log, the executor and the records are still per loop.
+
+An observed local value is no longer copied, unless its slot outlives the next period.
+
+## The cliff
+
+Traces of the simulator showed that most of the load after a stall was needless:
+
+| Cause | Change |
+|---|---|
+| Every reply to `FETCH` carried any newer certificate, 2 datagrams per loop, although the requester was only waiting | The request says whether it needs one |
+| A decided slot was answered with its readings | A `DECIDED` without a row, if both have observed the decision |
+| A slot that crossed a tick was answered with readings, and contested if a liar's observation differed | Neither, if two observations are equal |
+| Replies repeated statuses and relays that were on their way | No vote is repeated within Δ of the last |
+| A silent liar saved up its share of the worker, and spent it before a relay was due | Unused shares are forfeited, and after one quantum the busiest replica waits |
+
+The scenario of 128 loops with ballots beside a liar of 64 variants, with datagrams one by one, missed deadlines with 2 of 12 seeds after the digests, with 2 of 24 after
+the last row, and with none of 24 after the fourth. It runs at the limit of one worker: the latest setpoint takes 1,740 us.
+
+## Tests that changed
+
+Four tests expect the observation as a digest. Two that send a `FETCH` directly after the replica's own vote now let Δ pass first, and one of them asserts that nothing is
+repeated before. The injected liar still sends whole observations and readings, so the benchmark's load is that of 0.2.0. The swarm's adversary sends digests, whole values, or both.
