@@ -13,7 +13,10 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 pub struct Backlog {
     /// From this time a decided slow step may take any worker that has nothing urgent; [`Time::MAX`] if there is none.
     pub slow_step_at: AtomicI64,
-    pub has_slow_candidate: AtomicBool,
+    /// A slow step of at least [`Priority::Likely`] waits.
+    pub has_likely_step: AtomicBool,
+    /// From this time a slow alternative may start; [`Time::MAX`] if there is none.
+    pub alternative_at: AtomicI64,
     /// The tick of the first period that a loop with a quick step has not decided.
     pub busy_from: AtomicI64,
     pub background_at: AtomicI64,
@@ -21,34 +24,34 @@ pub struct Backlog {
 
 impl Default for Backlog {
     fn default() -> Self {
-        let [slow_step_at, busy_from, background_at] = [Time::MAX, 0, 0].map(AtomicI64::new);
-        Self { slow_step_at, has_slow_candidate: false.into(), busy_from, background_at }
+        let [slow_step_at, alternative_at, busy_from, background_at] = [Time::MAX, Time::MAX, 0, 0].map(AtomicI64::new);
+        Self { slow_step_at, has_likely_step: false.into(), alternative_at, busy_from, background_at }
     }
 }
 
 pub struct Backlogs {
     pub lanes: Vec<CachePadded<Backlog>>,
-    /// Workers that are executing a slow candidate.
-    speculating_count: AtomicUsize,
+    /// Workers that are executing a slow step, decided or not.
+    slow_step_count: AtomicUsize,
 }
 
 impl Backlogs {
     pub fn new(lane_count: usize) -> Self {
-        Self { lanes: (0..lane_count).map(|_| Default::default()).collect(), speculating_count: 0.into() }
+        Self { lanes: (0..lane_count).map(|_| Default::default()).collect(), slow_step_count: 0.into() }
     }
 }
 
 impl ReplicaService {
     /// A slow candidate cannot be interrupted, so a worker must stay free for whatever is decided meanwhile.
-    fn start_speculation(&mut self, worker_count: usize) -> bool {
-        let admit = |count| (count + 1 < worker_count).then_some(count + 1);
-        self.is_speculating = self.backlogs.speculating_count.fetch_update(Relaxed, Relaxed, admit).is_ok();
-        self.is_speculating
+    fn start_slow_step(&mut self, priority: Priority, worker_count: usize) -> bool {
+        let admit = |count| (priority == Priority::Decided || count + 1 < worker_count).then_some(count + 1);
+        self.slow_priority = self.backlogs.slow_step_count.fetch_update(Relaxed, Relaxed, admit).ok().map(|_| priority);
+        self.slow_priority.is_some()
     }
 
-    pub(super) fn stop_speculation(&mut self) {
-        if std::mem::take(&mut self.is_speculating) {
-            self.backlogs.speculating_count.fetch_sub(1, Relaxed);
+    pub(super) fn end_slow_step(&mut self) {
+        if self.slow_priority.take().is_some() {
+            self.backlogs.slow_step_count.fetch_sub(1, Relaxed);
         }
     }
 
@@ -58,6 +61,7 @@ impl ReplicaService {
         context: &WorkerContext<ReplicaShard>,
         now: Time,
     ) -> Result<(usize, Purpose), Time> {
+        self.end_slow_step();
         let (pool, assignment) = (&*context.pool, &context.assignment);
         // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
         let is_finished =
@@ -66,19 +70,26 @@ impl ReplicaService {
         let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
         let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
         if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
+            self.start_slow_step(Priority::Decided, pool.node.worker_count);
             return Ok((slow_lane_index, Purpose::SlowStep(Priority::Decided)));
         }
-        let candidate_lane =
-            backlogs.clone().find(|(_, backlog)| backlog.has_slow_candidate.load(Relaxed)).map(|(index, _)| index);
-        if let Some(lane_index) =
-            candidate_lane.filter(|_| is_finished && self.start_speculation(pool.node.worker_count))
-        {
-            return Ok((lane_index, Purpose::SlowStep(Priority::Alternative)));
+        // No alternative takes a worker while the likely step of any loop waits, even in a lane that is in use.
+        let has_likely_step = |backlog: &CachePadded<Backlog>| backlog.has_likely_step.load(Relaxed);
+        let priority =
+            if self.backlogs.lanes.iter().any(has_likely_step) { Priority::Likely } else { Priority::Alternative };
+        let candidates = backlogs.filter_map(|(index, backlog)| match priority {
+            Priority::Likely => has_likely_step(backlog).then_some((now, index)),
+            _ => Some((backlog.alternative_at.load(Relaxed), index)),
+        });
+        let (candidate_at, lane_index) = candidates.min().unwrap_or((Time::MAX, 0));
+        if now >= candidate_at && is_finished && self.start_slow_step(priority, pool.node.worker_count) {
+            return Ok((lane_index, Purpose::SlowStep(priority)));
         }
+        let wake_at = if now < candidate_at { candidate_at.min(slow_step_at) } else { slow_step_at };
         let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !pool.lanes[index].is_in_use(now));
         match lanes.map(|index| (self.backlogs.lanes[index].background_at.load(Relaxed), index)).min() {
             Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
-            next => Err(next.map_or(slow_step_at, |(background_at, _)| background_at.min(slow_step_at))),
+            next => Err(next.map_or(wake_at, |(background_at, _)| background_at.min(wake_at))),
         }
     }
 }

@@ -48,7 +48,8 @@ struct ReplicaService {
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
     input_claim: Option<InputClaim>,
-    is_speculating: bool,
+    /// The lowest priority of the slow step for which this worker is counted in `backlogs`.
+    slow_priority: Option<Priority>,
 }
 
 /// `load_certificate` returns a loop's certificate from the disk. One that cannot be opened is ignored.
@@ -95,7 +96,7 @@ pub fn create_replica_workers<'a>(
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
         input_claim: None,
-        is_speculating: false,
+        slow_priority: None,
     })
 }
 
@@ -155,7 +156,8 @@ impl ReplicaService {
         let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
         assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
-        if self.is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
+        let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
+        if is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             assignment.release_lease(pool, host);
         } else if self.steps.is_slow() {
             host.wake_workers();
@@ -213,7 +215,7 @@ impl ReplicaService {
             Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
                 .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))
                 .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps)),
-            Purpose::SlowStep(priority) => state.take_slow_step(steps, priority).then_some(Task::ExecuteSteps),
+            Purpose::SlowStep(priority) => state.take_slow_step(steps, priority, clock).then_some(Task::ExecuteSteps),
             Purpose::Background if state.answer_requests(lane, clock, effects) => None,
             Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
                 .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
@@ -245,7 +247,7 @@ impl Service for ReplicaService {
         now: Time,
         host: &mut dyn Host,
     ) -> bool {
-        self.stop_speculation();
+        self.end_slow_step();
         let WorkerContext { pool, inbox, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
         let (links, has_results) = (lane.poll_links(host), self.unfinished_lane.is_some());
@@ -294,7 +296,7 @@ impl Service for ReplicaService {
             self.visit_lane(context, lane_index, purpose, host);
         }
         if self.unfinished_lane.is_none() {
-            self.stop_speculation();
+            self.end_slow_step();
         }
         Ok(())
     }

@@ -213,8 +213,10 @@ impl StepBatch {
         let (timing, claimed_steps) = (node.cluster.settings.timing, &mut self.steps[..self.step_count]);
         // A step that takes a whole period has no deadline to meet.
         let allowance = if self.expected_duration < timing.period_ns { 2 * self.expected_duration } else { 0 };
+        // Only a sole worker suspends a step within its expected duration, because no other can serve its lanes.
+        let uninterrupted = if node.worker_count > 1 { self.expected_duration + timing.delay_bound_ns } else { 0 };
         let limits = StepLimits {
-            time_slice: (timing.delay_bound_ns / 2 + allowance).min(timing.period_ns / 2),
+            time_slice: (timing.delay_bound_ns / 2 + allowance).min(uninterrupted.max(timing.period_ns / 2)),
             timeout: node.cluster.get_step_timeout(),
             needs_durations: self.needs_timing,
         };

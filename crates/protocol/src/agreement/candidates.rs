@@ -1,19 +1,20 @@
 //! Which undecided values are worth executing.
 //!
-//! Every frame of a candidate came from its source or is reported by 2 replicas. One faulty replica therefore adds
-//! no candidate while the sources are consistent, however many variants it sends.
+//! Every frame of a likely value came from its source or is reported by 2 replicas. An alternative may have a frame that
+//! only one peer reports, but there is none unless 2 peers outvote this replica or ballot 0 has failed. One faulty replica
+//! therefore adds no candidate while the sources are consistent, however many variants it sends. See
+//! `journal/contested-candidates.md`.
 
 use super::choice::merge_observations;
 use super::{Agreement, get_loop_index};
-use crate::quorum::filter_repeated;
 use crate::{LoopSet, SlotSet};
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Digest, QUORUM_SIZE, REPLICA_COUNT, SOURCE_COUNT_MAX, Value, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{QUORUM_SIZE, REPLICA_COUNT, Value, WEAK_QUORUM_SIZE};
 
 /// The order in which steps run; the greatest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
-    /// A combination that a recovery ballot could merge.
+    /// A value that a recovery ballot could choose.
     Alternative,
     /// The observation, or a value that this replica or 2 others have prepared.
     Likely,
@@ -65,61 +66,34 @@ impl Agreement {
             true => [find_prepared(QUORUM_SIZE), prepare, find_prepared(WEAK_QUORUM_SIZE), observation],
             false => [prepare, None, None, None],
         };
-        let (frames, values) = (&mut self.frames, &self.values);
+        let (peers, frames, values) = (self.get_peers(), &mut self.frames, &self.values);
         let mut offer =
             |value: &Value, priority| !frames.has_readings(get_loop_index(slot), value) || schedule(value, priority);
         let get_value = |vote: super::Vote| &values[usize::from(vote.value_id)][slot];
         votes.into_iter().flatten().for_each(|vote| _ = offer(get_value(vote), Priority::Likely));
-        // The alternatives only anticipate the result of rule V.
-        if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && prepare.is_none()) {
-            let observations = (0..REPLICA_COUNT).filter_map(|replica| self.observations.find_vote(replica, slot));
-            select_alternatives(get_value(observation), observations.map(get_value), |value| {
-                offer(value, Priority::Alternative)
-            });
+        // The alternatives only anticipate the result of rule V. A commit leaves none: if another value is chosen
+        // nevertheless, the 2 other correct replicas have not committed, and run its step.
+        let is_open = prepare.is_none() && !self.commits.present[self.replica_index].contains(slot);
+        if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && is_open) {
+            let peer_votes = peers.iter().filter_map(|peer| self.observations.find_vote(peer, slot));
+            select_alternatives(get_value(observation), peer_votes.map(get_value))
+                .all(|value| offer(&value, Priority::Alternative));
         }
     }
 }
 
-/// Offers the combinations for the sources on which 2 peers differ from `observation`, the expected merge first, until
-/// `offer` returns false.
-fn select_alternatives<'a>(
-    observation: &Value,
-    observations: impl Iterator<Item = &'a Value> + Clone,
-    mut offer: impl FnMut(&Value) -> bool,
-) {
-    let observations = observations.filter(|value| value.period == observation.period);
-    if observations.clone().filter(|value| *value != observation).count() < WEAK_QUORUM_SIZE {
-        return;
-    }
-    let expected = merge_observations(observations.clone(), observation.period - 1);
-    if !offer(&expected) {
-        return;
-    }
-    let options: [ArrayVec<Digest, REPLICA_COUNT>; SOURCE_COUNT_MAX] = std::array::from_fn(|source| {
-        let own = observation.frames[source];
-        let frames: ArrayVec<_, REPLICA_COUNT> = observations.clone().map(|value| value.frames[source]).collect();
-        if frames.iter().filter(|&&frame| frame != own).count() < WEAK_QUORUM_SIZE {
-            return [own].into_iter().collect();
-        }
-        let mut options = ArrayVec::new();
-        for frame in [expected.frames[source], own, Digest::ABSENT]
-            .into_iter()
-            .chain(filter_repeated(&frames, |frame| frame).copied())
-        {
-            if !options.contains(&frame) {
-                options.push(frame);
-            }
-        }
-        options
-    });
-    for mut combination in 0..options.iter().map(ArrayVec::len).product() {
-        let frames = options.each_ref().map(|options| {
-            let frame = options[combination % options.len()];
-            combination /= options.len();
-            frame
-        });
-        if !offer(&Value { period: observation.period, frames }) {
-            return;
-        }
-    }
+/// Returns the merge of all observations, the merge without each peer, and each peer's observation, with repetitions.
+///
+/// If the correct replicas differ in one source, these include every result of a timely rule V, whatever the status of a
+/// faulty peer says. They are then at most 5 values: the 4 observations, and `own` with that source absent.
+fn select_alternatives<'a>(own: &'a Value, peers: impl Iterator<Item = &'a Value>) -> impl Iterator<Item = Value> {
+    let peers: ArrayVec<_, REPLICA_COUNT> = peers.filter(|value| value.period == own.period).collect();
+    let merge_without = |omitted_index: Option<usize>| {
+        let included = peers.iter().enumerate().filter(|(index, _)| Some(*index) != omitted_index);
+        let observations: ArrayVec<_, REPLICA_COUNT> = included.map(|(_, value)| *value).chain([own]).collect();
+        (observations.len() >= QUORUM_SIZE).then(|| merge_observations(observations.into_iter(), own.period - 1))
+    };
+    let merges: ArrayVec<_, REPLICA_COUNT> =
+        [None].into_iter().chain((0..peers.len()).map(Some)).filter_map(merge_without).collect();
+    merges.into_iter().chain(peers.into_iter().copied())
 }

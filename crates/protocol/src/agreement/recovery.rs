@@ -89,6 +89,7 @@ impl Agreement {
             is_enabled
         });
         self.masks.recovering |= started;
+        self.masks.changed |= started;
         self.masks.committed -= started;
         self.send_own_statuses(self.get_peers(), started, send);
         started

@@ -66,6 +66,7 @@ impl Agreement {
         let is_needed = self.masks.open.contains(slot);
         if is_needed {
             self.frames.store_received_input(get_loop_index(slot), peer_offset, input);
+            self.masks.changed.add_member(slot);
         }
         Ok(is_needed.then_some(peer_offset))
     }

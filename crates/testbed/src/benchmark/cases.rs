@@ -112,6 +112,13 @@ fn create_slow_step_case(execution: &str, step_us: u32) -> (String, String, Stri
     (format!("step-{step_us}/{execution}"), format!("loop_count = 1\nexecution = '{execution}'"), tables)
 }
 
+/// One loop with a step of 1,000 us, one inconsistent source and a liar, with 120 us of delay on every link.
+fn create_contested_step_case(execution: &str) -> (String, String, String) {
+    let faults = "[[fault]]\nkind = 'link'\ndelay_us = 120\n[[fault]]\nkind = 'divergent_sensor'\nsources = ['ac']\n";
+    let keys = format!("loop_count = 1\nworker_count = 6\nexecution = '{execution}'");
+    (format!("contested-step/{execution}"), keys, format!("[[load]]\nextra_step_us = 1000\n{faults}{LIAR}"))
+}
+
 /// `step_us` of extra step time on all loops, for a quarter of the run or 1 s if that is less.
 fn create_overload_case(step_us: u32, duration_ms: f64) -> (String, String, String) {
     let window_ms = (duration_ms / 4.0).min(1000.0);
@@ -151,6 +158,7 @@ pub fn create_cases(duration_ms: f64) -> Vec<Case> {
     let overloads = [50, 200, 1000].map(|step_us| create_overload_case(step_us, duration_ms));
     let soak = create("soak/random", "", "[random_faults]\n");
     let cases = fleet.into_iter().chain(site).chain(others).chain(slow_steps);
+    let cases = cases.chain(["eager", "sequential"].map(create_contested_step_case));
     let cases = cases.chain(loops).chain(nodes).chain(overloads).chain([soak]);
     let sites = Case { name: "sites/20".into(), site_count: 20, keys: SITE_KEYS.into(), tables: LIAR.into() };
     cases.map(|(name, keys, tables)| Case { name, site_count: 1, keys, tables }).chain([sites]).collect()

@@ -60,13 +60,32 @@ impl FaultCursor {
     pub fn has_inconsistent_sources(&self, scenario: &Scenario, loop_id: LoopId) -> bool {
         self.get_faults(scenario).filter(|fault| affects_sensors(scenario, fault, loop_id)).any(|fault| {
             match &fault.kind {
-                FaultKind::Link(link) => link.loss > 0.0 || link.delay + link.jitter > scenario.timing.delay_bound_ns,
+                FaultKind::Link(link) => !is_timely_link(scenario, link),
                 _ => true,
             }
         })
     }
 
+    /// True if the only fault of the loop's sensors makes one source diverge.
+    pub fn has_one_divergent_source(&self, scenario: &Scenario, loop_id: LoopId) -> bool {
+        let mut divergent = [false; quorumloop_wire::SOURCE_COUNT_MAX];
+        for fault in self.get_faults(scenario).filter(|fault| affects_sensors(scenario, fault, loop_id)) {
+            match &fault.kind {
+                FaultKind::DivergentSensor { sources } => {
+                    divergent = std::array::from_fn(|source| divergent[source] || sources[source])
+                }
+                FaultKind::Link(link) if is_timely_link(scenario, link) => {}
+                _ => return false,
+            }
+        }
+        divergent.into_iter().filter(|&is_divergent| is_divergent).count() == 1
+    }
+
     pub fn get_faults<'a>(&'a self, scenario: &'a Scenario) -> impl Iterator<Item = &'a Fault> + Clone {
         self.active_indexes.iter().map(|&index| &scenario.faults[index])
     }
+}
+
+fn is_timely_link(scenario: &Scenario, link: &crate::scenario::Link) -> bool {
+    link.loss == 0.0 && link.delay + link.jitter <= scenario.timing.delay_bound_ns
 }

@@ -65,7 +65,7 @@ pub struct FeedbackCheck {
 impl FeedbackCheck {
     pub fn for_loop(scenario: &Scenario, loop_id: LoopId) -> Option<Self> {
         let prevents_check = |fault: &Fault| match fault.kind {
-            FaultKind::DivergentSensor => fault.loops.contains(loop_id),
+            FaultKind::DivergentSensor { .. } => fault.loops.contains(loop_id),
             FaultKind::ClockOffset(_) => scenario.get_loop_nodes(loop_id).map(Some).contains(&fault.node),
             _ => false,
         };

@@ -9,6 +9,8 @@ use quorumloop_engine::{Shard, StepFailure};
 use quorumloop_wire::{LoopId, NodeId, ReplicaSet, Time};
 use std::ops::Range;
 
+/// The candidates of a slot with one inconsistent source.
+const CANDIDATE_COUNT_MAX: usize = 5;
 /// Stands for a step that runs until its timeout. The sum over all loops does not overflow.
 const HUNG_STEP_TIME: Time = 1 << 40;
 
@@ -85,13 +87,18 @@ impl InjectedDelays {
             };
             let shards = setup.cluster.shards.iter().filter(|shard| shard.replicas.contains(&node));
             let step_times: Vec<_> = shards.flat_map(|shard| shard.loops.clone()).map(get_step_time).collect();
+            let slow_loop_count = step_times.iter().filter(|&&time| time > 0).count();
+            let runs_all_candidates = scenario.mode == quorumloop_protocol::ExecutionMode::Eager
+                && scenario.candidate_limit > CANDIDATE_COUNT_MAX
+                && scenario.get_simulated_worker_count() > CANDIDATE_COUNT_MAX * slow_loop_count;
             // A step of a period or more is suspended after one time slice. Its rest competes only with slow steps.
             let slice = |&time: &Time| if time < timing.period_ns { time } else { timing.delay_bound_ns / 2 };
             let [quick_wait_time, slow_wait_time] = [step_times.iter().map(slice).collect(), step_times]
                 .map(|step_times| compute_wait_time(step_times, scenario.get_simulated_worker_count()));
             let involved = ReplicaSet::from_replica(replica);
             for (evidence, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
-                let hop_count = if faults.has_inconsistent_sources(scenario, loop_id) { 8 } else { 4 };
+                let is_covered = runs_all_candidates && faults.has_one_divergent_source(scenario, loop_id);
+                let hop_count = if faults.has_inconsistent_sources(scenario, loop_id) && !is_covered { 8 } else { 4 };
                 let (step_time, step_time_max) =
                     (get_step_time(loop_id), timing.period_ns - timing.get_hop_time(0, hop_count));
                 let wait_time = if step_time == 0 { quick_wait_time } else { slow_wait_time };

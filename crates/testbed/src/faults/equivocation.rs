@@ -7,7 +7,8 @@ use super::transport::{Outgoing, decode_messages};
 use crate::scenario::{Fault, FaultKind, MessageClass};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{
-    Ballot, Body, History, Input, LoopId, Message, Period, PreparedTable, REPLICA_COUNT, SlotId, Status, Value,
+    Ballot, Body, History, Input, LoopId, Message, Period, PreparedTable, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotId,
+    Status, Value,
 };
 
 /// Appends `readings` with `mask` applied to the low mantissa bits of the first. The change is its own inverse.
@@ -23,12 +24,12 @@ pub fn get_divergence(replica: usize) -> u16 {
     1 + replica as u16
 }
 
-/// Alters each frame of `input` by `mask`. The new frames are stored in `storage`.
+/// Alters each frame of `input` by its source's mask. The new frames are stored in `storage`.
 #[inline]
-pub fn alter_input<'a>(input: Input, mask: u16, storage: &'a mut Vec<u8>) -> Input<'a> {
+pub fn alter_input<'a>(input: Input, masks: [u16; SOURCE_COUNT_MAX], storage: &'a mut Vec<u8>) -> Input<'a> {
     storage.clear();
-    let frames = input.frames.iter().filter(|readings| !readings.is_empty());
-    frames.for_each(|readings| append_altered_readings(readings, mask, storage));
+    let frames = input.frames.iter().zip(masks).filter(|(readings, _)| !readings.is_empty());
+    frames.for_each(|(readings, mask)| append_altered_readings(readings, mask, storage));
     let (mut remainder, mut altered) = (&storage[..], Input { period: input.period, ..Input::default() });
     for (readings, original) in altered.frames.iter_mut().zip(input.frames) {
         (*readings, remainder) = remainder.split_at(original.len());
@@ -67,7 +68,8 @@ struct RewritePlan {
     /// By [`MessageClass`].
     withheld_loops: [LoopSet; MessageClass::ALL.len()],
     false_checkpoint_loops: LoopSet,
-    divergent_loops: LoopSet,
+    /// By source.
+    divergent_loops: [LoopSet; SOURCE_COUNT_MAX],
     /// Turns the readings that divergent sources gave this replica into those that they gave the peer.
     echo_mask: u16,
 }
@@ -86,7 +88,7 @@ impl RewritePlan {
             lies: outgoing.active.0.iter().filter_map(find_lie).collect(),
             withheld_loops: MessageClass::ALL.map(|class| outgoing.select_withheld_loops(class)),
             false_checkpoint_loops: outgoing.select_loops(&FaultKind::FalseCheckpoint),
-            divergent_loops: outgoing.select_loops(&FaultKind::DivergentSensor),
+            divergent_loops: outgoing.select_divergent_loops(),
             echo_mask: get_divergence(own) ^ get_divergence(peer),
         }
     }
@@ -106,8 +108,10 @@ impl RewritePlan {
     /// When the sources diverge, half of the time the liar confirms what the peer received, which puts every frame one
     /// vote short of a quorum.
     #[inline]
-    fn get_mask(&self, loop_index: usize, period: Period, variant: u16) -> u16 {
-        if self.divergent_loops.contains(loop_index) && period % 2 == 0 { self.echo_mask } else { (1 + variant) << 4 }
+    fn get_masks(&self, loop_index: usize, period: Period, variant: u16) -> [u16; SOURCE_COUNT_MAX] {
+        let echo_masks =
+            self.divergent_loops.each_ref().map(|loops| if loops.contains(loop_index) { self.echo_mask } else { 0 });
+        if period % 2 == 0 && echo_masks != [0; _] { echo_masks } else { [(1 + variant) << 4; _] }
     }
 }
 
@@ -156,8 +160,8 @@ impl Equivocator {
         let (loop_index, slot) = (outgoing.get_loop_index(message.loop_id), message.slot);
         if let Some(observation) = &message.body.find_observation() {
             store.store_observation(loop_index, slot, observation);
-            let mask = plan.get_mask(loop_index, observation.period, lie.first_variant);
-            let altered = alter_input(store.get_observed_input(loop_index, slot), mask, &mut self.readings);
+            let masks = plan.get_masks(loop_index, observation.period, lie.first_variant);
+            let altered = alter_input(store.get_observed_input(loop_index, slot), masks, &mut self.readings);
             *store.get_claim_mut(loop_index, slot, plan.peer) = altered.compute_value();
             self.observed_slots.extend(matches!(message.body, Body::Observed(_)).then_some((message.loop_id, slot)));
         }
@@ -167,7 +171,7 @@ impl Equivocator {
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
             // They would replace the readings of the claim.
             Body::Readings(_) => return,
-            Body::Logged(input) => Body::Logged(alter_input(input, u16::MAX, &mut self.readings)),
+            Body::Logged(input) => Body::Logged(alter_input(input, [u16::MAX; _], &mut self.readings)),
             // A peer could do less with the digest of a false value.
             Body::Observed(_) => Body::Prepare(0, *claim),
             Body::Prepare(ballot, _) => Body::Prepare(ballot, *claim),
@@ -205,8 +209,8 @@ impl Equivocator {
                 let is_withheld = plan.withheld_loops[class as usize].contains(loop_index);
                 if get_variant(rank.max(rank_min)) < lie.variant_count && !is_withheld {
                     let input = store.get_observed_input(loop_index, slot);
-                    let mask = plan.get_mask(loop_index, input.period, get_variant(rank));
-                    let altered = alter_input(input, mask, &mut self.readings);
+                    let masks = plan.get_masks(loop_index, input.period, get_variant(rank));
+                    let altered = alter_input(input, masks, &mut self.readings);
                     let body =
                         if has_readings { Body::Readings(altered) } else { Body::Prepare(0, altered.compute_value()) };
                     outgoing.push_message(&Message { loop_id, slot, body });

@@ -86,6 +86,6 @@ impl Forger {
         let readings = vec![0; 4 * outgoing.node.cluster.program.get_description().sources[0].channel_indexes.len()];
         let mut input = Input { period: outgoing.period, ..Input::default() };
         input.frames[0] = &readings;
-        outgoing.push_message(&Message { body: Body::Logged(alter_input(input, 1, &mut Vec::new())), ..*fetch });
+        outgoing.push_message(&Message { body: Body::Logged(alter_input(input, [1; _], &mut Vec::new())), ..*fetch });
     }
 }

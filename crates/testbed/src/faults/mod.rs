@@ -68,7 +68,7 @@ impl Injector {
             FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
             FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
             // An equivocating replica knows what the sources told its peers.
-            FaultKind::DivergentSensor if is_replica => fault.node == Some(SENSOR_NODE),
+            FaultKind::DivergentSensor { .. } if is_replica => fault.node == Some(SENSOR_NODE),
             FaultKind::FailStep(_) if fault.node.is_none() => is_replica,
             _ => fault.node == Some(node.get_id()),
         };

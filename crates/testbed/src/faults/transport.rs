@@ -11,7 +11,7 @@ use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{
     Body, DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, Message, MessageGroup, NodeId,
-    NonceSequence, Period, Reader, ReplicaSet, Sample, ShardId, Time, parse_datagram,
+    NonceSequence, Period, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, ShardId, Time, parse_datagram,
 };
 
 const BUFFER_DATAGRAM_COUNT: usize = 256;
@@ -52,6 +52,18 @@ impl Outgoing<'_> {
         let mut loops = LoopSet::EMPTY;
         for fault in self.active.0.iter().filter(|fault| fault.kind == *kind) {
             loops |= fault.loops.select_in_shard(self.shard);
+        }
+        loops
+    }
+
+    /// Returns, by source, the shard's loops in which that source gives each replica other readings.
+    pub fn select_divergent_loops(&self) -> [LoopSet; SOURCE_COUNT_MAX] {
+        let mut loops = [LoopSet::EMPTY; _];
+        for fault in &self.active.0 {
+            if let FaultKind::DivergentSensor { sources } = fault.kind {
+                let fault_loops = fault.loops.select_in_shard(self.shard);
+                loops.iter_mut().zip(sources).for_each(|(loops, is_listed)| *loops |= fault_loops.keep_if(is_listed));
+            }
         }
         loops
     }
@@ -125,7 +137,7 @@ impl Transport {
         }
         let route = Route { injector, active, peer, header };
         let is_rewritten = active.has_kind_anywhere(|fault| match fault {
-            FaultKind::DivergentSensor => kind == Kind::Frames,
+            FaultKind::DivergentSensor { .. } => kind == Kind::Frames,
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
             FaultKind::FalseOutput => kind.has_votes(),
             FaultKind::FalseCheckpoint | FaultKind::Withhold | FaultKind::Omit(_) | FaultKind::Replay => {
@@ -283,14 +295,13 @@ struct Parts<'a> {
 /// Gives each replica its own readings, and records them as sent.
 fn rewrite_frames<'a>(payloads: impl Iterator<Item = &'a [u8]>, outgoing: &mut Outgoing, block: &mut BlockWriter) {
     let replica = outgoing.find_replica(outgoing.peer).expect("frames go to replicas");
-    let (divergent_loops, recipients) =
-        (outgoing.select_loops(&FaultKind::DivergentSensor), ReplicaSet::from_replica(replica));
+    let (divergent_loops, recipients) = (outgoing.select_divergent_loops(), ReplicaSet::from_replica(replica));
     let mask = get_divergence(replica).to_le_bytes();
     for payload in payloads {
         // Changing a copy is faster than encoding each frame anew.
         payload.clone_into(outgoing.scratch);
         for sample in decode_samples(payload) {
-            if divergent_loops.contains(outgoing.get_loop_index(sample.loop_id)) {
+            if divergent_loops[sample.source].contains(outgoing.get_loop_index(sample.loop_id)) {
                 let offset = sample.values.as_ptr().addr() - payload.as_ptr().addr();
                 let values = &mut outgoing.scratch[offset..][..sample.values.len()];
                 values.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);

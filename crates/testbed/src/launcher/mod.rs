@@ -137,7 +137,7 @@ pub fn run_scenario(
 
 /// A divergent sensor records each frame as sampled, and again for each replica.
 fn count_frame_variants(scenario: &Scenario) -> usize {
-    let is_divergent = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DivergentSensor));
+    let is_divergent = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DivergentSensor { .. }));
     if is_divergent { 1 + REPLICA_COUNT } else { 1 }
 }
 

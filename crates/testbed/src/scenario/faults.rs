@@ -77,6 +77,7 @@ pub struct FaultTable {
     is_signed: Option<bool>,
     input: Option<FloodInput>,
     messages: Option<Vec<MessageClass>>,
+    sources: Option<Vec<String>>,
 }
 
 impl Scenario {
@@ -227,8 +228,27 @@ impl Scenario {
             KindName::FalseOutput => FaultKind::FalseOutput,
             KindName::FalseCheckpoint => FaultKind::FalseCheckpoint,
             KindName::Replay => FaultKind::Replay,
-            KindName::DivergentSensor => FaultKind::DivergentSensor,
+            KindName::DivergentSensor => {
+                FaultKind::DivergentSensor { sources: self.convert_sources(table.sources.take())? }
+            }
         }])
+    }
+
+    /// Returns, by source index, whether `names` lists the source. The default is every source.
+    fn convert_sources(&self, names: Option<Vec<String>>) -> Checked<[bool; SOURCE_COUNT_MAX]> {
+        let Some(names) = names else { return Ok([true; _]) };
+        let known_names: Vec<_> =
+            self.registration.program.get_description().sources.iter().map(|source| &source.name).collect();
+        if names.is_empty() {
+            return Err(format!("sources is empty: expected some of {known_names:?}"));
+        }
+        let mut sources = [false; _];
+        for name in &names {
+            let index = known_names.iter().position(|known_name| *known_name == name);
+            sources[index.ok_or(format!("sources lists the unknown {name:?}: expected some of {known_names:?}"))?] =
+                true;
+        }
+        Ok(sources)
     }
 
     fn convert_sides(&self, names: Vec<Vec<String>>) -> Checked<Vec<FaultKind>> {

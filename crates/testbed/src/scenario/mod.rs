@@ -16,7 +16,7 @@ use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_protocol::LoopSet;
 use quorumloop_trace::TraceFile;
-use quorumloop_wire::{LoopId, NodeId, Time};
+use quorumloop_wire::{LoopId, NodeId, SOURCE_COUNT_MAX, Time};
 use serde::Deserialize;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
@@ -187,7 +187,10 @@ pub enum FaultKind {
         input: FloodInput,
         interval_periods: i64,
     },
-    DivergentSensor,
+    DivergentSensor {
+        /// By source index.
+        sources: [bool; SOURCE_COUNT_MAX],
+    },
 }
 
 /// What a [`FaultKind::Omit`] can leave out.
@@ -304,7 +307,9 @@ impl FaultKind {
             Equivocate { .. } | Withhold | Omit(_) | RandomLies { .. } | DelayVotes | FalseOutput | Replay => true,
             FalseCheckpoint | FutureCheckpoint { .. } | Accomplice => true,
             Flood { .. } | VoteFlood { .. } | BudgetFlood { .. } => true,
-            Crash | Restart(_) | Pause | Link(_) | ClockOffset(_) | FullDisk | SlowDisk(_) | DivergentSensor => false,
+            Crash | Restart(_) | Pause | Link(_) | ClockOffset(_) | FullDisk | SlowDisk(_) | DivergentSensor { .. } => {
+                false
+            }
             CorruptState { .. } | PanicStep | FailStep(_) => false,
         }
     }
@@ -334,7 +339,7 @@ impl FaultKind {
             Self::BudgetFlood { .. } => "budget_flood",
             Self::Replay => "replay",
             Self::Flood { .. } => "flood",
-            Self::DivergentSensor => "divergent_sensor",
+            Self::DivergentSensor { .. } => "divergent_sensor",
         }
     }
 }

@@ -102,12 +102,13 @@ fn contested_sources_run_candidates_in_parallel_and_the_decided_one_is_kept() {
 
 #[test]
 fn the_candidate_limit_bounds_the_executions_of_a_slot() {
-    let slow_cases = [(1, SLOW_STEP_US, 2..=2), (3, SLOW_STEP_US, 2..=4), (8, SLOW_STEP_US, 5..=9)];
+    let slow_cases = [(1, SLOW_STEP_US, 2..=2), (3, SLOW_STEP_US, 2..=4), (8, SLOW_STEP_US, 5..=5)];
     for (candidate_limit, extra_step_us, expected) in slow_cases.into_iter().chain([(1, 0, 1..=2), (3, 0, 1..=2)]) {
         let keys = format!(
-            "duration_ms = 60; candidate_limit = {candidate_limit}; load = [{{ extra_step_us = {extra_step_us} }}]"
+            "duration_ms = 60; worker_count = 6; candidate_limit = {candidate_limit}; load = [{{ extra_step_us = {extra_step_us} }}]"
         );
-        let run = Run::simulate(&keys, &[DIVERGENT_SOURCES, EQUIVOCATION]).expect_no_miss();
+        let run =
+            Run::simulate(&keys, &[DIVERGENT_SOURCES, EQUIVOCATION, "kind = 'link', delay_us = 60"]).expect_no_miss();
         assert!(expected.contains(&run.report.candidate_count_max), "{run}");
     }
 }

@@ -1,6 +1,7 @@
 //! The promises under each fault, on the full stack in virtual time. Each test also shows that its fault took effect.
 
 mod clocks;
+mod contested_steps;
 mod deadlines;
 mod delivery;
 mod devices;

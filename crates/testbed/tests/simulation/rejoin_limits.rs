@@ -105,7 +105,7 @@ fn get_step_limit_us(period_ms: f64) -> u32 {
 
 #[test]
 fn a_replica_rejoins_with_the_longest_step_of_any_period() {
-    for period_ms in [2.0, 10.0, 100.0] {
+    for period_ms in [2.0, 10.0, 100.0, 1000.0] {
         check_rejoins("controller = 'largest'", period_ms, get_step_limit_us(period_ms));
     }
 }

@@ -301,7 +301,10 @@ impl<'a> Process<'a> {
             let is_slow = schedule.scenario.has_slow_steps && now < schedule.faults_end_at;
             let duration_max = if is_slow { 3 * schedule.get_period_ns() } else { schedule.step_duration_max };
             let duration = self.random.draw_number(1..=2 * duration_max).min(duration_max);
-            self.outbox.effects.push((index, Effect::Claimed(proposal)));
+            // An alternative may be a faulty peer's observation. Its frames are checked if it is ever executed as decided.
+            if job.priority > Priority::Alternative {
+                self.outbox.effects.push((index, Effect::Claimed(proposal)));
+            }
             self.outbox.started_jobs.push((duration, Job::Step(job)));
         }
     }

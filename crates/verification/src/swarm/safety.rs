@@ -107,7 +107,7 @@ impl<'a> SafetyChecker<'a> {
         Ok(())
     }
 
-    /// Applies to candidates too: a forged frame must not even cost a step.
+    /// Applies to likely candidates too.
     pub fn check_frames(&self, proposal: Proposal) -> Result<(), Violation> {
         let is_sent = |(source, &variant): (usize, &u8)| {
             let frames = self.frames.get(&proposal.period).into_iter().flat_map(|frames| frames[source]);

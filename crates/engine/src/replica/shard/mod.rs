@@ -125,7 +125,8 @@ impl ReplicaShard {
         backlog
             .slow_step_at
             .store(if self.has_waiting_step(true, Priority::Decided) { slow_step_at } else { Time::MAX }, Relaxed);
-        backlog.has_slow_candidate.store(self.has_waiting_step(true, Priority::Alternative), Relaxed);
+        backlog.has_likely_step.store(self.has_waiting_step(true, Priority::Likely), Relaxed);
+        backlog.alternative_at.store(self.get_alternative_time(clock), Relaxed);
         let busy_from = match (self.replica.get_undecided_loops() & self.quick_step_loops).is_empty() {
             true if self.quick_step_loops.is_empty() => Time::MAX,
             true => self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset(),

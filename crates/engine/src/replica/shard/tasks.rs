@@ -46,7 +46,21 @@ impl ReplicaShard {
         )
     }
 
-    pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority) -> bool {
+    /// The monotonic time from which a waiting slow alternative may start, or [`Time::MAX`].
+    ///
+    /// By Δ every loop has its likely step. An alternative that starts by 4Δ ends within the period if its step fits, so it
+    /// takes no worker from the next one.
+    pub(super) fn get_alternative_time(&self, clock: Clock) -> Time {
+        if !self.has_waiting_step(true, Priority::Alternative) {
+            return Time::MAX;
+        }
+        let [start, end] = [1, 4].map(|count| self.timing.get_hop_time(self.timing.get_period(clock.now), count));
+        if clock.now <= end { start - clock.get_offset() } else { Time::MAX }
+    }
+
+    pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority, clock: Clock) -> bool {
+        let allows_alternative = clock.monotonic >= self.get_alternative_time(clock);
+        let priority_min = if allows_alternative { priority_min } else { priority_min.max(Priority::Likely) };
         self.take_steps(steps, true, priority_min, 1)
     }
 
