@@ -15,6 +15,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [epoch-change](epoch-change.md): a new epoch with three signers replaces the degraded mode.
 - [expiring-evidence](expiring-evidence.md): whatever a peer leaves behind expires, so successive liars do not add up.
 - [rejoin-limits](rejoin-limits.md): a rejoin takes at most 50 periods at any step time, state size and shard size.
+- [contested-candidates](contested-candidates.md): a slow step keeps its full time while one source is inconsistent.
 - [mechanisms](mechanisms.md): a heuristic stays only if switching it off costs deadlines.
 
 ## Time and devices

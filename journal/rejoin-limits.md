@@ -58,5 +58,22 @@ votes arrive, and that one round is not limited by the window.
 `rejoin_limits` in the simulation tests and `fetch_window` in the protocol tests are new, with 6 mutations.
 `a_loop_whose_certificate_found_no_buffer_fetches_without_backoff` and its mutation went with `advance_fetch`.
 `each_reply_admits_one_more_request_and_a_period_without_replies_a_whole_window` replaces it: a waiting loop asks as soon as there is room.
-The longest period in these tests was 1 s at first, with rejoins of at most 16 periods. It is 100 ms since long steps run in time slices: a step of
-999,190 us then misses every deadline, also before the fault. The likely cause is the poll between its 5,000 slices.
+The longest period in these tests is 1 s. It was 100 ms for as long as a suspended step was resumed in slices of Δ/2: the polls between
+5,000 slices cost a step of 999,190 us every deadline.
+
+## One replica without a backlog
+
+After a cold start, a loop with a step of 9.19 ms in a period of 10 ms missed 13 periods in a row. It lagged by 1.2 periods and skipped none.
+A loop with a lasting backlog proposed nothing, but still adopted the observation of a single peer by rule O.3, and one replica cannot meet a
+deadline alone. Now O.3 is off in the skipped period and in the next, in which the loop would otherwise adopt the skipped one. The test then
+passes. That a single peer proposed is inferred from the rules and from this result; the failing run was not traced.
+
+The lag itself comes from the first batch: steps of unknown duration count as quick, so one worker takes and suspends all of them, and other
+workers repeat them. That is unchanged, and ends with the first estimate.
+
+## Under load
+
+100 loops with states of 16 KiB in one shard, with steps that take 68 to 93% of the workers' time, rejoin within 32 periods (45 runs with
+periods of 2, 4 and 10 ms, restarts and pauses). With so much load that deadlines are missed, the worst of 12 runs took 41. An earlier
+run that took 53 periods at 85% could not be reproduced. With steps for 133% of the shard's worker, it takes about 90. The sweep
+`a_replica_rejoins_at_every_shard_size_and_state_size` passes.

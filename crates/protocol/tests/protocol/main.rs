@@ -4,6 +4,7 @@ mod actuator;
 mod agreement;
 mod ballots;
 mod bit_set;
+mod candidates;
 mod cluster;
 mod deferral;
 mod digests;
