@@ -33,6 +33,10 @@ SunSpec site after an orderly restart, because polled equipment has no reading i
 short outage with an old checkpoint the power still ramps from 0, in 5.8 s for 1,500 kW: the controller cannot tell a 0.6 s outage after
 4 s of lost steps from a 4.6 s outage.
 
+With a period of 2 ms on a loaded machine, 3 of 15 restarts of the replicas tripped the site, because the first slot's frame came
+after its cutoff. Letting a step decline to give setpoints would have added a kind of result to the engine, the checker and the alarms.
+Instead the first slot of an epoch waits up to 4 periods for its frames.
+
 ## Conditions
 
 | Option | Verdict |

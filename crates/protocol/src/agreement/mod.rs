@@ -47,6 +47,8 @@ pub struct Context {
     pub lagging_loops: LoopSet,
     /// The loops that adopt no observation of a single peer, because they are skipping a period.
     pub catching_up_loops: LoopSet,
+    /// The loops for which this replica has signed a `RESET`.
+    pub reset_loops: LoopSet,
 }
 
 /// The scalar state of one slot.

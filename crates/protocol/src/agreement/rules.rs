@@ -5,7 +5,7 @@ use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, uni
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LoopSet, SlotSet};
 use quorumloop_wire::{
-    Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
+    Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
 };
 
 impl Agreement {
@@ -181,6 +181,10 @@ impl Agreement {
         }
         let is_timely = self.timing.is_proposal_timely(period, now);
         let may_propose = (self.get_ready_loops(period, now) - context.lagging_loops).keep_if(is_timely).to_slots();
+        // Only the first step of an epoch can read what the actuator has held, so its signers wait for a late frame.
+        let incomplete = (context.reset_loops - self.frames.get_complete_loops(period)).to_slots() & pending;
+        let is_first = |id: SlotId| id.previous_period == id.epoch && period - id.epoch <= FRAME_PERIODS;
+        let may_propose = may_propose - incomplete.select_members(|slot| is_first(self.ids[slot]));
         let has_peer_observation = unite_slots(self.get_peers().iter(), |peer| self.get_observing_slots(peer));
         let observed = (pending & (self.masks.decided | has_peer_observation | may_propose)).select_members(|slot| {
             let hashed = &mut None;

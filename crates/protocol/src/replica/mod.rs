@@ -104,6 +104,8 @@ pub struct Replica {
     transfers: [Transfers; REPLICA_COUNT],
     /// Input or a timer may have enabled a rule of agreement. A finished step alone enables none.
     needs_agreement: bool,
+    /// The loops for which this process has signed a `RESET`.
+    reset_loops: LoopSet,
     /// No `FETCH` is due before this time on the shared clock.
     fetch_check_at: Time,
     /// The monotonic time from which `unsigned_loops` are signed.
@@ -188,6 +190,7 @@ impl Replica {
                 Transfers::new(get_loop_count(peer), Certificate::get_size_max(state_size))
             }),
             needs_agreement: true,
+            reset_loops: LoopSet::EMPTY,
             fetch_check_at: Time::MIN,
             signing_at: Time::MIN,
             undecided_loops: LoopSet::EMPTY,
@@ -251,6 +254,7 @@ impl Replica {
                 awaited_peers: self.select_recent_voters(STALL_PERIODS),
                 lagging_loops: self.select_lagging_loops(2) | self.backlog.lasting_loops,
                 catching_up_loops: self.backlog.catching_up_loops,
+                reset_loops: self.reset_loops,
             };
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
             self.postpone_fetches(self.agreement.select_open_loops(voted));

@@ -9,6 +9,7 @@ mod excess_input;
 mod execution;
 mod failing_steps;
 mod fairness;
+mod first_step;
 mod fixture;
 mod isolation;
 mod large_shards;

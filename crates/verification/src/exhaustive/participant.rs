@@ -96,8 +96,13 @@ impl Participant {
     fn apply_enabled_rules(&mut self, sent: &mut Vec<Envelope>) {
         let (index, votes) = (self.index, &mut self.votes);
         let awaited_peers = ReplicaSet::ALL.remove_replica(index);
-        let context =
-            Context { now: self.now, awaited_peers, lagging_loops: LoopSet::EMPTY, catching_up_loops: LoopSet::EMPTY };
+        let context = Context {
+            now: self.now,
+            awaited_peers,
+            lagging_loops: LoopSet::EMPTY,
+            catching_up_loops: LoopSet::EMPTY,
+            reset_loops: LoopSet::EMPTY,
+        };
         loop {
             let voted = self.agreement.apply_rules(&context, &mut |recipients, message: &Message| {
                 match &message.body {
