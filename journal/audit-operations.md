@@ -26,7 +26,8 @@ planted epoch. No limit was changed: only signers wait, and two of them already 
 | Logs | A full pipe; `/dev/full` on all nodes | Commands and SIGTERM worked; Healthy |
 | Traces | The 3 reported files, and 10 further column names | The files were refused; only `V1` and `U` were taken for the grid's voltage |
 
-Incident limits, crafted recordings, alerts with one witness and the delayed response were checked only by reading their tests.
+Incident limits, a full disk, alerts with one witness, the delayed response and the stored data of both releases were checked only by running
+their committed tests, which passed. The tests of crafted recordings and real COMTRADE records were not run.
 `crates/controller` has no assembly and no unwinder, and its signal handlers either return into the step or end the process.
 
 ## What remains
@@ -42,7 +43,7 @@ Incident limits, crafted recordings, alerts with one witness and the delayed res
 |---|---|
 | `test_gateway.py` no longer checked `limit` for a negative reactive power | Restored, with the clamp as the expected value |
 | A refused write removes the power at once; an ignored write stops both powers | Reversed on purpose, and the new behaviour is asserted |
-| A Python sensor node that sends no clock requests, beside a shifted timeline | Its mechanism, a timeline that the actuator node owns, is gone |
+| A Python sensor node that sends no clock requests, beside a shifted timeline | Its mechanism, a timeline that the actuator node owns, is gone. The Python devices of 0.2.0 still pass their closed-loop test |
 | The guard's tests, `incidents_per_day`, the word list of column names, Windows code pages | Their mechanisms are gone. `isolation` has the crashes, hangs and held locks |
 | A replica's memory limit per loop, 3 kB higher | It follows the larger buffer for statuses |
 | All others in `tests/`, `examples/`, `packaging/`, and the tests of the checker, inverter, operations, trace and verification crates | As strict or stricter |
