@@ -68,15 +68,16 @@ impl Actuator {
     /// The caller must carry out the action at once: `clock` is what shows that it is in time.
     #[inline]
     pub fn poll_action(&mut self, clock: Clock) -> Option<Action<'_>> {
+        let period = self.timing.get_period(clock.now);
         if clock.get_offset() != self.offset {
             // Periods that the timeline jumps over took no time, so the open period only gets a new number.
-            self.open_period += self.timing.round_to_periods(clock.get_offset() - self.offset);
-            if std::mem::replace(&mut self.offset, clock.get_offset()) < clock.get_offset() {
-                // Rounding up must not skip a period that has yet to begin.
-                self.open_period = self.open_period.min(self.timing.get_period(clock.now) + 1);
+            let jump = clock.get_offset() - std::mem::replace(&mut self.offset, clock.get_offset());
+            self.open_period += self.timing.round_to_periods(jump);
+            // In either direction, rounding must not skip a period that has yet to begin, unless that one was applied.
+            if self.open_period != self.applied_period + 1 {
+                self.open_period = self.open_period.min(period + 1);
             }
         }
-        let period = self.timing.get_period(clock.now);
         if period > self.open_period {
             let first_period = std::mem::replace(&mut self.open_period, period);
             self.suspects = ReplicaSet::EMPTY;

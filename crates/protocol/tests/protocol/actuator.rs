@@ -180,3 +180,26 @@ fn a_move_by_most_of_a_period_skips_none() {
     (START..=START + 2).for_each(|period| device.deliver_votes(period, 1, &[]));
     assert_eq!(device.missed, [START + 1]);
 }
+
+#[test]
+fn the_next_period_gets_a_call_after_any_move_at_any_start() {
+    let hop_count_max = TIMING.period_ns / TIMING.delay_bound_ns;
+    for (start_hop_count, jump_hop_count) in
+        (0..hop_count_max).flat_map(|start| (-40..=40).map(move |jump| (start, jump)))
+    {
+        let mut device = Device::start_at(START, start_hop_count);
+        device.jump = jump_hop_count * TIMING.delay_bound_ns;
+        let next_period = TIMING.get_period(create_clock(START, start_hop_count).now + device.jump) + 1;
+        (START..=START + 2).for_each(|period| device.deliver_votes(period, start_hop_count, &[]));
+        assert_eq!(device.missed.last(), Some(&next_period), "start={start_hop_count}, jump={jump_hop_count}");
+    }
+}
+
+#[test]
+fn a_move_back_across_a_tick_signals_no_miss_for_an_applied_period() {
+    let mut device = Device::start_at(START, 0);
+    device.deliver_quorums(START + 1..=START + 1, 1);
+    device.jump = -2 * TIMING.delay_bound_ns;
+    (START + 1..=START + 3).for_each(|period| device.deliver_votes(period, 1, &[]));
+    assert_eq!((device.applied, device.missed), (vec![START + 1], vec![]));
+}
