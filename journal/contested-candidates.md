@@ -45,6 +45,9 @@ The case of the problem misses nothing. Its p50 was 1,433 us while observations 
 a replica learns a hop later which source differs, and so which merge to run. A peer's frame arrives at that hop in any case, so the bound is the same.
 The decided value in these runs is a merge. No liar of the scenarios tells all peers the frame of one correct replica, so the protocol tests cover that case.
 
+On real processes, with every time multiplied by 200 because the host was overloaded, 30 periods had a p50 of 305 ms and no miss, against 376 ms and 2 misses with
+sequential execution. That shows that the candidates run in parallel; it is no measurement at 2 ms.
+
 ## Options
 
 - *Waiting for a second report, in the liar's status* (not built), would never run a forged frame. The step would start at 4Δ, which leaves it 1,000 us instead of 1,200.

@@ -65,8 +65,9 @@ The longest period in these tests is 1 s. It was 100 ms for as long as a suspend
 
 After a cold start, a loop with a step of 9.19 ms in a period of 10 ms missed 13 periods in a row. It lagged by 1.2 periods and skipped none.
 A loop with a lasting backlog proposed nothing, but still adopted the observation of a single peer by rule O.3, and one replica cannot meet a
-deadline alone. Now O.3 is off in the skipped period and in the next, in which the loop would otherwise adopt the skipped one. The test then
-passes. That a single peer proposed is inferred from the rules and from this result; the failing run was not traced.
+deadline alone. Now O.3 is off in the skipped period and in the next, in which the loop would otherwise adopt the skipped one. That run depended on
+the timing of the start and was not traced, so a new test pauses 3 replicas during a step. With pauses of 9 to 25 ms, 5 of 10 runs missed every period
+to their end (34 or 38) without the rule. With it they miss 4 to 7.
 
 The lag itself comes from the first batch: steps of unknown duration count as quick, so one worker takes and suspends all of them, and other
 workers repeat them. That is unchanged, and ends with the first estimate.

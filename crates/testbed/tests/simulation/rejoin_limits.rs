@@ -159,3 +159,19 @@ fn replicas_that_all_lag_with_the_longest_step_skip_periods() {
         assert!((1..=6).contains(&run.report.missed_count), "{run}");
     }
 }
+
+/// Replica 3 finishes its step on time and proposes every period, but one signature meets no deadline.
+#[test]
+fn three_replicas_that_lag_skip_periods_although_the_fourth_does_not() {
+    let keys =
+        format!("period_us = 10000; duration_ms = 400; load = [{{ extra_step_us = {} }}]", get_step_limit_us(10.0));
+    for (at_ms, pause_ms) in
+        [23, 68].into_iter().flat_map(|at_ms| [9, 12, 15, 18, 25].map(|pause_ms| (at_ms, pause_ms)))
+    {
+        let pauses = [0, 1, 2].map(|replica| {
+            format!("kind = 'pause', node = 'replica{replica}', at_ms = {at_ms}, duration_ms = {pause_ms}")
+        });
+        let run = Run::simulate(&keys, &pauses);
+        assert!((1..=8).contains(&run.report.missed_count), "{run}");
+    }
+}
