@@ -50,6 +50,7 @@ fn a_later_ballot_starts_at_its_tick() {
 #[test]
 fn a_replica_that_missed_the_first_round_only_follows_a_peer() {
     let mut node = start_with_observations(&[(3, b"fake")]);
+    node.receive_message(&[3], 1, Body::Contested);
     node.advance_time(BALLOT, 4);
     assert!(!has_started(&node, BALLOT));
     node.receive_message(&[1], 1, Body::Status(BALLOT, Status::UNKNOWN));

@@ -22,6 +22,17 @@ fn a_vote_against_the_decision_is_reported_once() {
     }
 }
 
+/// Slots 1 and 3 use the same memory. A settled slot ignores only a peer's second `DECIDED`.
+#[test]
+fn a_false_decided_is_proof_after_a_true_one_in_an_earlier_slot() {
+    let mut node = Node::start_voting(0);
+    node.receive_message(&[3], 1, Body::Decided(create_value(EPOCH + 1, b"true")));
+    node.run_slots(1..=3);
+    node.receive_message(&[3], 3, Body::Decided(create_value(EPOCH + 3, b"fake")));
+    node.run_slots(4..=16);
+    assert_eq!(node.recorder.evidence[0].faulty, ReplicaSet::from_replica(3));
+}
+
 /// A correct peer can observe another frame, and prepare and commit another value in a ballot that does not decide.
 #[test]
 fn the_dissent_of_a_correct_peer_is_no_proof() {

@@ -137,3 +137,16 @@ fn a_vote_without_an_observation_ends_with_its_slot() {
         assert_eq!(node.recorder.output_periods, [EPOCH + 1, EPOCH + 2], "vote={vote:?}");
     }
 }
+
+#[test]
+fn a_full_table_of_values_keeps_the_observation_of_a_peer() {
+    for (readings, is_quorum) in [(b"else", true), (b"more", false)] {
+        let node = &mut start_observing();
+        deliver_message(node, &[1], create_observation(b"else"));
+        for number in 0..64_u32 {
+            deliver_message(node, &[3], Body::Decided(create_value(EPOCH + 1, &number.to_le_bytes())));
+        }
+        deliver_message(node, &[2, 3], create_observation(readings));
+        assert_eq!(node.has_committed(1), is_quorum, "readings={readings:?}");
+    }
+}

@@ -229,11 +229,14 @@ fn a_fetch_names_the_value_whose_readings_are_missing() {
 
 #[test]
 fn the_digest_of_another_period_has_no_readings() {
-    let mut node = Node::start_voting(0);
-    (1..=2).for_each(|slot| node.observe_slot(slot));
-    node.receive_message(&[1, 2, 3], 1, Body::Commit(0, Value { period: EPOCH + 2, ..get_value(1, b"true") }));
-    node.apply_rules();
-    assert_eq!(node.recorder.executions, []);
+    // In the third period, the frames of the observation have been copied to the slot's own row.
+    for period_count in [2, 3] {
+        let mut node = Node::start_voting(0);
+        (1..=period_count).for_each(|slot| node.observe_slot(slot));
+        node.receive_message(&[1, 2, 3], 1, Body::Commit(0, Value { period: EPOCH + 2, ..get_value(1, b"true") }));
+        node.apply_rules();
+        assert_eq!(node.recorder.executions, [], "period_count={period_count}");
+    }
 }
 
 #[test]
@@ -242,6 +245,8 @@ fn each_slot_keeps_the_readings_of_its_own_observation() {
     node.receive_message(&[1, 2], 1, Body::Logged(input));
     node.apply_rules();
     node.observe_slot(2);
+    // This copies the local frames of the second observation to the row of its slot.
+    node.set_time(EPOCH + 4, 0);
     node.receive_message(&[3], 1, Body::Prepare(0, get_value(1, b"true")));
     node.receive_message(&[3], 1, Body::Contested);
     node.apply_rules();

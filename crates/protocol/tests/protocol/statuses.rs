@@ -115,7 +115,7 @@ fn the_statuses_of_a_long_ballot_outlast_those_of_short_ones() {
         node.receive_message(&[1], ballot - EPOCH + 1, Body::Relay(period, [Some(filler); 2]));
     }
     node.loop_ids = 0..1;
-    node.receive_message(&[1], 1, Body::Relay(ballot, [Some(Status::from_bytes(&[0; 40])); 2]));
+    node.receive_message(&[1, 2], 1, Body::Relay(ballot, [Some(Status::from_bytes(&[0; 40])); 2]));
     node.receive_message(&[2], 1, Body::Status(ballot, Status::UNKNOWN));
     node.advance_time(ballot + LONG_TIMEOUT_PERIODS, 4);
     assert!(
