@@ -267,3 +267,90 @@ fn expect_short_wait_for_frames(copy_count: LoopId) {
     let usual_count = 50 * create_cluster(1).shards[0].devices[0].sources.len();
     assert!((usual_count..=8 * usual_count).contains(&message_count), "message_count={message_count}");
 }
+
+/// Returns replica 0 at the tick of `FIRST_PERIOD`, and its host.
+fn start_replica(cluster: &Arc<Cluster>) -> (Box<dyn Worker>, QueueHost) {
+    let mut host = QueueHost::new(cluster, 0);
+    let mut worker = create_replica_workers(create_node(cluster, 0), &mut host, |_| None).remove(0);
+    host.poll_until_idle(&mut *worker, TIMING.get_tick(FIRST_PERIOD));
+    (worker, host)
+}
+
+/// Returns one coalesced read for replica 0, with one datagram for each of `periods`. Each costs one verification.
+fn sign_checkpoint_batches(sender: &Node, periods: std::ops::Range<Period>) -> Vec<u8> {
+    let mut buffer = DatagramBuffer::new(40);
+    for period in periods {
+        let mut batch = BatchBuilder::default();
+        batch.add_statement(|bytes| Checkpoint { period, ..Default::default() }.encode(bytes));
+        batch.sign_batch(Kind::Checkpoints, &sender.keyring, &mut buffer);
+    }
+    seal_buffer(buffer, sender, 0)
+}
+
+/// A quantum of 20 us ends within the first verification.
+#[test]
+fn a_coalesced_read_is_served_in_quanta_and_loses_nothing() {
+    let cluster = create_cluster(50);
+    let (mut worker, mut host) = start_replica(&cluster);
+    host.push_datagrams(3, &sign_checkpoint_batches(&create_node(&cluster, 3), 1..41));
+    let mut verification_counts = Vec::new();
+    while worker.poll(&mut host) == Poll::Busy {
+        verification_counts.push(take(&mut host.verification_count));
+    }
+    verification_counts.retain(|&count| count > 0);
+    assert_eq!(verification_counts, [1; 40]);
+}
+
+#[test]
+fn a_silent_replica_cannot_save_up_its_share() {
+    let cluster = create_cluster(50);
+    let (mut worker, mut host) = start_replica(&cluster);
+    for sender in [1, 2] {
+        host.push_datagrams(sender, &sign_checkpoint_batches(&create_node(&cluster, sender), 1..11));
+    }
+    host.poll_until_idle(&mut *worker, host.now);
+    assert_eq!(take(&mut host.verification_count), 20);
+    host.push_datagrams(3, &sign_checkpoint_batches(&create_node(&cluster, 3), 1..11));
+    worker.poll(&mut host);
+    assert_eq!(host.verification_count, 1);
+}
+
+/// Replica 1 sends an empty datagram before each poll, so the worker is never idle.
+#[test]
+fn input_beyond_a_share_waits_for_an_idle_worker_or_the_next_period() {
+    const DATAGRAM_COUNT: usize = 200;
+    let cluster = create_cluster(50);
+    let create_empty_datagram = |sender, kind| {
+        let mut buffer = DatagramBuffer::new(1);
+        buffer.push_datagram(kind, &[]);
+        seal_buffer(buffer, &create_node(&cluster, sender), 0)
+    };
+    let (message, frame) = (create_empty_datagram(1, Kind::Messages), create_empty_datagram(SENSORS, Kind::Frames));
+    for sender in [3, SENSORS] {
+        let ((mut worker, mut host), node) = (start_replica(&cluster), create_node(&cluster, sender));
+        // The first read grants a device the shares of all earlier periods, which end with this one.
+        host.push_datagrams(1, &message);
+        host.poll_until_idle(&mut *worker, host.now);
+        for period in 0..DATAGRAM_COUNT as Period {
+            let batch = (sender != SENSORS).then(|| sign_checkpoint_batches(&node, period..period + 1));
+            host.push_datagrams(sender, batch.as_ref().unwrap_or(&frame));
+        }
+        let served_counts = [FIRST_PERIOD + 1, FIRST_PERIOD + 2].map(|period| {
+            let queue_length = host.queues[&sender].len();
+            host.now = TIMING.get_tick(period);
+            for _ in 0..DATAGRAM_COUNT {
+                host.push_datagrams(1, &message);
+                worker.poll(&mut host);
+            }
+            if sender == SENSORS {
+                queue_length - host.queues[&sender].len()
+            } else {
+                take(&mut host.verification_count)
+            }
+        });
+        // The last datagram exceeds the share, which is 65 datagrams for these sensors, and 50 us for a replica.
+        assert_eq!(served_counts, [if sender == SENSORS { 66 } else { 2 }; 2], "sender={sender}");
+        host.poll_until_idle(&mut *worker, host.now);
+        assert_eq!(host.queues[&sender].len(), 0, "sender={sender}");
+    }
+}

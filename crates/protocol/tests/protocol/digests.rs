@@ -109,3 +109,28 @@ fn an_observation_keeps_its_readings_when_later_frames_arrive() {
         assert_eq!(get_decided_values(&node), [create_value(EPOCH + 1, b"true")], "periods={periods:?}");
     }
 }
+
+#[test]
+fn a_second_digest_does_not_replace_the_first() {
+    let mut node = Node::start_voting(0);
+    node.receive_message(&[3], 1, Body::Observed(create_digest(b"true")));
+    node.receive_message(&[3], 1, Body::Observed(create_digest(b"else")));
+    node.receive_message(&[1], 1, Body::Observed(create_digest(b"true")));
+    node.observe_slot(1);
+    assert!(node.has_committed(1));
+}
+
+/// The status has told the peers that this replica has no commit of ballot 0.
+#[test]
+fn a_quorum_of_digests_after_the_status_causes_no_commit() {
+    for (hop_count, has_status) in [(2, false), (3, true)] {
+        let mut node = Node::start_voting(0);
+        node.observe_slot(1);
+        node.receive_message(&[3], 1, Body::Contested);
+        node.advance_time(EPOCH + 1, hop_count);
+        assert_eq!(node.has_sent(1, |body| matches!(body, Body::Status(..))), has_status, "hop_count={hop_count}");
+        node.receive_message(&[1, 2], 1, Body::Observed(create_digest(b"true")));
+        node.apply_rules();
+        assert_eq!(node.has_committed(1), !has_status, "hop_count={hop_count}");
+    }
+}

@@ -10,7 +10,7 @@ use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Repl
 type Script = fn(&mut Node, SlotIndex, i64);
 
 /// Each takes the hop count. Together they set every mask of a slot.
-const SCRIPTS: [Script; 6] = [
+const SCRIPTS: [Script; 7] = [
     // Ballot 0 decides.
     |node, slot, hop_count| match hop_count {
         2 => node.receive_message(&[1, 2, 3], slot, Body::Prepare(0, create_value(EPOCH + slot, b"true"))),
@@ -24,6 +24,16 @@ const SCRIPTS: [Script; 6] = [
         3 => node.receive_message(&[1, 2], slot, Body::CommitObserved),
         4 => node.receive_message(&[1, 2], slot, Body::DecidedObserved),
         _ => {}
+    },
+    // The observations arrive as digests, and that of the dissenter is never resolved.
+    |node, slot, hop_count| {
+        let create_body = |readings| Body::Observed(create_value(EPOCH + slot, readings).compute_digest());
+        match hop_count {
+            1 => node.receive_message(&[1], slot, create_body(b"else")),
+            2 => node.receive_message(&[2, 3], slot, create_body(b"true")),
+            3 => node.receive_message(&[2, 3], slot, Body::CommitObserved),
+            _ => {}
+        }
     },
     // A recovery ballot decides another value.
     |node, slot, hop_count| {

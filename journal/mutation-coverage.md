@@ -1,0 +1,32 @@
+# Mutations after lockstep and fair queueing
+
+## Problem
+
+`--apply-only` shows that a patch matches the source, not that it compiles or that its test still reaches the rule. The first full run after
+the changes of `lockstep.md` and `fair-queueing.md` caught 191 of 203 mutations. Five did not compile, and seven survived a test that still passed
+for another reason. None was deleted.
+
+| Mutation | Why it survived | Change |
+|---|---|---|
+| `stalled-replica-starts-ballot` | One differing observation no longer contests the slot, so no ballot was due | The test sends `CONTESTED` |
+| `digest-ignores-period`, `slots-share-observed-readings` | An observation's frames are copied two periods later | The tests wait for the copy |
+| `long-statuses-overwritten` | Statuses are stored by origin, and no later message named this origin | A second peer relays |
+| `voted-value-overwritten` | The own observation has a reserved id | A new test for a peer's observation |
+| `flood-is-never-postponed` | The test's reads were too short to outlast a quantum | A new test with 40 batches in one read |
+| `devices-have-no-share` | The limit of a visit already met the test's bound | A new test that keeps the worker busy, and counts what it reads |
+
+No assertion was removed or relaxed. `announced-mask-not-cleared` moved to the tally, where a stale bit only hides a liar's false `DECIDED` from the
+evidence, so it has a new test too.
+
+## New mutations
+
+The old patches of rules C and D break only the general path. Fourteen new ones break the path on masks, digests and rule K, and six break fair queueing.
+No test of `protocol` failed for three of the fourteen: a commit of the observation after a status, a second digest that replaces the first, and an
+unresolved digest that outlasts its slot. Each now has one.
+
+A patch that leaves `decided_observed` uncleared was tried and not added. It is equivalent: the mask is read only for decided slots, and both paths of rule D write it.
+
+## Speed
+
+The tests of `protocol` and `engine` that mutations name are short, so the script builds these crates without optimization for them. A mutation of `protocol`
+then takes 2 to 4 s.
