@@ -39,6 +39,14 @@ Traces of the simulator showed that most of the load after a stall was needless:
 The scenario of 128 loops with ballots beside a liar of 64 variants, with datagrams one by one, missed deadlines with 2 of 12 seeds after the digests, with 2 of 24 after
 the last row, and with none of 24 after the fourth. It runs at the limit of one worker: the latest setpoint takes 1,740 us.
 
+## What gained nothing
+
+| Change | Result | Kept |
+|---|---|---|
+| Transparent huge pages for the heap | 940 to 1,166 us of work per period, against 894 to 1,082 | No |
+| Signing checkpoints 2Δ after the step instead of 3Δ before the tick | p99 of 1,054 to 1,327 us, against 1,088 to 1,270 | No |
+| Padding short messages in place and calling SHA-256's compression directly | 13 to 30 ns of 126 to 189 per frame, about 2.5% of the work | No |
+
 ## Tests that changed
 
 Four tests expect the observation as a digest. Two that send a `FETCH` directly after the replica's own vote now let Δ pass first, and one of them asserts that nothing is

@@ -36,3 +36,19 @@ empty at its last poll. 200 loops at 20 ms with divergent sources, 2 sleeping wo
 |---|---|---|---|
 | Equivocates, forges and replays | 6,432, 6,614, 7,320 | 1,521, 31, 4,729 | 0, 0 |
 | Equivocates and floods | 10,200, 8,650, 9,300 | 1,450, 200, 850 | 0, 100 |
+
+## Small machines
+
+With 4 to 9 cores the built-in scenario ran 4 loops per core on sleeping workers, and 50 loops on 4 cores missed 46,000 to 98,000 ppm. The checker now keeps one core, and the
+workers poll on the others, yielding to each other where they share one. The built-in scenario, three runs of 10 s each on a quiet host:
+
+| Cores | Loops | Missed ppm | Stale ppm | Note |
+|---|---|---|---|---|
+| 8 | 200 | 0, 0, 71 | 50, 550, 0 | A core per worker |
+| 6 | 200 | 1,672, 1,292, 871 | 25,870, 24,850, 20,700 | The sensor node shared the liar's core. It now shares the actuator node's |
+| 5 | 200 | 61,312, 108,178, 194,866 | 3,179, 2,566, 1,500 | |
+| 4 | 100 | 800, 2,842, 57,776 | 800, 762, 2,526 | |
+
+So the scenario runs 200 loops from 6 cores, and 66 on 4 or 5. All 200 on 4 cores need a replica near the floor; see `lockstep.md`.
+
+On 32 cores, 2 workers per node missed as little as 4, also under interference at 1% (833 to 1,070 ppm against 620 to 2,667), but their median was 20 to 28% higher. The default stays 4.

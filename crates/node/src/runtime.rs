@@ -32,16 +32,25 @@ const FIFO_PRIORITY: i32 = 10;
 pub enum Polling {
     /// The lowest latency and miss rate. Needs a core per worker.
     Busy,
+    /// Polls, and lets the other threads of its core run whenever it is idle. For workers that share cores only with each other.
+    Yield,
     /// The least CPU time. For machines with fewer cores than workers.
     Sleep,
     /// Polls from just before the tick until the period's work is done, then sleeps.
     Hybrid,
 }
 
+impl Polling {
+    pub fn can_sleep(self) -> bool {
+        matches!(self, Self::Sleep | Self::Hybrid)
+    }
+}
+
 impl fmt::Display for Polling {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.pad(match self {
             Self::Busy => "busy",
+            Self::Yield => "yield",
             Self::Sleep => "sleep",
             Self::Hybrid => "hybrid",
         })
@@ -53,7 +62,7 @@ pub struct Scheduling {
     pub polling: Polling,
     /// The core of each worker; empty to let the kernel choose.
     pub cores: Vec<usize>,
-    /// Run sleeping workers under `SCHED_FIFO` where that is permitted. Never applies to [`Polling::Busy`], which the
+    /// Run sleeping workers under `SCHED_FIFO` where that is permitted. Never applies to the others, which the
     /// kernel's real-time throttling would stop for whole periods.
     pub is_real_time: bool,
 }
@@ -164,9 +173,9 @@ fn apply_scheduling(scheduling: &Scheduling, worker_index: usize) -> io::Result<
         pin_thread(core)?;
     }
     // If a change is not permitted, the worker runs as it is and the result says so.
-    if scheduling.polling == Polling::Busy && has_real_time_policy() {
+    if !scheduling.polling.can_sleep() && has_real_time_policy() {
         _ = set_normal_policy();
-    } else if scheduling.polling != Polling::Busy && scheduling.is_real_time {
+    } else if scheduling.polling.can_sleep() && scheduling.is_real_time {
         _ = set_fifo_policy(FIFO_PRIORITY);
     }
     Ok(if has_real_time_policy() { "real-time priority" } else { "normal priority" })
@@ -198,6 +207,10 @@ fn run_workers(
             limit.pause_if_due(&mut hosts[0]);
         }
         if is_busy {
+            continue;
+        }
+        if polling == Polling::Yield {
+            std::thread::yield_now();
             continue;
         }
         let clock = hosts[0].read_clock();

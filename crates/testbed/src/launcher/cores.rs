@@ -1,4 +1,4 @@
-//! Gives each polling worker a core of its own. Otherwise the kernel now and then puts a new or resumed process's
+//! Gives each polling worker a core, of its own unless it yields. Otherwise the kernel now and then puts a new or resumed process's
 //! worker on the core of another, and both miss deadlines; see `journal/polling.md`.
 
 use super::hosting::ProcessPlan;
@@ -37,11 +37,19 @@ impl CoreReservation {
         let allowed_cores =
             sched_getaffinity(None).ok().filter(|_| processes.iter().any(|plan| count_cores(plan) > 0))?;
         let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));
-        let take_cores = |plan| {
-            let remaining_count = cores.len().checked_sub(count_cores(plan)).filter(|&count| count > 0)?;
-            Some(cores.split_off(remaining_count))
-        };
-        let worker_cores = processes.iter().map(take_cores).collect::<Option<_>>()?;
+        // Yielding workers take turns on the cores, of which the checker keeps one.
+        let worker_count: usize = processes.iter().map(count_cores).sum();
+        let is_shared = processes.iter().any(|plan| plan.polling == Polling::Yield);
+        let remaining_count = cores.len().saturating_sub(worker_count).max(usize::from(is_shared));
+        let reserved_cores = (1..cores.len()).contains(&remaining_count).then(|| cores.split_off(remaining_count))?;
+        // The way back pairs the sensor node with the actuator node if it can, which work at different times.
+        let mut next_cores = reserved_cores.iter().rev().chain(&reserved_cores).copied().cycle();
+        let (replicas, devices): (Vec<_>, Vec<_>) =
+            (0..processes.len()).partition(|&index| processes[index].is_replica);
+        let mut worker_cores = vec![Vec::new(); processes.len()];
+        for index in replicas.into_iter().chain(devices.into_iter().rev()) {
+            worker_cores[index].extend(next_cores.by_ref().take(count_cores(&processes[index])));
+        }
         let mut other_cores = CpuSet::new();
         cores.into_iter().for_each(|core| other_cores.set(core));
         sched_setaffinity(None, &other_cores).ok()?;

@@ -13,6 +13,7 @@ pub(super) struct ProcessPlan {
     pub name: String,
     /// In ascending order.
     pub node_ids: Vec<NodeId>,
+    pub is_replica: bool,
     pub thread_count: usize,
     pub polling: Polling,
 }
@@ -39,7 +40,7 @@ pub(super) fn plan_processes(scenario: &Scenario, plan: &Plan) -> Vec<ProcessPla
             Some(Role::Sensor) => ("sensors".into(), plan.sensor_worker_count, plan.polling),
             Some(_) => ("actuators".into(), plan.actuator_worker_count, plan.polling),
         };
-        ProcessPlan { name, node_ids: node_ids.clone(), thread_count, polling }
+        ProcessPlan { name, node_ids: node_ids.clone(), is_replica: role.is_none(), thread_count, polling }
     };
     groups.iter().map(plan_process).collect()
 }

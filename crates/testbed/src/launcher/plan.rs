@@ -1,5 +1,6 @@
 //! Fits a scenario to this machine's cores.
 
+use super::cores::are_cores_free;
 use crate::scenario::{FaultKind, Scenario};
 use quorumloop_node::Polling;
 use quorumloop_wire::REPLICA_COUNT;
@@ -11,8 +12,10 @@ const RESERVED_CORE_COUNT: usize = 4;
 const USUAL_WORKER_COUNT: usize = 4;
 /// A shard's system calls cost a replica as much as about 100 loops; see `journal/device-throughput.md`.
 const LOOP_COUNT_PER_WORKER: usize = 200;
-/// In the built-in scenario, which has a liar.
-const DEFAULT_LOOP_COUNT_PER_WORKER: usize = 100;
+/// With fewer cores, the checker's own would leave over two yielding workers on each of the others.
+const POLLING_CORE_COUNT_MIN: usize = 4;
+/// One for each replica, one for the devices and one for the checker.
+const REPLICA_CORE_COUNT_MIN: usize = REPLICA_COUNT + 2;
 /// Each device costs 4 sends as a sensor node, and 2 verifications as an actuator node.
 const DEVICE_COUNTS_PER_WORKER: [usize; 2] = [16, 8];
 /// For the load on shared cores, each further device counts as this many loops.
@@ -44,9 +47,11 @@ pub struct Plan {
 
 /// The loops of the built-in scenario that `core_count` cores can run in time.
 pub fn get_default_loop_count(core_count: usize) -> usize {
-    match core_count.saturating_sub(RESERVED_CORE_COUNT) / (REPLICA_COUNT + 2) {
-        0 => LOOP_COUNT_PER_SHARED_CORE * core_count,
-        worker_count => (DEFAULT_LOOP_COUNT_PER_WORKER * worker_count).min(DEFAULT_LOOP_COUNT_MAX),
+    match core_count {
+        ..POLLING_CORE_COUNT_MIN => LOOP_COUNT_PER_SHARED_CORE * core_count,
+        // A replica shares its core; see `journal/polling.md`.
+        POLLING_CORE_COUNT_MIN..REPLICA_CORE_COUNT_MIN => DEFAULT_LOOP_COUNT_MAX / 3,
+        _ => DEFAULT_LOOP_COUNT_MAX,
     }
 }
 
@@ -62,9 +67,14 @@ fn is_light_load(scenario: &Scenario, core_count: usize) -> bool {
         FaultKind::VoteFlood { .. } | FaultKind::BudgetFlood { .. } => true,
         _ => false,
     });
+    !has_flood && !has_slow_steps(scenario) && has_few_loops(scenario, core_count)
+}
+
+/// True if sleeping workers can keep up with the loops.
+fn has_few_loops(scenario: &Scenario, core_count: usize) -> bool {
     let loop_count = scenario.loop_count + DEVICE_WEIGHT * (scenario.device_count - 1);
     let step_rate_hz = loop_count as f64 * 1e9 / scenario.timing.period_ns as f64;
-    !has_flood && !has_slow_steps(scenario) && step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
+    step_rate_hz <= 500.0 * (LOOP_COUNT_PER_SHARED_CORE * core_count) as f64
 }
 
 fn has_slow_steps(scenario: &Scenario) -> bool {
@@ -104,9 +114,15 @@ impl Plan {
         let [sensor_worker_count, actuator_worker_count] = count_device_workers(share, moved_count.unwrap_or(0));
         let total_worker_count =
             scenario.replica_node_count * replica_worker_count + sensor_worker_count + actuator_worker_count;
-        let can_poll =
-            available_count >= node_count + 2 && total_worker_count + 2 <= core_count && super::cores::are_cores_free();
-        let polling = scenario.polling.unwrap_or(if can_poll { Polling::Busy } else { Polling::Sleep });
+        let has_spare_cores = available_count >= node_count + 2 && total_worker_count + 2 <= core_count;
+        let needs_polling = core_count >= POLLING_CORE_COUNT_MIN && !has_few_loops(scenario, core_count);
+        let best_polling = match total_worker_count {
+            _ if !has_spare_cores && !needs_polling => Polling::Sleep,
+            count if count < core_count => Polling::Busy,
+            count if count <= 2 * (core_count - 1) => Polling::Yield,
+            _ => Polling::Sleep,
+        };
+        let polling = scenario.polling.unwrap_or_else(|| if are_cores_free() { best_polling } else { Polling::Sleep });
         Self {
             core_count,
             replica_worker_count,
