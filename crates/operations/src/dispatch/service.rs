@@ -50,8 +50,10 @@ pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: Operator
     handlers.add_handler(move |SubmitRequest(commands)| service.submit_commands(&commands));
 }
 
+/// The published shift would be wrong from a step of the wall clock until a worker's next visit.
 fn read_loop_time(node: &Node, loop_id: LoopId) -> Time {
-    read_system_clock().now + node.find_timeline(loop_id).map_or(0, |timeline| timeline.get_shift())
+    let clock = read_system_clock();
+    node.find_timeline(loop_id).map_or(clock.now, |timeline| clock.monotonic + timeline.get_offset())
 }
 
 /// Returns the current period of one of the node's loops.
@@ -138,5 +140,39 @@ impl Service {
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorumloop_engine::{Clock, Cluster, ExecutionMode, SensorDevice, Timing, create_sensor_workers, place_loops};
+    use quorumloop_wire::SecretKey;
+
+    struct SilentSensor;
+
+    impl SensorDevice for SilentSensor {
+        fn read_channels(&mut self, _: Period, _: &[f32], _: &mut [f32]) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_step_that_no_worker_has_seen_does_not_change_the_time_of_a_loop() {
+        const HOUR: Time = 3_600_000_000_000;
+        let mut registry = quorumloop_controller::Registry::default();
+        quorumloop_inverter::register_controllers(&mut registry);
+        let program = registry.get("droop").unwrap().program.clone();
+        let shards = place_loops(1, 1, 1, &[0, 1, 2, 3], &vec![4; program.get_description().sources.len()], 5);
+        let keys = (0..6).map(|node_id| SecretKey([node_id; 32]).derive_public_key()).collect();
+        let timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
+        let cluster = Cluster::new([1; 16], program, timing, ExecutionMode::Eager, 8, shards, keys).unwrap();
+        let node = Node::new(cluster.into(), 4, &SecretKey([4; 32]), 1, 1).unwrap();
+        // The workers publish the timeline before the wall clock steps forward by an hour.
+        let clock = read_system_clock();
+        let earlier_clock = Clock { now: clock.now - HOUR, ..clock };
+        create_sensor_workers(node.clone(), earlier_clock, |_| Box::new(SilentSensor));
+        let elapsed = read_loop_time(&node, 0) - earlier_clock.now;
+        assert!((0..HOUR / 2).contains(&elapsed), "elapsed={elapsed}");
     }
 }
