@@ -42,8 +42,10 @@ impl Timeline {
         let is_valid = (0..START_TIME_MAX).contains(&wall_time);
         self.offset = if is_valid { wall_time } else { wall_time.rem_euclid(self.timing.period_ns) } - wall.monotonic;
         match saved.offset {
-            Some(offset) if self.timing.is_same_offset(offset, self.offset) => {}
-            Some(offset) => self.offset = offset,
+            Some(offset) => {
+                self.offset = if self.timing.is_same_offset(offset, self.offset) { self.offset } else { offset };
+                self.replica.unused_time = wall.monotonic + self.offset;
+            }
             None if saved.period == 0 => {}
             None => {
                 self.replica.unused_time = self.get_unused_time(saved.period);
@@ -98,7 +100,9 @@ impl Timeline {
         let Some((peer_offset, is_estimate)) = self.find_peer_offset() else { return };
         let mut target = peer_offset;
         self.replica.is_new_timeline &= used.offered.is_some();
-        let used_period = used.logged.max(used.offered.filter(|_| self.replica.is_new_timeline).unwrap_or(0));
+        // Two replicas without disks would otherwise wait for a third that cannot go back to their time.
+        let is_new_timeline = self.replica.is_new_timeline || self.is_tentative && !self.is_established_offset(target);
+        let used_period = used.logged.max(used.offered.filter(|_| is_new_timeline).unwrap_or(0));
         let is_behind_log = |offset: Time| timing.get_period(now + offset) + 1 < used_period;
         if is_behind_log(target) {
             target = if is_behind_log(self.offset) {
@@ -110,9 +114,12 @@ impl Timeline {
             target = target.max(self.offset);
         }
         // Tentative peers get time to follow the others first. Going back takes longest, so that of two groups only
-        // the earlier one moves.
+        // the earlier one moves. A replica that all its peers contradict is in no group.
+        let is_alone = self.bounds.get_answers().count() == self.bounds.get_quorum()
+            && self.bounds.select_supporters(self.offset).next().is_none();
         let request_count = match (target > self.offset, self.is_tentative, self.is_established_offset(target)) {
             (true, true, _) | (true, _, true) | (_, true, true) => 0,
+            (false, false, true) if is_alone => 0,
             (true, false, false) | (false, true, false) => 1,
             (false, false, _) => 3,
         };

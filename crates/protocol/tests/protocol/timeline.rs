@@ -229,6 +229,41 @@ fn of_two_pairs_of_replicas_only_the_earlier_one_moves() {
 }
 
 #[test]
+fn clocks_that_disagree_by_parts_of_a_period_do_not_drive_the_timeline_on() {
+    for (spacing, delay) in
+        (1..40).flat_map(|twentieths| [HOP / 4, PERIOD].map(|delay| (twentieths * PERIOD / 20, delay)))
+    {
+        let mut shard = Shard::start();
+        shard.drifts = [0, 1, 2, 3, 0, 2].map(|factor| -factor * spacing);
+        (shard.delays, shard.lie) = ([delay; _], HOUR);
+        shard.run_periods(200);
+        let errors = shard.get_errors();
+        assert!(errors.iter().all(|error| error.unwrap() < 2 * PERIOD), "spacing={spacing}, delay={delay}: {errors:?}");
+        shard.run_periods(200);
+        assert_eq!(shard.get_errors()[..SENSOR], errors[..SENSOR], "spacing={spacing}, delay={delay}");
+    }
+}
+
+#[test]
+fn old_or_slow_messages_move_no_timeline() {
+    let mut shard = Shard::start();
+    shard.delays = [50 * PERIOD; _];
+    shard.run_periods(75);
+    let old_messages = shard.messages.clone();
+    assert!(old_messages.iter().any(|(.., message)| !message.is_request()));
+    shard.delays = [HOP / 4; _];
+    shard.wall_errors = [HOUR; _];
+    (0..SENSOR).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
+    shard.run_periods(20);
+    (shard.delays, shard.wall_errors) = ([7 * PERIOD; _], [0; _]);
+    for _ in 0..200 {
+        shard.messages.extend(&old_messages);
+        shard.run_periods(1);
+        assert_eq!(shard.get_common_error(), HOUR);
+    }
+}
+
+#[test]
 fn an_outage_of_all_replicas_counts_on_a_shifted_timeline() {
     for step in [HOUR + 1234, -HOUR - 1234, ABSURD_ERROR] {
         let mut shard = Shard::start();
@@ -288,6 +323,23 @@ fn a_replica_does_not_return_to_a_saved_period_for_tentative_peers() {
     shard.used_periods = [UsedPeriods { logged: saved.period, offered: Some(saved.period) }; _];
     shard.run_periods(200);
     assert!((0..3 * SECOND).contains(&shard.get_common_error()));
+}
+
+/// The saved period is older than the last one that the earlier process used.
+#[test]
+fn a_replica_that_restarts_without_a_boot_does_not_return_to_a_used_period_for_tentative_peers() {
+    let mut shard = Shard::start();
+    let offset = Some(shard.read_wall_clock(2).get_offset());
+    let saved = SavedTimeline { offset, ..shard.save_timeline(2) };
+    shard.run_periods(200);
+    (shard.wall_errors, shard.timelines[3]) = ([-150 * PERIOD; _], None);
+    shard.used_periods[2].logged = saved.period;
+    (0..2).for_each(|replica| shard.restart_node(replica, SavedTimeline::default()));
+    shard.restart_node(2, saved);
+    shard.run_periods(149);
+    assert_eq!(shard.get_errors()[..3], [None; 3]);
+    shard.run_periods(50);
+    assert_eq!(shard.get_common_error(), -150 * PERIOD);
 }
 
 #[test]

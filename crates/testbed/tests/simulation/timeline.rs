@@ -109,3 +109,33 @@ fn three_replicas_without_disks_and_with_clocks_behind_pass_the_periods_of_the_f
         assert!(run.report.missed_periods.iter().all(|missed| missed.period < 50 + RECOVERY_PERIODS_MAX), "{run}");
     }
 }
+
+/// Slow requests cannot show the new process that its clock is ahead, so it starts with a wrong offset.
+#[test]
+fn a_replica_that_started_ahead_behind_slow_links_rejoins_within_50_periods_of_their_repair() {
+    for (delay_us, duration_ms) in [(700, 200), (3000, 214), (16_000, 200), (16_000, 222), (60_000, 214)] {
+        let faults = [
+            "kind = 'clock_offset', node = 'replica1', offset_us = 5_000_000, at_ms = 10, duration_ms = 1e6".into(),
+            format!(
+                "kind = 'link', from = ['replica1'], delay_us = {delay_us}, at_ms = 20, duration_ms = {duration_ms}"
+            ),
+            "kind = 'restart', node = 'replica1', disk = 'empty', at_ms = 30".into(),
+            format!("kind = 'crash', node = 'replica2', at_ms = {}", 20 + duration_ms + 100),
+        ];
+        simulate_seeds(&format_scenario("duration_ms = 420", &faults)).for_each(|run| _ = run.expect_no_miss());
+    }
+}
+
+#[test]
+fn two_replicas_without_disks_and_with_clocks_behind_resume_with_the_third() {
+    for offset_us in [-3_600_000_000, -1_000_000] {
+        let mut faults = format_common_step(offset_us);
+        faults.push("kind = 'crash', node = 'replica3', at_ms = 80".into());
+        faults.extend(
+            (0..2).map(|index| format!("kind = 'restart', node = 'replica{index}', disk = 'empty', at_ms = 100")),
+        );
+        for run in simulate_seeds(&format_scenario("duration_ms = 700", &faults)) {
+            assert!(run.report.missed_periods.iter().all(|missed| missed.period < 50 + RECOVERY_PERIODS_MAX), "{run}");
+        }
+    }
+}

@@ -27,6 +27,8 @@ pub struct Clocks<'a> {
     /// By replica: the guard of the process, and what its disk holds of the timeline.
     guards: Vec<FenceGuard>,
     saved_timelines: [SavedTimeline; REPLICA_COUNT],
+    /// The replicas whose restarts erase their saved timeline.
+    erased_replicas: ReplicaSet,
     /// Each restart of a replica is a boot of its host, which takes no time here.
     has_boots: bool,
     /// By period and replica: the timeline id of its output, and the simulation time of the tick.
@@ -65,6 +67,7 @@ impl<'a> Clocks<'a> {
                 shift: 0,
                 offset: Some(read_true_clock(schedule, replica, now).get_offset()),
             }),
+            erased_replicas: ReplicaSet::EMPTY,
             outputs: BTreeMap::new(),
             messages: BTreeMap::new(),
             message_count: 0,
@@ -144,9 +147,12 @@ impl<'a> Clocks<'a> {
     pub fn restart_node(&mut self, node: usize, now: Time) -> Clock {
         if !self.timelines.is_empty() {
             let (wall, mut timeline) = (self.read_wall_clock(node, now), self.create_timeline(node, now));
-            if let Some(&saved) = self.saved_timelines.get(node) {
+            if let Some(saved) = self.saved_timelines.get_mut(node) {
+                if self.schedule.scenario.has_empty_disks && self.erased_replicas.add_replica(node).len() <= 2 {
+                    (*saved, self.erased_replicas) = (SavedTimeline::default(), self.erased_replicas.add_replica(node));
+                }
                 let offset = saved.offset.filter(|_| !self.has_boots);
-                timeline.restore_saved_timeline(SavedTimeline { offset, ..saved }, wall);
+                timeline.restore_saved_timeline(SavedTimeline { offset, ..*saved }, wall);
                 self.guards[node] = FenceGuard::new(&timeline, timeline.convert_clock(wall));
             }
             self.timelines[node] = timeline;

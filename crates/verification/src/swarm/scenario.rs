@@ -111,6 +111,8 @@ pub struct Scenario {
     pub has_consistent_sources: bool,
     /// No replica gets a clock message while the faults last.
     pub has_cut_clock_links: bool,
+    /// The first 2 replicas that restart lose their saved timeline in each restart.
+    pub has_empty_disks: bool,
     /// Sources send at any time within a sensor delay above 0.
     pub has_sensor_delay: bool,
     /// The Byzantine replica serves 2 replicas only, and lets them decide at the last moment.
@@ -287,11 +289,16 @@ pub fn get_scenarios() -> Vec<Scenario> {
     // An outage that is too short for a change of epoch keeps its limit.
     let row = rows.iter().find(|row| row.0 == "async").expect("the scenario exists");
     rows.push(("pretender-async".into(), row.1, row.2, row.3, row.4, row.5, row.6));
+    for name in ["timeline", "timeline-restart-byzantine", "timeline-restart-all"] {
+        let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
+        rows.push((format!("{name}-empty"), row.1, row.2, row.3, row.4, row.5, row.6));
+    }
     let scenarios = rows.into_iter().map(|row| {
         let (name, permanent_fault, network_fault, node_fault, onset_periods, sustained_periods, expectation) = row;
         Scenario {
             has_consistent_sources: name.ends_with("-consistent"),
             has_cut_clock_links: name.ends_with("-cut"),
+            has_empty_disks: name.ends_with("-empty"),
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
             has_slow_steps: name == "slow-steps",
