@@ -91,6 +91,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [swarm-shards](swarm-shards.md): the swarm runs several loops per shard.
 - [campaign](campaign.md): generated scenarios check the full stack.
 - [audit](audit.md): independent audits of the promises.
+- [audit-timeline](audit-timeline.md): an independent audit of the replicas' timeline on daemons, and of the tests that changed with it.
 - [audit-operations](audit-operations.md): an independent audit of failing steps, trips, the gateway and the changed tests.
 - [design-review](design-review.md): a review of the layering and the vocabulary.
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
