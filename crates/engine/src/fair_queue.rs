@@ -31,6 +31,8 @@ struct LinkQueue {
     datagram_rate: Option<usize>,
     /// In this period: the nanoseconds spent on a replica's input, or the datagrams of a device. Concurrent additions may go uncounted.
     service: AtomicI64,
+    /// The nanoseconds spent on a replica's excess in this period. They have delayed no other link, so they use up no share.
+    idle_service: AtomicI64,
     /// The monotonic time at which excess first waited since the link was last empty; [`Time::MAX`] if none has.
     excess_since: AtomicI64,
     postponed: SpinMutex<Postponed>,
@@ -66,6 +68,7 @@ impl FairQueue {
         let create_queue = |&datagram_rate: &Option<usize>| LinkQueue {
             datagram_rate,
             service: 0.into(),
+            idle_service: 0.into(),
             excess_since: Time::MAX.into(),
             postponed: datagram_rate.map_or_else(create_postponed, |_| Postponed::default()).into(),
             has_postponed: false.into(),
@@ -93,14 +96,19 @@ impl FairQueue {
             let skipped_count = (period - self.period.swap(period, Relaxed) - 1).clamp(0, LOG_LENGTH);
             for link in &self.links {
                 link.service.store(-skipped_count * link.datagram_rate.unwrap_or(0) as i64, Relaxed);
+                link.idle_service.store(0, Relaxed);
             }
         }
     }
 
     /// Notes that `datagram_count` datagrams of a link have been read, or 0 if they were read before, and that this took `duration`.
+    /// `is_idle` tells that the worker had nothing else to do.
     #[inline]
-    pub fn add_service(&self, link_index: usize, datagram_count: usize, duration: Time) {
+    pub fn add_service(&self, link_index: usize, datagram_count: usize, duration: Time, is_idle: bool) {
         let link = &self.links[link_index];
+        if is_idle && link.datagram_rate.is_none() && self.is_over_share(link_index) {
+            return link.idle_service.store(link.idle_service.load(Relaxed) + duration, Relaxed);
+        }
         let service = if link.datagram_rate.is_some() { datagram_count as i64 } else { duration };
         link.service.store(link.service.load(Relaxed) + service, Relaxed);
         if link.datagram_rate.is_none() {
@@ -156,7 +164,7 @@ impl FairQueue {
     pub fn is_flooded(&self, link_index: usize, now: Time) -> bool {
         let link = &self.links[link_index];
         now - self.timing.period_ns > link.excess_since.load(Relaxed)
-            && link.service.load(Relaxed) > 2 * self.get_share(link_index)
+            && link.service.load(Relaxed) + link.idle_service.load(Relaxed) > 2 * self.get_share(link_index)
     }
 
     /// Returns the links with input, given those whose socket is readable.
@@ -202,5 +210,24 @@ impl FairQueue {
         postponed.payloads.clear();
         link.has_postponed.store(false, Relaxed);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn excess_that_was_served_in_idle_time_uses_up_no_share_but_counts_as_a_flood() {
+        let timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
+        let queue = FairQueue::new(timing, &[None; 3]);
+        queue.add_service(0, 1, 55_000, false);
+        assert!(queue.is_over_share(0));
+        queue.note_excess(0, 0);
+        assert!(!queue.is_flooded(0, timing.period_ns + 1));
+        queue.add_service(0, 1, 300_000, true);
+        assert!(queue.is_flooded(0, timing.period_ns + 1));
+        queue.add_service(1, 1, 10_000, false);
+        assert!(!queue.is_over_share(0));
     }
 }

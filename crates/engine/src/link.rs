@@ -128,7 +128,7 @@ impl Inbox {
                 if waiting_links >> link_index & 1 == 0 {
                     serve(self.get_datagram(index), host);
                     let started_at = std::mem::replace(&mut now, host.read_clock().monotonic);
-                    queue.add_service(link_index, 0, now - started_at);
+                    queue.add_service(link_index, 0, now - started_at, self.is_idle);
                     (self.datagrams[index].is_pending, pending_count) = (false, pending_count - 1);
                 }
             }
@@ -272,7 +272,8 @@ impl Inbox {
                 lane.count_drops(link, reason, 1);
             }
         }
-        lane.queue.add_service(link_index, reception.get_datagram_count(), host.read_clock().monotonic - started_at);
+        let duration = host.read_clock().monotonic - started_at;
+        lane.queue.add_service(link_index, reception.get_datagram_count(), duration, self.is_idle);
         true
     }
 
