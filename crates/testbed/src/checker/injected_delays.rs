@@ -19,6 +19,8 @@ const HUNG_STEP_TIME: Time = 1 << 40;
 pub struct InjectedDelays {
     /// The indexes of the loads that a running step may have started under.
     active_loads: Vec<usize>,
+    /// By load; see [`compute_load_end`].
+    load_ends: Vec<Time>,
     /// By the loop's index in the device.
     loops: Vec<TimingEvidence>,
 }
@@ -29,6 +31,14 @@ fn compute_wait_time(mut step_times: Vec<Time>, worker_count: usize) -> Time {
     let divide_rest =
         |long_count| step_times.iter().skip(long_count).sum::<Time>() / (worker_count - long_count) as Time;
     (0..worker_count).map(divide_rest).min().unwrap_or(0)
+}
+
+/// Returns the time by which the workers can have finished one step of each loop of `load`. All of them can start under
+/// it, because a long step is suspended.
+fn compute_load_end(scenario: &Scenario, load: &Load) -> Time {
+    let loop_count = (0..scenario.loop_count).filter(|&loop_id| load.loops.contains(loop_id as LoopId)).count();
+    let step_count = loop_count.div_ceil(scenario.get_simulated_worker_count());
+    load.interval.end.saturating_add(step_count as Time * load.extra_step_time)
 }
 
 /// Returns the longest hop of a datagram of `loop_id`, without processing.
@@ -58,10 +68,13 @@ impl InjectedDelays {
         period: Range<Time>,
         has_new_faults: bool,
     ) {
-        let is_active =
-            |load: &Load| load.interval.start < period.end && period.start - load.extra_step_time < load.interval.end;
         let loads = &setup.scenario.loads;
-        let active_loads = (0..loads.len()).filter(|&index| is_active(&loads[index]));
+        if self.load_ends.len() < loads.len() {
+            self.load_ends = loads.iter().map(|load| compute_load_end(&setup.scenario, load)).collect();
+        }
+        let is_active =
+            |&index: &usize| loads[index].interval.start < period.end && period.start < self.load_ends[index];
+        let active_loads = (0..loads.len()).filter(is_active);
         if has_new_faults || !active_loads.clone().eq(self.active_loads.iter().copied()) {
             self.active_loads = active_loads.collect();
             self.loops = vec![TimingEvidence::default(); shard.loops.len()];

@@ -38,3 +38,12 @@ fn the_misses_of_an_overload_are_counted_beyond_the_listed_periods() {
     assert_eq!(load.resumption_periods, None, "{run}");
     assert_eq!(load.later_missed_count, run.report.missed_count - 2200, "{run}");
 }
+
+/// Each of the 16 steps starts under the load, and together they take 40 periods.
+#[test]
+fn steps_that_started_under_a_load_explain_misses_until_they_have_finished() {
+    let keys = "duration_ms = 240; loop_count = 16; worker_count = 1; shard_count = 1; \
+                load = [{ extra_step_us = 5000, at_ms = 20, duration_ms = 4 }]";
+    let run = Run::simulate(keys, NO_FAULT).expect_misses(quorumloop_testbed::report::MissCause::SlowStep, 10..70);
+    assert!(run.report.missed_periods.iter().any(|missed| missed.period > 45), "{run}");
+}
