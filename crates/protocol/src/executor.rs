@@ -259,9 +259,9 @@ impl Executor {
         }
     }
 
-    /// Lets other workers claim the steps that are running.
-    pub fn repeat_running_steps(&mut self) {
-        for index in 0..self.loops.len() {
+    /// Lets other workers claim the steps of `loops` that are running.
+    pub fn repeat_running_steps(&mut self, loops: LoopSet) {
+        for index in loops {
             let candidates = self.loops[index].candidates.iter_mut();
             candidates
                 .filter(|candidate| candidate.progress == Progress::Running)

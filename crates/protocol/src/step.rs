@@ -57,7 +57,7 @@ pub struct StepJob {
     pub priority: Priority,
     /// The caller sets this if the step produced no setpoints.
     pub failure: Option<StepFailure>,
-    pub(crate) candidate_id: u64,
+    pub candidate_id: u64,
     pub(crate) result: StepResult,
     layout: FrameLayout,
     sources: SourceSet,

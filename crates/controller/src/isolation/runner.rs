@@ -140,7 +140,8 @@ impl SuspendedStep {
     /// Returns false if the step is still suspended.
     fn run_slice(&mut self, step: &mut Step, time_slice: i64) -> Result<bool, StepError> {
         // A fork may take this core for a while, so it waits for idle time too. After an error, spares come on demand.
-        _ = lock_mutex(&self.pool).request_spares(&self.program);
+        // The pool's worker holds the lock throughout a batch, and may have left this step to another.
+        _ = self.pool.try_lock().map(|mut pool| pool.request_spares(&self.program));
         let mut execution = match self.execution.take() {
             Some(execution) => execution,
             None => {

@@ -23,8 +23,8 @@ use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use signatures::Verifier;
 use std::sync::Arc;
-use steps::StepBatch;
 pub use steps::classify_step_error;
+use steps::{OfferedSteps, StepBatch};
 
 /// Why a worker visits a lane, which decides the work that it takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,12 +85,12 @@ pub fn create_replica_workers<'a>(
         Lane::new(&node, shard, state)
     };
     let lanes: Vec<_> = node.get_shards().zip(states).map(create_lane).collect();
-    let backlogs = Arc::new(Backlogs::new(lanes.len()));
+    let (backlogs, offered_steps) = (Arc::new(Backlogs::new(lanes.len())), Arc::new(OfferedSteps::default()));
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
         clock_outbox: ClockOutbox::new(),
-        steps: StepBatch::new(&node.cluster.settings),
+        steps: StepBatch::new(&node.cluster.settings, offered_steps.clone()),
         verifier: Verifier::new(&node.cluster.settings, node.get_shard_size_max()),
         batch: BatchBuilder::default(),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
@@ -159,7 +159,7 @@ impl ReplicaService {
         let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
         if is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             assignment.release_lease(pool, host);
-        } else if self.steps.is_slow() {
+        } else if self.steps.is_slow() || self.steps.has_offered_steps() {
             host.wake_workers();
         }
         if self.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {

@@ -1,6 +1,6 @@
 //! Control steps that a worker has claimed, and how long each loop's step is expected to take.
 //!
-//! A step that outlasts its time slice is suspended. Its worker keeps it, and resumes it in idle time until it has
+//! A step that outlasts its time slice is suspended. A worker resumes it in idle time until it has
 //! finished or timed out, so neither a slow step nor a hung one holds up other loops.
 
 use crate::constants::{
@@ -11,7 +11,9 @@ use arrayvec::ArrayVec;
 use quorumloop_controller::{Step, StepContext, StepError, StepLimits, Suspension};
 use quorumloop_protocol::{Settings, StepFailure, StepJob};
 use quorumloop_wire::{Period, Time};
-use std::sync::{Arc, Weak};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The lower of a loop's last two step durations, which ignores a single preemption.
@@ -71,7 +73,7 @@ pub struct ClaimedStep {
     /// The loop's step before this one was aborted, so this one will probably be too.
     is_retry: bool,
     suspension: Option<Box<dyn Suspension>>,
-    /// See [`Self::find_suspension_token`].
+    /// See [`Self::create_suspension_token`].
     token: Option<Arc<()>>,
 }
 
@@ -80,10 +82,19 @@ impl ClaimedStep {
         Self { loop_index: 0, job, error: None, duration: 0, is_retry: false, suspension: None, token: None }
     }
 
-    /// If the step is suspended, returns a reference that is dead once it has ended or has been dropped.
     #[inline]
-    pub fn find_suspension_token(&mut self) -> Option<Weak<()>> {
-        self.suspension.is_some().then(|| Arc::downgrade(self.token.insert(Arc::new(()))))
+    pub fn is_suspended(&self) -> bool {
+        self.suspension.is_some()
+    }
+
+    /// Returns a reference that is dead once the suspended step has ended or has been dropped.
+    pub fn create_suspension_token(&mut self) -> Weak<()> {
+        Arc::downgrade(self.token.insert(Arc::new(())))
+    }
+
+    /// Ends the step without a result.
+    pub fn drop_suspension(&mut self) {
+        self.suspension = None;
     }
 
     #[inline]
@@ -124,6 +135,23 @@ struct SuspendedStep {
     step: ClaimedStep,
 }
 
+/// The suspended steps of a node that any worker may take. Quick steps share a batch, so those that turn slow in the same
+/// period would otherwise all stay on one worker.
+#[derive(Default)]
+pub struct OfferedSteps {
+    steps: Mutex<VecDeque<SuspendedStep>>,
+    has_steps: AtomicBool,
+}
+
+impl OfferedSteps {
+    fn update_steps<T>(&self, update: impl FnOnce(&mut VecDeque<SuspendedStep>) -> T) -> T {
+        let mut steps = self.steps.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = update(&mut steps);
+        self.has_steps.store(!steps.is_empty(), Relaxed);
+        result
+    }
+}
+
 pub struct StepBatch {
     steps: Vec<ClaimedStep>,
     step_count: usize,
@@ -134,13 +162,14 @@ pub struct StepBatch {
     /// Some step may not be short, so each is timed.
     needs_timing: bool,
     suspended_steps: Vec<SuspendedStep>,
+    offered_steps: Arc<OfferedSteps>,
     /// The monotonic time before which no retry is resumed. Retries so take half of the idle time at most, and a loop
     /// that keeps hanging cannot make the kernel throttle a real-time worker.
     retry_at: Time,
 }
 
 impl StepBatch {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, offered_steps: Arc<OfferedSteps>) -> Self {
         Self {
             steps: (0..STEP_BATCH_SIZE_MAX).map(|_| ClaimedStep::new(StepJob::new(settings))).collect(),
             step_count: 0,
@@ -149,16 +178,21 @@ impl StepBatch {
             is_slow: false,
             needs_timing: false,
             suspended_steps: Vec::new(),
+            offered_steps,
             retry_at: Time::MIN,
         }
     }
 
-    /// Keeps the suspended steps.
+    /// Keeps the first suspended step and the retries, which have no deadline to meet, and offers the others.
     pub fn clear(&mut self) {
         for step in &mut self.steps[..self.step_count] {
             if step.suspension.is_some() {
                 let step = std::mem::replace(step, ClaimedStep::new(step.job.clone()));
-                self.suspended_steps.push(SuspendedStep { lane_index: self.lane_index, slice_count: 0, step });
+                let suspended = SuspendedStep { lane_index: self.lane_index, slice_count: 0, step };
+                match suspended.step.is_retry || self.suspended_steps.is_empty() {
+                    true => self.suspended_steps.push(suspended),
+                    false => self.offered_steps.update_steps(|steps| steps.push_back(suspended)),
+                }
             }
         }
         (self.step_count, self.expected_duration, self.is_slow, self.needs_timing) = Default::default();
@@ -244,10 +278,16 @@ impl StepBatch {
     /// The error is the time at which there will be a step to resume.
     #[cold]
     pub fn resume_step(&mut self, node: &Node, now: Time, host: &mut dyn Host) -> Result<Option<usize>, Time> {
+        // A worker's own step gets a slice first, during which idle workers take the offered ones.
+        let has_new_step = self.suspended_steps.iter().any(|own| own.slice_count == 0 && !own.step.is_retry);
+        if !has_new_step && self.has_offered_steps() {
+            self.suspended_steps.extend(self.offered_steps.update_steps(VecDeque::pop_front));
+        }
+        let wake_at = if self.suspended_steps.is_empty() { Time::MAX } else { self.retry_at };
         let steps = self.suspended_steps.iter_mut().enumerate();
         let ready = steps.filter(|(_, suspended)| !suspended.step.is_retry || now >= self.retry_at);
         let (index, SuspendedStep { slice_count, step: claimed, .. }) =
-            ready.min_by_key(|(_, suspended)| suspended.slice_count).ok_or(self.retry_at)?;
+            ready.min_by_key(|(_, suspended)| suspended.slice_count).ok_or(wake_at)?;
         // In a long period, the polls between thousands of short slices would cost a step its deadline.
         let timing = node.cluster.settings.timing;
         let (time_slice, suspension) =
@@ -269,7 +309,12 @@ impl StepBatch {
     }
 
     pub fn has_suspended_steps(&self) -> bool {
-        !self.suspended_steps.is_empty()
+        !self.suspended_steps.is_empty() || self.has_offered_steps()
+    }
+
+    #[inline]
+    pub fn has_offered_steps(&self) -> bool {
+        self.offered_steps.has_steps.load(Relaxed)
     }
 }
 

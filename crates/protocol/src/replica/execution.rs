@@ -56,9 +56,9 @@ impl Replica {
         self.executable_loops.add_member(index);
     }
 
-    /// Offers the running steps again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
-    pub fn repeat_steps(&mut self) {
-        self.executor.repeat_running_steps();
+    /// Offers the running steps of `loops` again, in case the thread that holds them has stalled. `FETCH` recovers its messages.
+    pub fn repeat_steps(&mut self, loops: LoopSet) {
+        self.executor.repeat_running_steps(self.loops & loops);
     }
 
     /// With `is_wide` off, no alternative is a candidate, and after a discarded observation not even the next. That

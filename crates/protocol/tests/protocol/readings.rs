@@ -4,7 +4,7 @@ use crate::fixture::{
     EPOCH, Node, create_checkpoint, create_input, create_settings, create_value, decode_message, encode_status,
     get_slot_id,
 };
-use quorumloop_protocol::{FRAME_PERIODS, StepJob};
+use quorumloop_protocol::{FRAME_PERIODS, LoopSet, StepJob};
 use quorumloop_wire::{Body, MessageType, ReplicaSet, Request, SlotIndex, Status, StoredVotes, Value};
 
 fn get_value(slot: SlotIndex, readings: &[u8; 4]) -> Value {
@@ -264,7 +264,7 @@ fn a_repeated_step_without_readings_keeps_the_result_of_its_first_worker() {
     node.replica.apply_rules(&mut node.recorder);
     assert!(node.replica.claim_step(0, &mut first_job) && first_job.get_arguments().0 == input);
     node.receive_message(&[3], 1, Body::Readings(create_input(EPOCH + 1, b"fake")));
-    node.replica.repeat_steps();
+    node.replica.repeat_steps(LoopSet::ALL);
     assert!(!node.replica.claim_step(0, &mut second_job));
     node.replica.complete_step(&mut first_job);
     node.receive_message(&[1, 2], 1, Body::Logged(input));

@@ -91,3 +91,14 @@ fn two_hundred_loops_with_a_liar_divergent_sources_and_slow_links_miss_nothing()
         ]"#;
     Run::simulate_with_registry(&create_registry(), text.into(), false, |_| ()).expect_no_miss();
 }
+
+#[test]
+fn quick_steps_of_one_batch_that_turn_slow_together_move_to_free_workers() {
+    for (seed, (loop_count, worker_count)) in (0..4).flat_map(|seed| [(2, 2), (2, 3), (3, 4)].map(|x| (seed, x))) {
+        let keys = format!(
+            "seed = {seed}; duration_ms = 60; loop_count = {loop_count}; worker_count = {worker_count}; shard_count = 1; \
+             load = [{{ extra_step_us = 1100, at_ms = 20 }}]"
+        );
+        Run::simulate(&keys, &["kind = 'link', delay_us = 90"]).expect_no_miss();
+    }
+}

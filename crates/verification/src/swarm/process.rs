@@ -8,7 +8,7 @@ use super::scenario::NodeFault;
 use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, Schedule};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
+use quorumloop_protocol::{Clock, LoopSet, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
 use quorumloop_wire::{
     Body, Checkpoint, CheckpointId, Digest, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId,
     Time, Value,
@@ -201,7 +201,7 @@ impl<'a> Process<'a> {
             self.replica.apply_rules(&mut self.outbox);
             self.wake_at = now + self.replica.get_wake_time() - clock.now;
             if self.random.draw_chance(self.repeat_percent) {
-                self.replica.repeat_steps();
+                self.replica.repeat_steps(LoopSet::ALL);
             }
         }
         self.send_votes();

@@ -21,11 +21,21 @@ impl ReplicaShard {
         effects.push_record(&Record::StepFailed { loop_id, period, failure, cause });
     }
 
+    /// A batch of several slices becomes overdue, and another worker repeats it. Only one copy of a step stays suspended.
+    #[cold]
+    pub(super) fn note_suspended_step(&mut self, step: &mut ClaimedStep) {
+        let candidate_id = step.job.candidate_id;
+        match self.suspensions.iter().any(|(_, id, token)| *id == candidate_id && token.strong_count() > 0) {
+            true => step.drop_suspension(),
+            false => self.suspensions.push((step.loop_index, candidate_id, step.create_suspension_token())),
+        }
+    }
+
     #[cold]
     pub(super) fn update_suspended_loops(&mut self) {
-        self.suspensions.retain(|(_, token)| token.strong_count() > 0);
+        self.suspensions.retain(|(.., token)| token.strong_count() > 0);
         (self.suspended_loops, self.held_loops) = (LoopSet::EMPTY, LoopSet::EMPTY);
-        for &(index, _) in &self.suspensions {
+        for &(index, ..) in &self.suspensions {
             self.held_loops.set_member(index, self.suspended_loops.contains(index));
             self.suspended_loops.add_member(index);
         }

@@ -22,8 +22,8 @@ impl ReplicaShard {
     ) {
         for step in steps.get_steps() {
             let index = step.loop_index;
-            if let Some(token) = step.find_suspension_token() {
-                self.suspensions.push((index, token));
+            if step.is_suspended() {
+                self.note_suspended_step(step);
                 continue;
             }
             let estimate = &mut self.estimates[index];

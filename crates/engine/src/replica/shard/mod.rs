@@ -27,8 +27,8 @@ pub struct ReplicaShard {
     fence_guard: FenceGuard,
     estimates: Vec<StepEstimate>,
     quick_step_loops: LoopSet,
-    /// The loop of each suspended step, with its token.
-    suspensions: Vec<(usize, Weak<()>)>,
+    /// The loop and the candidate id of each suspended step, with its token.
+    suspensions: Vec<(usize, u64, Weak<()>)>,
     /// They have a suspended step, so they execute only decided values.
     suspended_loops: LoopSet,
     /// They have two, so they execute nothing. That bounds the processes which a hanging loop takes.
@@ -93,8 +93,12 @@ impl ReplicaShard {
         if self.commands.is_active() {
             self.commands.offer_commands(&mut self.replica, clock, effects);
         }
+        if !self.suspensions.is_empty() {
+            self.update_suspended_loops();
+        }
         if is_repeat {
-            self.replica.repeat_steps();
+            // The worker of a suspended step has not stalled, and a copy would take half of that step's time.
+            self.replica.repeat_steps(LoopSet::ALL - self.suspended_loops);
             effects.outputs =
                 (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
         }
@@ -107,9 +111,6 @@ impl ReplicaShard {
             effects.record_certificate(self.first_loop_id + index as LoopId, bytes);
             self.commands.save_certificate(index, bytes, host)
         });
-        if !self.suspensions.is_empty() {
-            self.update_suspended_loops();
-        }
         self.outputs.set_loops(self.outputs.get_loops() | effects.outputs, clock.monotonic);
         self.early_outputs.set_loops(self.replica.get_early_output_loops(), clock.monotonic);
     }
