@@ -31,7 +31,7 @@ After the fixes below it reports no violation in 54 phases, 777,929 votes, 178,6
 127,430 deadlines within the fault limit, and a longest rejoin of 14 periods. An earlier run missed 640 of those, 16 periods of them while frames reached the proxy up to 10 ms late. The proxy now has the nodes' real-time priority.
 
 In `simulate`, the four cases of clocks give their expected results. So did 460 random variants with 1 to 5 devices, offsets of either sign from 1 us to a day, four restarts
-of replicas and then a crash, a pause or a liar: the healthy device missed nothing but its own restarts. The cases on daemons are phases of the table above.
+of replicas and then a crash, a pause or a liar: the healthy device missed nothing but its own restarts. The five cases on daemons also give theirs, four of them with a second offset or delay as well.
 
 ## Findings
 
@@ -41,7 +41,7 @@ of replicas and then a crash, a pause or a liar: the healthy device missed nothi
 | 2 | Dispatch added the last published shift to a fresh reading of the wall clock, which is wrong from a step until a worker's next visit. In a leap second, replicas accepted a command for periods that had passed, and it never took effect | It uses the monotonic clock |
 | 3 | Two replicas with empty disks and clocks behind stayed tentative beside a third, for as long as the shift and while the fourth was down. `27da34a` missed 75 periods there | A tentative replica counts offered certificates: 78 periods |
 | 4 | A replica that restarted without a boot followed two such peers back to periods that it had used after its last write | Its time at the start is its minimum |
-| 5 | If the timeline goes back during an outage, the checker can report `stale_feedback`. Its queue of reports assumes increasing periods, which is the likely cause | Open. It takes two empty disks, a third restart and a crash, with clocks 41 ms behind |
+| 5 | If the timeline goes back during an outage, the checker reported a false `stale_feedback`, because its queues assume increasing periods | An unmatched frame of a reused period counts as unverified |
 | 6 | A replica keeps an error of up to about Δ that its wall clock had at its start, also after that clock is stepped to the right time. Two replicas' ticks were 1.2 Δ apart | Open. It cost no deadline in `simulate`, but uses up slack |
 | 7 | `saving.rs` compares certified periods with the wall clock's period at the start, so a negative shift postpones the retirement of earlier layouts | Open; read in the code, not reproduced |
 

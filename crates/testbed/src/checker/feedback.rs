@@ -56,8 +56,9 @@ fn hash_values(bytes: &[u8], indexes: impl Iterator<Item = usize>) -> Option<u64
 pub struct FeedbackCheck {
     /// From the actuator, in period order.
     reports: VecDeque<Feedback>,
-    /// The last period of a report that was dropped because the queue was full.
+    /// The last period of a report that was dropped because the queue was full, or whose number was used again.
     evicted_period: Period,
+    last_frame_period: Period,
     /// Frames that no report matches so far, in period order.
     unmatched: VecDeque<Feedback>,
 }
@@ -80,7 +81,8 @@ impl FeedbackCheck {
                 self.reports.push_back(Feedback { period, source: *source, hash });
             }
             if self.reports.len() > QUEUE_CAPACITY {
-                self.evicted_period = self.reports.pop_front().expect("the queue is full").period;
+                let oldest = self.reports.pop_front().expect("the queue is full");
+                self.evicted_period = self.evicted_period.max(oldest.period);
             }
         }
         // Later reports are too new for these frames.
@@ -96,6 +98,11 @@ impl FeedbackCheck {
         };
         let Some(hash) = hash_values(sample.values, channels.iter().map(|&(index, _)| index)) else { return };
         let frame = Feedback { period: sample.period, source: sample.source, hash };
+        if frame.period < self.last_frame_period {
+            // The timeline has moved back, so neither queue is in period order up to there.
+            self.evicted_period = self.evicted_period.max(self.last_frame_period);
+        }
+        self.last_frame_period = frame.period;
         if self.unmatched.is_empty() && self.reports.back().is_some_and(|report| report.period > frame.period) {
             return self.check_frame(frame, context);
         }

@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_node_name};
+use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_node_name};
+use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, Period, decode_floats};
 
 const SEEDS: [u64; 3] = [1, 2, 3];
@@ -138,4 +139,21 @@ fn two_replicas_without_disks_and_with_clocks_behind_resume_with_the_third() {
             assert!(run.report.missed_periods.iter().all(|missed| missed.period < 50 + RECOVERY_PERIODS_MAX), "{run}");
         }
     }
+}
+
+/// The devices' own clocks do not step, so the checker compares their feedback.
+#[test]
+fn a_timeline_that_moves_back_in_an_outage_is_no_violation() {
+    let step = "kind = 'clock_offset', offset_us = -41_300, at_ms = 10, duration_ms = 1e6";
+    let mut faults = Vec::from_iter((0..4).map(|index| format!("{step}, node = 'replica{index}'")));
+    faults.push("kind = 'crash', node = 'replica3', at_ms = 280".into());
+    for (index, disk) in ["empty", "empty", "intact"].into_iter().enumerate() {
+        faults.push(format!("kind = 'restart', node = 'replica{index}', disk = '{disk}', at_ms = 300"));
+    }
+    let (text, registry) = (format_scenario("duration_ms = 900", &faults), create_registry());
+    let simulator = Simulator::new(&Scenario::parse(&text, "test", &registry).unwrap(), &registry).unwrap();
+    let report = simulator.run_and_check(None, |_| ()).unwrap();
+    assert!(report.violation_count == 0 && report.missed_count < RECOVERY_PERIODS_MAX as u64, "{report}");
+    // Only frames of the 21 periods whose numbers are reused.
+    assert!(report.unverified_count <= 21, "{report}");
 }
