@@ -3,12 +3,12 @@
 use crate::{Clock, Timing};
 use quorumloop_wire::{Period, Time};
 
-/// Each is the middle of a period on the monotonic clock, so that it moves with every clock step.
 #[derive(Clone, Copy)]
 pub struct Fence {
-    voting_at: Time,
-    /// A `RESET` does not raise this one.
+    /// The middle of a period on the monotonic clock. It moves with every clock step, because the clock may have been wrong.
     restart_at: Time,
+    /// That of the last `RESET`. No clock step moves it, because the signature stays valid.
+    reset_period: Period,
 }
 
 fn convert_period(timing: Timing, period: Period, clock: Clock) -> Time {
@@ -18,22 +18,17 @@ fn convert_period(timing: Timing, period: Period, clock: Clock) -> Time {
 impl Fence {
     /// A process may have voted before it started, in any slot up to one that follows the next period.
     pub fn new(timing: Timing, clock: Clock) -> Self {
-        let time = convert_period(timing, timing.get_period(clock.now) + 2, clock);
-        Self { voting_at: time, restart_at: time }
+        Self { restart_at: convert_period(timing, timing.get_period(clock.now) + 2, clock), reset_period: 0 }
     }
 
-    /// Raises both fences to those of a start at `clock`.
+    /// Raises the fence to that of a start at `clock`.
     pub fn renew(&mut self, timing: Timing, clock: Clock) {
-        let renewed = Self::new(timing, clock);
-        *self = Self {
-            voting_at: self.voting_at.max(renewed.voting_at),
-            restart_at: self.restart_at.max(renewed.restart_at),
-        };
+        self.restart_at = self.restart_at.max(Self::new(timing, clock).restart_at);
     }
 
     /// The loop casts no vote in a slot whose previous period is below this.
     pub fn get_voting_fence(&self, timing: Timing, clock: Clock) -> Period {
-        timing.get_period(self.voting_at + clock.get_offset())
+        self.get_restart_fence(timing, clock).max(self.reset_period)
     }
 
     /// The loop may have forgotten votes in a slot whose previous period is below this.
@@ -41,12 +36,12 @@ impl Fence {
         timing.get_period(self.restart_at + clock.get_offset())
     }
 
-    pub fn raise_voting_fence(&mut self, timing: Timing, period: Period, clock: Clock) {
-        self.voting_at = self.voting_at.max(convert_period(timing, period, clock));
+    pub fn raise_voting_fence(&mut self, period: Period) {
+        self.reset_period = self.reset_period.max(period);
     }
 
-    /// Keeps the periods of both fences across a forward step of the clock by `step`.
+    /// Keeps the fence's period across a forward step of the clock by `step`.
     pub fn exclude_step(&mut self, step: Time) {
-        *self = Self { voting_at: self.voting_at - step, restart_at: self.restart_at - step };
+        self.restart_at -= step;
     }
 }

@@ -208,13 +208,13 @@ impl Replica {
     }
 
     pub(super) fn raise_voting_fence(&mut self, index: usize, fence: Period) {
-        self.recoveries[index].fence.raise_voting_fence(self.settings.timing, fence, self.clock);
+        self.recoveries[index].fence.raise_voting_fence(fence);
         self.update_fence(index);
     }
 
     /// Ends this replica's voting for good, before an orderly stop. It still learns and executes decisions.
     pub fn stop_voting(&mut self) {
-        (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, self.period + Period::from(i32::MAX)));
+        (0..self.progress.len()).for_each(|index| self.raise_voting_fence(index, Period::MAX));
     }
 
     /// Call at the start with a period that an earlier process had certified, if the stored checkpoints may be older.

@@ -1,7 +1,9 @@
 //! What a stalled replica signs as the start of a new epoch.
 
-use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input, encode_certificate};
-use quorumloop_protocol::STALL_PERIODS;
+use crate::fixture::{
+    EPOCH, Node, TIMING, create_certificate, create_checkpoint, create_clock, create_input, encode_certificate,
+};
+use quorumloop_protocol::{Clock, STALL_PERIODS};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, History, Period, Report, Status};
 
 /// The first period in which a loop that stalled at the start can have a `RESET`.
@@ -84,6 +86,21 @@ fn a_reset_fences_the_old_epoch() {
     node.apply_rules();
     assert_eq!(node.replica.get_head(0).0.slot, 8);
     assert!(!node.has_voted(9));
+}
+
+/// The signature stays valid, so a slot that this replica helped to decide afterwards could be lost.
+#[test]
+fn a_step_back_of_the_clock_lifts_no_fence_of_a_reset() {
+    let mut node = Node::start_voting(0);
+    let reset = run_stall(&mut node, &[VOTER, RESTARTED]).unwrap();
+    (1..=reset.period - EPOCH - 8).for_each(|slot| {
+        node.receive_decision(slot, EPOCH + slot);
+        node.apply_rules();
+    });
+    assert_eq!(node.replica.get_head(0).1, reset.period - 8);
+    let clock = create_clock(reset.period, 1);
+    node.replica.set_clock(Clock { now: clock.now - 12 * TIMING.period_ns, ..clock }, &mut node.recorder);
+    assert!(!node.replica.is_voting(0));
 }
 
 #[test]
