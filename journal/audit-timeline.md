@@ -29,6 +29,7 @@ Commands were dispatched throughout. The checker reads only the capture and the 
 On `27da34a` it reports 528 applications out of order, 4,742 late ones, commands that another site's clock expired, and rejoins of up to 1,494 periods.
 After the fixes below it reports no violation in 54 phases, 777,929 votes, 178,661 applications and 159 confirmed commands. It counts 54,523 misses, none of them among the
 127,430 deadlines within the fault limit, and a longest rejoin of 14 periods. An earlier run missed 640 of those, 16 periods of them while frames reached the proxy up to 10 ms late. The proxy now has the nodes' real-time priority.
+A repeat after the last fix also had no violation, and missed 53 of 134,158 such deadlines, in 3 single periods.
 
 In `simulate`, the four cases of clocks give their expected results. So did 460 random variants with 1 to 5 devices, offsets of either sign from 1 us to a day, four restarts
 of replicas and then a crash, a pause or a liar: the healthy device missed nothing but its own restarts. The five cases on daemons also give theirs, four of them with a second offset or delay as well.
