@@ -40,6 +40,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [excess-input](excess-input.md): authentic input must also be recent and worth its cost.
 - [link-budget](link-budget.md): budgets per link bounded what a faulty replica can make a correct one do.
 - [fair-queueing](fair-queueing.md): fair queueing replaces those budgets, so that a flood gets only idle time.
+- [lockstep](lockstep.md): one digest per loop rather than per range, votes as bits, and what made a stall feed itself.
 - [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
 - [hashing](hashing.md): how short messages are hashed and authenticated.
 - [system-calls](system-calls.md): what a send and a receive cost.
@@ -95,3 +96,4 @@ describes the code at the time of writing, and later entries replace some of the
 - [audit-operations](audit-operations.md): an independent audit of failing steps, trips, the gateway and the changed tests.
 - [design-review](design-review.md): a review of the layering and the vocabulary.
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
+- [mutation-coverage](mutation-coverage.md): the mutations that survived the new data path and timeline, and the tests that now catch them.
