@@ -15,6 +15,9 @@ for another reason. None was deleted.
 | `flood-is-never-postponed` | The test's reads were too short to outlast a quantum | A new test with 40 batches in one read |
 | `devices-have-no-share` | The limit of a visit already met the test's bound | A new test that keeps the worker busy, and counts what it reads |
 
+`clock-answers-never-expire` survived a later change, after which a replica that all its peers contradict corrects itself at once. Its last answer was
+then true. The test now also has two liars in turn.
+
 No assertion was removed or relaxed. `announced-mask-not-cleared` moved to the tally, where a stale bit only hides a liar's false `DECIDED` from the
 evidence, so it has a new test too.
 

@@ -28,7 +28,8 @@ struct Shard {
     used_periods: [UsedPeriods; NODE_COUNT],
     /// By recipient.
     delays: [Time; NODE_COUNT],
-    /// What `LIAR` adds to its time and its shift.
+    liar: usize,
+    /// What `liar` adds to its time and its shift.
     lie: Time,
     /// Arrival time, sender and recipient.
     messages: VecDeque<(Time, usize, usize, ClockMessage)>,
@@ -44,6 +45,7 @@ impl Shard {
             drifts: [0; _],
             used_periods: Default::default(),
             delays: [HOP / 4; _],
+            liar: LIAR,
             lie: 0,
             messages: VecDeque::new(),
             start_count: 0,
@@ -97,7 +99,7 @@ impl Shard {
     }
 
     fn send_message(&mut self, sender: usize, recipient: usize, mut message: ClockMessage) {
-        if sender == LIAR {
+        if sender == self.liar {
             (message.time, message.shift) = ((message.time + self.lie).clamp(0, NUMBER_MAX), message.shift + self.lie);
         }
         self.messages.push_back((self.now + self.delays[recipient], sender, recipient, message));
@@ -202,6 +204,16 @@ fn the_last_answer_of_a_failed_liar_expires() {
     shard.timelines[2] = None;
     shard.run_periods(160);
     shard.lie = HOUR;
+    shard.run_periods(100);
+    assert_eq!(shard.get_common_error(), 0);
+
+    // A replica whose clock has jumped corrects itself before it fails. The last answer of a liar stays false.
+    let mut shard = Shard::start();
+    shard.lie = HOUR;
+    shard.run_periods(17);
+    shard.timelines[LIAR] = None;
+    shard.run_periods(160);
+    shard.liar = 2;
     shard.run_periods(100);
     assert_eq!(shard.get_common_error(), 0);
 }
