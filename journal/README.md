@@ -86,7 +86,6 @@ describes the code at the time of writing, and later entries replace some of the
 - [checker-throughput](checker-throughput.md): checking 2,000 loops while they run.
 - [tool-scaling](tool-scaling.md): how the offline commands scale.
 - [verdict](verdict.md): the verdict names every miss, and the checker's allowances are listed.
-- [campaign](campaign.md): what the long runs of the campaign and the swarm found, and which failures remain.
 - [strict-checker](strict-checker.md): in virtual time, only what a scenario injects excuses a miss.
 - [unreplicated](unreplicated.md): the unreplicated baseline is outside the production replica.
 - [swarm](swarm.md): seeded schedules check the protocol's state machines.
