@@ -137,6 +137,19 @@ pub struct Status<'a>(&'a [u8]);
 impl<'a> Status<'a> {
     pub const UNKNOWN: Self = Self(&[0]);
 
+    /// Returns the status, or [`Self::UNKNOWN`] if it is larger than that of a correct replica which has prepared in at most
+    /// `ballot_count` recovery ballots. Each of those adds at most one entry per field.
+    #[inline]
+    pub fn limit_size(self, ballot_count: i64) -> Self {
+        let entry_count = FIELD_COUNT * ballot_count.clamp(0, CONTENT_COUNT_MAX as i64) as usize;
+        let votes_size = 1 + 2 * Value::ENCODED_SIZE_MAX + size_of::<Ballot>();
+        if self.0.len() <= votes_size + entry_count * (1 + size_of::<Ballot>() + Digest::SIZE) {
+            self
+        } else {
+            Self::UNKNOWN
+        }
+    }
+
     /// `bytes` must have 1 to [`STATUS_SIZE_MAX`] bytes.
     #[inline]
     pub fn from_bytes(bytes: &'a [u8]) -> Self {

@@ -2,7 +2,7 @@
 
 use crate::fixture::{EPOCH, Node, create_input, create_value, encode_status};
 use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_TIMEOUT_PERIODS};
-use quorumloop_wire::{Ballot, Body, History, LoopId, STATUS_SIZE_MAX, Status};
+use quorumloop_wire::{Ballot, Body, Digest, History, LoopId, STATUS_SIZE_MAX, Status, Value};
 
 const BALLOT: Ballot = EPOCH + 1;
 
@@ -171,4 +171,33 @@ fn a_liar_cannot_overflow_the_status_buffer_of_a_correct_peer() {
     };
     assert_eq!(count_prepares(30), 100, "a small lie");
     assert_eq!(count_prepares(STATUS_SIZE_MAX), 100, "a lie of STATUS_SIZE_MAX bytes");
+}
+
+/// The largest history of a correct replica: every frame is present, and each ballot has prepared other frames.
+fn encode_largest_status(ballot_count: u8) -> Vec<u8> {
+    let create_value = |number: u8| Value { period: EPOCH + i64::from(number), frames: [Digest([number; _]); _] };
+    let mut history =
+        History { observation: create_value(1), commit: Some((0, create_value(2))), ..History::default() };
+    (0..ballot_count)
+        .for_each(|index| history.prepared.record_prepare(BALLOT + i64::from(index), &create_value(3 + index)));
+    let mut bytes = Vec::new();
+    history.encode(&mut bytes);
+    bytes
+}
+
+#[test]
+fn a_status_is_relayed_only_if_a_correct_replica_can_have_sent_one_of_its_size() {
+    for (earlier_ballot_count, prepared_count) in
+        [(0, 0), (0, 1), (0, 4), (1, 1), (1, 2), (2, 2), (3, 3), (4, 4), (9, 9)]
+    {
+        let (mut node, ballot) = (start_contested(1), BALLOT + i64::from(earlier_ballot_count));
+        let bytes = encode_largest_status(prepared_count);
+        node.set_time(ballot, 3);
+        node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::from_bytes(&bytes)));
+        node.apply_rules();
+        let expected =
+            if prepared_count <= earlier_ballot_count { Status::from_bytes(&bytes) } else { Status::UNKNOWN };
+        let is_relayed = node.has_sent(1, |body| body == Body::Relay(ballot, [Some(expected); 2]));
+        assert!(is_relayed, "earlier_ballot_count={earlier_ballot_count}, prepared_count={prepared_count}");
+    }
 }
