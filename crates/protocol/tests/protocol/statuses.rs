@@ -129,7 +129,8 @@ fn statuses_of_the_largest_size_from_a_liar_delay_no_loop() {
     let (mut node, value) = (start_contested(100), create_value(BALLOT, b"true"));
     let bytes = encode_status(value);
     let (status, lie) = (Status::from_bytes(&bytes), Status::from_bytes(&[1; STATUS_SIZE_MAX]));
-    for ballot in BALLOT..BALLOT + 3 {
+    // Only after 4 ballots can a correct replica's status have that size.
+    for ballot in BALLOT + 4..BALLOT + 7 {
         node.set_time(ballot, 5);
         node.recorder.sent.clear();
         node.receive_message(&[3], 1, Body::Status(ballot, lie));
