@@ -35,6 +35,19 @@ A flood now takes all idle time, which under `SCHED_FIFO` would trigger the kern
 
 The changes were made together, and not measured one by one.
 
+## Real processes
+
+The first case still missed 85,000 to 614,000 ppm on real processes, where 0.2.0 missed 285,000 to 545,000. Without the jitter, the flood or the liar it
+missed under 1,600. The correct replicas were relaying the liar's statuses of 676 bytes, one datagram at a time, which costs more than the simulator's model.
+A status that is larger than the slot's earlier ballots can explain now counts as unknown. Three alternating runs of 2 s, with no stolen time:
+
+| Version | Missed ppm | p50 us |
+|---|---|---|
+| 0.2.0 | 411,590, 519,850, 285,095 | 1,587, 1,593, 1,549 |
+| With the limit | 0, 0, 0 | 1,114, 1,139, 1,071 |
+
+A slot that has been open for 4 ballots still allows the largest status.
+
 ## Options that were rejected, and wrong guesses
 
 - Counting datagrams instead of time needs no clock, but a datagram costs between 0.3 and 30 us.
@@ -53,5 +66,6 @@ The changes were made together, and not measured one by one.
 | The two flood tests in `excess_input` | They showed that the flood took place by the drops as `over_budget`. One now counts the flood's datagrams, the other all drops. Their deadlines and latency limits are unchanged |
 | `replayed_messages_are_dropped` | The liar has fewer messages to repeat, because it no longer contests slots: 537 drops instead of over 1,000. The test requires 300 |
 | `equivocation_without_commits_contests_every_slot…` | It now requires that correct replicas send nothing but observations and commits |
+| `statuses_of_the_largest_size_from_a_liar_delay_no_loop` | Its ballots are 4 later, because an earlier status of that size is no longer relayed |
 | Six tests of rule K and of readings | They add the `CONTESTED` that one differing observation no longer implies, and assert that nothing is sent without it |
 | `a_loop_of_the_droop_controller_stays_within_its_memory_limit` | 3 kB more, for the statuses |

@@ -39,6 +39,31 @@ Traces of the simulator showed that most of the load after a stall was needless:
 The scenario of 128 loops with ballots beside a liar of 64 variants, with datagrams one by one, missed deadlines with 2 of 12 seeds after the digests, with 2 of 24 after
 the last row, and with none of 24 after the fourth. It runs at the limit of one worker: the latest setpoint takes 1,740 us.
 
+## Results
+
+Three alternating runs of 3 s at `3e4606b`, with 200 inverter loops and a quiet liar, and at most 0.5% of the CPU time stolen. They include fair queueing and the
+new timeline; the changes were not measured one by one. Work is a replica's CPU time per period.
+
+| Case | Figure | 0.2.0 | Now |
+|---|---|---|---|
+| One worker per node | Missed ppm | 19,810, 54,483, 0 | 0, 0, 0 |
+| | p50 us | 673, 637, 599 | 608, 546, 552 |
+| | p99 us | 1,705, 1,835, 1,162 | 1,095, 833, 907 |
+| | Work us | 1,208, 1,188, 964 | 914, 790, 828 |
+| Default workers | p50 us | 422, 410, 327 | 382, 335, 317 |
+| | Work us | 1,542, 1,520, 1,144 | 1,226, 1,030, 1,064 |
+| All sources inconsistent | Missed ppm | 0, 0, 0 | 833, 850, 0 |
+| | p50 us | 1,063, 1,042, 821 | 1,467, 1,414, 1,420 |
+| | Work us | 2,546, 2,558, 2,638 | 3,248, 2,898, 2,738 |
+| The same with 400 loops | Missed ppm | 39,462, 24,615, 6,090 | 15,340, 2,667, 867 |
+| 1,000 `droop` loops | Missed ppm | 5,644, 1,133, 3,094 | 595, 177, 67 |
+| Interference at 1% | Missed ppm | 1,500, 1,667, 333 | 1,500, 2,167, 1,500 |
+
+The program that runs only the unanimous path took 239, 225 and 223 us of work, with a p50 of 385, 370 and 368 us. The targets were 1.5 times that work and 1.2 times
+that median, and both are missed.
+
+Inconsistent sources became slower, which the simulator does not show. My guess is that rounds now wait for the injected liar, which is slow and used to be throttled. It is untested.
+
 ## What gained nothing
 
 | Change | Result | Kept |
