@@ -135,5 +135,7 @@ None is one of safety. The last two also fail without the fixes of the workers, 
 | `repair-async` 10172 | No recovery in 150 periods | A replica installs the certificate of a slot that it has committed, and so drops its commit and the readings. Of the two signers, one restarts and the other crashes. No second replica vouches for the state, and rule N has no value to carry |
 | `restart-byzantine-consistent` 20726 | No recovery in 150 periods | The liar withholds a commit from replica 0. Replica 2 decides that slot while fenced, votes in the next, and restarts again before it answers replica 0. Replica 1 is then 2 slots ahead, and rule N carries only one |
 
-In the last two, the proposals differ for as long as the trace runs, so they probably need an operator. The last has consistent sources and no lost datagram, so `docs/promises.md` does not excuse it.
+In the last two, the proposals differ for as long as the trace runs, so they need an operator. With the swarm's repair forced, both raised the alarm, and recovered 13 and 24 periods after
+the faulty replica's restart. `docs/promises.md` now describes them, but the swarm still counts them as failures. The replica that is ahead cannot follow the other two: if the restart
+were a lie and the silent replica only slow, one faulty replica would cost a decided slot.
 Both need a change of rule N: it would have to accept a peer's later state if the replica can compute that state from frames that it has received. That was not tried.

@@ -49,9 +49,9 @@ impl Agreement {
                 self.store_commit_value(sender, slot, DECIDED_BALLOT, &value);
             }
             Body::Status(ballot, status) => {
-                self.masks.contested.add_member(slot);
                 // This replica relays the status, so a faulty peer would otherwise choose how much it sends.
                 let earlier_ballot_count = ballot.saturating_sub(self.ids[slot].previous_period + 1);
+                self.masks.contested.add_member(slot);
                 self.statuses.store_status(sender, slot, ballot, status.limit_size(earlier_ballot_count));
             }
             Body::Relay(ballot, statuses) => self.statuses.store_relay(sender, slot, ballot, statuses),
