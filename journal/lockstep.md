@@ -62,7 +62,16 @@ new timeline; the changes were not measured one by one. Work is a replica's CPU 
 The program that runs only the unanimous path took 239, 225 and 223 us of work, with a p50 of 385, 370 and 368 us. The targets were 1.5 times that work and 1.2 times
 that median, and both are missed.
 
-Inconsistent sources became slower, which the simulator does not show. My guess is that rounds now wait for the injected liar, which is slow and used to be throttled. It is untested.
+Inconsistent sources became slower, which the simulator does not show. My guess is that rounds now wait for the injected liar, which is slow and used to be throttled.
+Three more alternating runs, at `2c2b271`, fit that guess. Beside the quiet liar the latency is now near that beside a silent replica, which any liar could force in both versions.
+
+| All sources inconsistent, and | p50 us in 0.2.0 | Now | Missed ppm in 0.2.0 | Now |
+|---|---|---|---|---|
+| No faulty replica | 730, 724, 718 | 790, 814, 734 | 0, 0, 0 | 0, 0, 0 |
+| The quiet liar | 1,029, 1,098, 1,030 | 1,499, 1,501, 1,445 | 0, 167, 0 | 4,033, 1,423, 0 |
+| A replica that withholds | 1,573, 1,584, 1,565 | 1,599, 1,615, 1,592 | 1,500, 5,667, 333 | 1,903, 2,000, 2,307 |
+
+In the same runs, `quorumloop run` had a p50 of 384, 394 and 355 us against 389, 394 and 362, and missed 70, 0 and 0 ppm against none.
 
 ## What gained nothing
 
