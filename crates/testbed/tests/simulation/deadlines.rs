@@ -2,7 +2,7 @@
 //! several seeds, with and without receive offload.
 
 use crate::fixture::*;
-use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
+use quorumloop_controller::{Channel, Controller, Description, Input, Registry, Setpoint, Source};
 
 /// The values of `seed` and `receive_offload`.
 const VARIANTS: [(u64, bool); 4] = [(1, true), (2, false), (10, true), (11, false)];
@@ -49,20 +49,6 @@ impl Controller for WideController {
     }
 }
 
-struct RampPlant(f32);
-
-impl Plant for RampPlant {
-    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {
-        self.0 += 1.0;
-    }
-
-    fn sample(&mut self, channels: &mut [f32]) {
-        channels.fill(self.0);
-    }
-
-    fn start_event(&mut self, _kind: &str) {}
-}
-
 #[test]
 fn a_liar_that_floods_one_peer_and_ignores_the_others_throttles_no_correct_replica() {
     let faults = [
@@ -77,7 +63,7 @@ fn a_liar_that_floods_one_peer_and_ignores_the_others_throttles_no_correct_repli
 #[test]
 fn a_liar_that_lets_one_replica_decide_first_costs_nothing_with_the_largest_frames() {
     let mut registry = Registry::default();
-    registry.register(WideController, |_: &_| RampPlant(0.0), &[]).unwrap();
+    registry.register(WideController, |_: &_| CountingPlant(0.0), &[]).unwrap();
     let keys = "controller = 'wide'; duration_ms = 1500; period_us = 20_000; delay_bound_us = 2000; sensor_delay_us = 0; \
                 loop_count = 100; shard_size = 100; shard_count = 1; worker_count = 4";
     let faults = [

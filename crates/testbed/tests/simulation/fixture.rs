@@ -1,6 +1,6 @@
 //! Simulates a scenario and answers questions about it. Periods and times count from time 0.
 
-use quorumloop_controller::Registry;
+use quorumloop_controller::{Plant, Registry};
 use quorumloop_engine::{Block, Decision, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_testbed::report::{MissCause, Report};
@@ -229,3 +229,18 @@ impl std::fmt::Display for Run {
 }
 
 pub const NO_FAULT: &[&str] = &[];
+
+/// Every channel reads the number of calls of `advance`.
+pub struct CountingPlant(pub f32);
+
+impl Plant for CountingPlant {
+    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {
+        self.0 += 1.0;
+    }
+
+    fn sample(&mut self, channels: &mut [f32]) {
+        channels.fill(self.0);
+    }
+
+    fn start_event(&mut self, _kind: &str) {}
+}

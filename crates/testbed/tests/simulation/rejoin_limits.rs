@@ -1,7 +1,7 @@
 //! A replica rejoins within 50 periods at the documented limits of step time, state size, frame size and shard size.
 
-use crate::fixture::{NO_FAULT, REJOIN_PERIODS_MAX, Run, format_scenario};
-use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
+use crate::fixture::{CountingPlant, NO_FAULT, REJOIN_PERIODS_MAX, Run, format_scenario};
+use quorumloop_controller::{Channel, Controller, Description, Input, Registry, Setpoint, Source};
 use std::sync::LazyLock;
 
 /// Each step changes the first word of the state, and one other.
@@ -39,20 +39,6 @@ impl<const WORD_COUNT: usize> Controller for SizedController<WORD_COUNT> {
         words[words[0] as usize % WORD_COUNT] ^= 1;
         setpoints[0] = (words[0] % 1000) as f32;
     }
-}
-
-struct CountingPlant(f32);
-
-impl Plant for CountingPlant {
-    fn advance(&mut self, _elapsed_s: f64, _applied: &[f32]) {
-        self.0 += 1.0;
-    }
-
-    fn sample(&mut self, channels: &mut [f32]) {
-        channels.fill(self.0);
-    }
-
-    fn start_event(&mut self, _kind: &str) {}
 }
 
 /// `small` has a state of 16 bytes. `large_state` and `largest` have 16,384 with the 6 bytes per channel.
