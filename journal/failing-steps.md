@@ -129,3 +129,16 @@ Without the binding of math functions, the daemon test, in which two replicas ha
 `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2`, never becomes healthy.
 
 Every global symbol that a library defines now binds to the library itself. A function named `step` used to bind to the C library's.
+
+## The step process on a busy host
+
+The cases `steps/` at `8d7cbd9`, three runs of 3 s. The host was much busier than for the table in `docs/performance.md`, which is from `3e4606b`.
+
+| Case | p50 us | p99 us | Work per loop, us | Missed ppm | Stolen CPU time, % |
+|---|---|---|---|---|---|
+| `worker-1` | 247, 258, 232 | 364, 424, 352 | 208, 180, 199 | 0, 0, 0 | 1.1, 2.1, 1.2 |
+| `process-1` | 303, 323, 302 | 409, 437, 408 | 233, 286, 266 | 0, 667, 0 | 1.4, 1.5, 1.2 |
+| `worker-200` | 508, 495, 468 | 1,029, 1,132, 990 | 8.3, 11.5, 8.2 | 17,147, 13,083, 13,693 | 9.4, 9.7, 10.8 |
+| `process-200` | 668, 573, 575 | 1,850, 917, 1,138 | 15.0, 10.9, 10.4 | 414,433, 0, 3,437 | 23.2, 5.0, 11.3 |
+
+No run violated a promise. In the worst one a rejoin took 107 periods.
