@@ -1,7 +1,7 @@
 //! What a replica reports to its caller.
 
 use crate::{LoopSet, StepFailure};
-use quorumloop_wire::{CheckpointId, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
+use quorumloop_wire::{CheckpointId, Input, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, Time, Value};
 
 pub trait Effects {
     /// `recipients` never includes the sender. Consecutive messages usually fit in one group.
@@ -15,7 +15,7 @@ pub trait Effects {
 pub struct Execution<'a> {
     pub loop_id: LoopId,
     pub position: CheckpointId,
-    pub value: &'a Value,
+    pub input: Input<'a>,
     /// Empty after a failure.
     pub setpoints: &'a [f32],
     pub failure: Option<StepFailure>,
@@ -72,8 +72,9 @@ pub struct Milestones {
 pub enum Event<'a> {
     /// The state was replaced by that of this encoded certificate.
     Installed(&'a [u8]),
-    /// The replica signs a `RESET` for the state after this undecided slot.
-    Carried(&'a Execution<'a>),
+    /// The replica signs a `RESET` for the state after this undecided slot. The readings may be gone, so the input has
+    /// only the period, and the value names the frames.
+    Carried(&'a Execution<'a>, &'a Value),
     /// The replica votes again, after installing this checkpoint.
     Rejoined { checkpoint_period: Period, signers: ReplicaSet },
     /// The replica forgot everything but its certified checkpoint.

@@ -7,11 +7,11 @@ use quorumloop_engine::service::{
 };
 use quorumloop_engine::{
     BlockWriter, Clock, Decision, DropReason, Host, Milestones, Node, Record, RestartCause, SHARD_SIZE_MAX, Shard,
-    Timing, Work, Worker, classify_step_error, hash_state, truncate_digest,
+    Timing, Work, Worker, classify_step_error, hash_state,
 };
 use quorumloop_wire::{
-    BatchBuilder, CheckpointId, DatagramBuffer, Digest, Kind, LoopId, OutputStatement, Period, Reader, ReplicaSet,
-    SOURCE_COUNT_MAX, Sample, SlotIndex, Time, encode_floats,
+    BatchBuilder, CheckpointId, DatagramBuffer, Kind, LoopId, OutputStatement, Period, Reader, ReplicaSet,
+    SOURCE_COUNT_MAX, Sample, SlotIndex, Time, encode_floats, hash_frame,
 };
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -210,7 +210,7 @@ impl UnreplicatedService {
                     .add_statement(|bytes| OutputStatement::encode(loop_id, 0, period, None, &state.setpoints, bytes));
             }
             let frames = &state.inputs[period as usize % 2].frames;
-            let identify_frame = |source| truncate_digest(&Digest::compute_for_frame(period, source, &frames[source]));
+            let identify_frame = |source| hash_frame(period, source, &frames[source]);
             block.push_record(&Record::Decision(Decision {
                 loop_id,
                 position: CheckpointId { epoch: 0, slot },

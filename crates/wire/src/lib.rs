@@ -8,6 +8,7 @@ mod clock;
 mod codec;
 mod datagram;
 mod digest;
+mod frame_hash;
 mod group;
 mod keys;
 mod merkle;
@@ -31,6 +32,7 @@ pub use datagram::{
     parse_datagram,
 };
 pub use digest::Digest;
+pub use frame_hash::{hash_frame, truncate_digest, truncate_frame_digest};
 pub use group::{GROUP_HEADER_SIZE, GroupHeader, GroupWriter, MessageGroup};
 pub use keys::{ClusterId, KeyError, Keyring, LinkKey, PublicKey, SecretKey};
 pub use merkle::MerkleTree;

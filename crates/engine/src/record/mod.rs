@@ -7,9 +7,7 @@ pub use reader::Block;
 pub use writer::BlockWriter;
 
 use quorumloop_protocol::{Milestones, RestartCause, StepFailure};
-use quorumloop_wire::{
-    CheckpointId, Digest, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
-};
+use quorumloop_wire::{CheckpointId, Epoch, LoopId, NodeId, Period, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time};
 
 /// Setpoints are little-endian `f32`. Times are on the recording node's shared clock.
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +120,7 @@ pub struct Decision<'a> {
     pub loop_id: LoopId,
     pub position: CheckpointId,
     pub period: Period,
-    /// From [`truncate_digest`]; 0 if the frame is absent.
+    /// From [`quorumloop_wire::hash_frame`] or [`quorumloop_wire::truncate_frame_digest`]; 0 if the frame is absent.
     pub frames: [u64; SOURCE_COUNT_MAX],
     /// Empty if the step panicked or gave a non-finite setpoint.
     pub setpoints: &'a [u8],
@@ -193,12 +191,6 @@ impl DropReason {
             Self::DevicesDiffer => "devices_differ",
         }
     }
-}
-
-/// The first 8 bytes of a digest. Printed as 16 hexadecimal digits, they are a prefix of the digest.
-#[inline]
-pub fn truncate_digest(digest: &Digest) -> u64 {
-    u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 20 bytes"))
 }
 
 /// A fast hash that identifies a state in a recording. It detects faults, not forgery.

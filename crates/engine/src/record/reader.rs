@@ -40,7 +40,7 @@ impl<'a> Block<'a> {
         let reader = &mut remainder;
         let record = match reader.read_u8()? {
             1 => Record::Frame { recipients: ReplicaSet::decode(reader)?, sample: Sample::decode(reader)? },
-            2 => Record::Decision(Self::read_decision(reader, self.clock.now)?),
+            2 | 20 => Record::Decision(Self::read_decision(reader, self.clock.now)?),
             3 => Record::Votes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,

@@ -62,7 +62,7 @@ impl BlockWriter {
                 sample.encode(&mut self.put([16]).bytes);
                 self
             }
-            Record::Decision(ref decision) => self.put([2]).put_decision(decision),
+            Record::Decision(ref decision) => self.put([20]).put_decision(decision),
             Record::Carried(ref decision) => self.put([17]).put_decision(decision),
             Record::Votes { replica, payload } => self.put([3, replica as u8]).put_sized(payload),
             Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {

@@ -2,10 +2,12 @@
 
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
-use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state, truncate_digest};
+use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state};
 use quorumloop_controller::AcceptedCommand;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
-use quorumloop_wire::{Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats};
+use quorumloop_wire::{
+    Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
+};
 
 pub struct VisitEffects<'a> {
     pub outbox: &'a mut Outbox,
@@ -62,8 +64,10 @@ fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> 
     Decision {
         loop_id: execution.loop_id,
         position: execution.position,
-        period: execution.value.period,
-        frames: execution.value.frames.each_ref().map(truncate_digest),
+        period: execution.input.period,
+        frames: std::array::from_fn(|source| {
+            hash_frame(execution.input.period, source, execution.input.frames[source])
+        }),
         setpoints,
         state_hash: hash_state(execution.state),
         is_output: execution.is_output,
@@ -97,7 +101,10 @@ impl Effects for VisitEffects<'_> {
             // Its numbers are those of another configuration. The certificate of the next epoch has the converted state.
             Event::Installed(certificate) if !self.cluster.is_current_certificate(loop_id, certificate) => return,
             Event::Installed(certificate) => Record::Installed { certificate },
-            Event::Carried(execution) => Record::Carried(describe_execution(execution, &mut self.outbox.scratch)),
+            Event::Carried(execution, value) => Record::Carried(Decision {
+                frames: value.frames.each_ref().map(truncate_digest),
+                ..describe_execution(execution, &mut self.outbox.scratch)
+            }),
             Event::Rejoined { checkpoint_period, signers } => Record::Rejoined { loop_id, checkpoint_period, signers },
             Event::Restarted(cause) => Record::Restarted { loop_id, cause },
             Event::Stalled { last_period, voters } => Record::Stalled { loop_id, last_period, voters },

@@ -4,7 +4,7 @@
 //! Every prediction is part of the file format, so a change here needs a new version.
 
 use super::{Coder, Column};
-use quorumloop_wire::{Digest, Period, SOURCE_COUNT_MAX};
+use quorumloop_wire::{Period, SOURCE_COUNT_MAX, hash_frame, truncate_frame_digest};
 
 const BLOCK_ENTRY_TYPE: u8 = 1;
 /// The type, the node, the shard and the size.
@@ -49,14 +49,6 @@ impl RecentValues {
 struct LastFrame {
     period: u64,
     readings: Vec<u8>,
-}
-
-impl LastFrame {
-    /// Returns the digest as a decision has it: the first 8 bytes, reversed.
-    fn compute_digest(&self, source: usize) -> [u8; 8] {
-        let digest = Digest::compute_for_frame(self.period as Period, source, &self.readings);
-        u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 20 bytes")).to_le_bytes()
-    }
 }
 
 #[derive(Default)]
@@ -160,7 +152,8 @@ impl Model {
                     self.transfer_frame(coder)
                 }
                 16 => self.transfer_frame(coder),
-                2 | 17 => self.transfer_decision(coder),
+                2 | 17 => self.transfer_decision(coder, truncate_frame_digest),
+                20 => self.transfer_decision(coder, hash_frame),
                 3 | 15 => self.transfer_votes(coder),
                 4 => self.transfer_application(coder),
                 5 => self.transfer_miss(coder),
@@ -191,7 +184,7 @@ impl Model {
     }
 
     #[inline(always)]
-    fn transfer_decision(&mut self, coder: &mut impl Coder) {
+    fn transfer_decision(&mut self, coder: &mut impl Coder, name_frame: impl Fn(Period, usize, &[u8]) -> u64) {
         let (model, last) = (self.loops.transfer_loop_id(coder), &mut self.last);
         if !model.outcomes.transfer_match(coder) {
             let start = coder.get_position();
@@ -201,7 +194,11 @@ impl Model {
             for source in 0..usize::from(coder.transfer_byte()) {
                 let frame = model.frames.get(source).filter(|frame| frame.period == period);
                 let is_transferred = coder.transfer_match(&[0; 8])
-                    || frame.is_some_and(|frame| coder.transfer_digest_match(|| frame.compute_digest(source)));
+                    || frame.is_some_and(|frame| {
+                        coder.transfer_digest_match(|| {
+                            name_frame(period as Period, source, &frame.readings).to_le_bytes()
+                        })
+                    });
                 if !is_transferred {
                     coder.transfer_hash();
                 }

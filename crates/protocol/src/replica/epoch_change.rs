@@ -12,8 +12,8 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Period, REPLICA_COUNT, ReplicaSet, Report, SlotId,
-    Status, Time, Value, WEAK_QUORUM_SIZE,
+    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Input, Period, REPLICA_COUNT, ReplicaSet, Report,
+    SlotId, Status, Time, Value, WEAK_QUORUM_SIZE,
 };
 
 /// What an attempt ignores of the replica that it leaves out. A faulty one can make the proposals differ in each of these
@@ -328,7 +328,7 @@ impl Replica {
                 evidence: None,
                 loop_id,
                 position: CheckpointId { slot: head.slot + 1, ..head },
-                value,
+                input: Input { period: value.period, ..Input::default() },
                 setpoints: result.unwrap_or_default(),
                 failure: result.err(),
                 state,
@@ -338,7 +338,9 @@ impl Replica {
                 milestones: Milestones::default(),
             })
         });
-        carried.inspect(|execution| effects.report_event(loop_id, Event::Carried(execution)));
+        if let (Some(execution), Some(value)) = (&carried, &carried_value) {
+            effects.report_event(loop_id, Event::Carried(execution, value));
+        }
         let state = carried.map(|execution| execution.state).or(Some(&execution.current.state[..]).filter(is_signed));
         let reset = Checkpoint { loop_id, id: CheckpointId { epoch: period, slot: 0 }, period, state_digest };
         // A state that only one peer has offered may be false, so this replica is no voucher for it yet.

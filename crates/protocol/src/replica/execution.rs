@@ -173,7 +173,7 @@ impl Replica {
         effects.report_execution(&Execution {
             loop_id: self.get_loop_id(index),
             position,
-            value,
+            input: self.log.get_input(index, position.slot),
             setpoints: if failure.is_none() { &result.setpoints } else { &[] },
             failure,
             state: &result.state,

@@ -100,10 +100,10 @@ impl Effects for Recorder {
 
     fn report_execution(&mut self, execution: &Execution) {
         let state = i64::from_le_bytes(execution.state.try_into().unwrap());
-        self.executions.push((execution.position.slot, execution.value.period, state));
-        self.values.push((execution.loop_id, *execution.value));
+        self.executions.push((execution.position.slot, execution.input.period, state));
+        self.values.push((execution.loop_id, execution.input.compute_value()));
         self.evidence.extend(execution.evidence);
-        self.output_periods.extend(execution.is_output.then_some(execution.value.period));
+        self.output_periods.extend(execution.is_output.then_some(execution.input.period));
     }
 
     fn report_event(&mut self, _: LoopId, event: Event) {

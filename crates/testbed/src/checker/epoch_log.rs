@@ -10,8 +10,10 @@ use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
 use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
-use quorumloop_engine::{hash_state, truncate_digest};
-use quorumloop_wire::{CheckpointId, Digest, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time};
+use quorumloop_engine::hash_state;
+use quorumloop_wire::{
+    CheckpointId, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, hash_frame, truncate_frame_digest,
+};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
@@ -310,7 +312,7 @@ fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut 
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
     let frame = (issued
         .flat_map(|scheduled| first_periods.iter().map(|&first| scheduled.create_command(first).encode())))
-    .find(|frame| truncate_digest(&Digest::compute_for_frame(period, COMMAND_SOURCE, frame)) == digest);
+    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest));
     if frame.is_none() {
         let detail = format_args!("the operator never issued the decided command {digest:016x}");
         context.report_absence(Check::FrameOrigin, period, detail);

@@ -1,7 +1,6 @@
 //! The frames that one loop's sensors sent, in every variant, until their periods are decided.
 
-use quorumloop_engine::truncate_digest;
-use quorumloop_wire::{Digest, Period, Sample};
+use quorumloop_wire::{Period, Sample, hash_frame, truncate_frame_digest};
 use std::collections::VecDeque;
 
 /// Periods for which frames outlast their slot, so that re-execution can resume from a slightly older checkpoint.
@@ -70,18 +69,23 @@ impl FrameStore {
         }
     }
 
-    /// `digest` is from [`truncate_digest`]. Frames are hashed only here, so most variants of a divergent sensor never are.
+    /// `digest` is as in a decision's record. Frames are hashed only here, so most variants of a divergent sensor never are.
     /// The newest comes first, because a variant overrides the frame before it.
     #[inline]
     pub fn find_readings(&self, period: Period, source: usize, digest: u64) -> Option<&[u8]> {
+        self.find_frame(period, source, |readings| hash_frame(period, source, readings) == digest).or_else(|| {
+            self.find_frame(period, source, |readings| truncate_frame_digest(period, source, readings) == digest)
+        })
+    }
+
+    #[inline]
+    fn find_frame(&self, period: Period, source: usize, is_match: impl Fn(&[u8]) -> bool) -> Option<&[u8]> {
         let mut bytes = &self.periods[self.search_period(period).ok()?].bytes[..];
         loop {
             let (remainder, &[frame_source, size]) = bytes.split_last_chunk()?;
             let readings;
             (bytes, readings) = remainder.split_at(remainder.len() - usize::from(size));
-            if usize::from(frame_source) == source
-                && truncate_digest(&Digest::compute_for_frame(period, source, readings)) == digest
-            {
+            if usize::from(frame_source) == source && is_match(readings) {
                 return Some(readings);
             }
         }

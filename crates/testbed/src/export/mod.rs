@@ -1,5 +1,6 @@
 //! Prints a recording as JSON Lines. `docs/recordings.md` lists the fields.
 
+mod digests;
 mod line;
 
 use crate::checker::{Coverage, StepMeter, Vote, VoteStore};
@@ -7,14 +8,15 @@ use crate::manifest::{NodeKeys, Setup};
 use crate::scenario::find_replica_number;
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
+pub(crate) use digests::FrameDigests;
 use line::{Floats, Hex, Line, SignedVote};
 use quorumloop_controller::{COMMAND_SOURCE, Registry};
-use quorumloop_engine::{Block, Decision, Device, Record, Shard, truncate_digest};
+use quorumloop_engine::{Block, Decision, Device, Record, Shard};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_wire::{
-    Digest, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
-    SignedBatch, Time, VerifyingKey,
+    LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SOURCE_COUNT_MAX, Sample,
+    SignedBatch, Time, VerifyingKey, truncate_frame_digest,
 };
 use serde_json::value::to_raw_value;
 use std::io::{self, BufWriter, Write};
@@ -62,6 +64,7 @@ struct LoopState {
     /// Readings of `frame_period` by source and replica, held back because a later record may override them.
     frames: [[Vec<u8>; REPLICA_COUNT]; SOURCE_COUNT_MAX],
     frame_period: Period,
+    digests: FrameDigests,
 }
 
 /// The number in a replica node's name.
@@ -104,7 +107,7 @@ impl<W: Write> Printer<'_, W> {
                 // Usually all replicas got the same readings, which are then hashed and formatted once.
                 for group in copies.chunk_by(|first, second| first.0 == second.0) {
                     let bytes = group[0].0;
-                    let digest = truncate_digest(&Digest::compute_for_frame(state.frame_period, source, bytes));
+                    let digest = truncate_frame_digest(state.frame_period, source, bytes);
                     let readings = &to_raw_value(&Floats(bytes))?;
                     for &(_, &node) in group {
                         let (replica, digest) = (get_replica_number(node), Hex(digest.to_be_bytes()));
@@ -210,6 +213,7 @@ impl<W: Write> Exporter<'_, W> {
         for record in block {
             match record.context("malformed record")? {
                 Record::Frame { sample, recipients } => self.store_frame(shard, sample, recipients)?,
+                Record::Command(sample) => self.store_frame(shard, sample, ReplicaSet::EMPTY)?,
                 Record::Votes { replica, payload } => self.store_votes(replica, payload, block.clock.now)?,
                 record => self.export_record(shard, node, record, time)?,
             }
@@ -219,7 +223,8 @@ impl<W: Write> Exporter<'_, W> {
 
     fn store_frame(&mut self, shard: &Shard, sample: Sample, recipients: ReplicaSet) -> io::Result<()> {
         let Some(Some(state)) = self.loops.get_mut(sample.loop_id as usize) else { return Ok(()) };
-        if sample.period != state.frame_period {
+        state.digests.store_frame(&sample);
+        if sample.period != state.frame_period && sample.source != COMMAND_SOURCE {
             self.printer.period_shift = self.period_shifts[sample.loop_id as usize];
             self.printer.flush_frames(shard, sample.loop_id, state)?;
             state.frame_period = sample.period;
@@ -256,7 +261,11 @@ impl<W: Write> Exporter<'_, W> {
         printer.period_shift = self.period_shifts[loop_id as usize];
         let (setup, periods, time_us) = (printer.setup, printer.get_periods(), printer.convert_time(time));
         match record {
-            Record::Decision(decision) => {
+            Record::Decision(mut decision) => {
+                if let Some(replica) = shard.replicas.iter().position(|&replica| replica == node) {
+                    state.digests.note_decision(replica, decision.period);
+                }
+                decision.frames = decision.frames.map(|hash| state.digests.get_digest(decision.period, hash));
                 if decision.period == state.frame_period && decision.frames != [0; _] {
                     printer.flush_frames(shard, loop_id, state)?;
                 }

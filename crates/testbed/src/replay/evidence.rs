@@ -3,9 +3,10 @@
 use super::Subject;
 use super::shifts::Shift;
 use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
-use quorumloop_engine::{Clock, Decision, Record, RestartCause, truncate_digest};
+use crate::export::FrameDigests;
+use quorumloop_engine::{Clock, Decision, Record, RestartCause};
 use quorumloop_files::entry::{Entry, ProcessChange};
-use quorumloop_wire::{Digest, NodeId, Period, ReplicaSet, SignedBatch, Time, decode_floats};
+use quorumloop_wire::{NodeId, Period, ReplicaSet, SignedBatch, Time, decode_floats, truncate_frame_digest};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -49,6 +50,7 @@ pub struct Evidence<'a> {
     pub unrecorded_nodes: BTreeSet<NodeId>,
     /// The replica nodes that executed a slot for the period.
     pub deciders: Vec<NodeId>,
+    digests: FrameDigests,
 }
 
 fn format_floats(bytes: &[u8]) -> String {
@@ -80,6 +82,7 @@ impl<'a> Evidence<'a> {
             process_changes,
             unrecorded_nodes: BTreeSet::new(),
             deciders,
+            digests: FrameDigests::default(),
         }
     }
 
@@ -143,7 +146,8 @@ impl<'a> Evidence<'a> {
         let is_requested = |loop_id, record_period| (loop_id, record_period) == (subject.loop_id, period);
         match record {
             Record::Frame { sample, recipients } if is_requested(sample.loop_id, sample.period) => {
-                let digest = truncate_digest(&Digest::compute_for_frame(period, sample.source, sample.values));
+                self.digests.store_frame(&sample);
+                let digest = truncate_frame_digest(period, sample.source, sample.values);
                 let frame = self.format_frame(sample.source, digest);
                 let recipients = if recipients == ReplicaSet::ALL {
                     "all replicas".into()
@@ -152,6 +156,7 @@ impl<'a> Evidence<'a> {
                 };
                 self.push_event(time, node, format!("sent {frame} to {recipients}"), None);
             }
+            Record::Command(sample) if is_requested(sample.loop_id, sample.period) => self.digests.store_frame(&sample),
             Record::Decision(decision) if is_requested(decision.loop_id, decision.period) => {
                 self.note_decision(node, clock, time, &decision)
             }
@@ -201,7 +206,9 @@ impl<'a> Evidence<'a> {
         let frames = decision.frames.iter().enumerate();
         let frames =
             frames.filter(|&(source, &digest)| source < self.subject.shard.devices[0].sources.len() || digest != 0);
-        let frames: Vec<_> = frames.map(|(source, &digest)| self.format_frame(source, digest)).collect();
+        let frames: Vec<_> = frames
+            .map(|(source, &hash)| self.format_frame(source, self.digests.get_digest(decision.period, hash)))
+            .collect();
         let ballot = if milestones.needed_recovery { ", after a recovery ballot" } else { "" };
         let stages = [
             (milestones.observed_at, "sent its observation".into()),

@@ -55,7 +55,7 @@ impl LoopState {
         Executed {
             position: execution.position,
             slot: SlotId { epoch: execution.position.epoch, previous_period: self.period },
-            proposal: Proposal::from_value(execution.value),
+            proposal: Proposal::from_input(&execution.input),
             state_hash: read_state_hash(execution.state),
             is_output: execution.is_output,
             has_failed: execution.failure.is_some(),
@@ -108,7 +108,7 @@ impl Effects for Outbox {
         let index = self.get_schedule_index(execution.loop_id);
         let state = &mut self.loops[index];
         self.effects.push((index, Effect::Executed(state.describe_execution(execution))));
-        (state.has_output, state.period) = (state.has_output || execution.is_output, execution.value.period);
+        (state.has_output, state.period) = (state.has_output || execution.is_output, execution.input.period);
         state.claimed.clear();
     }
 
@@ -118,7 +118,10 @@ impl Effects for Outbox {
         let effect = match event {
             Event::Rejoined { .. } => return,
             Event::Stalled { .. } => Effect::Stalled,
-            Event::Carried(execution) => Effect::Carried(state.describe_execution(execution)),
+            Event::Carried(execution, value) => Effect::Carried(Executed {
+                proposal: Proposal::from_value(value),
+                ..state.describe_execution(execution)
+            }),
             Event::Installed(bytes) => {
                 let certificate = open_certificate(bytes);
                 *state = LoopState { period: certificate.checkpoint.period, ..LoopState::default() };
