@@ -69,3 +69,27 @@ separately. A hash of all bytes that the liar sent was equal before and after in
 By the figures in [hashing.md](hashing.md), about 800 ns of the first row follow from the lies themselves: 9 digests, the
 tags of the new datagrams, and a second tree and signature. The engine still seals the true datagrams first, because
 skipping that needs a hook in production code.
+
+## A liar that sends what a correct replica would
+
+After correct replicas went to one digest per loop, the liar still sent each peer a whole observation and its readings: 244 bytes and 3 frame
+hashes per loop and peer. It was the slowest replica, recovery ballots waited for it, and it caused most of a host's traffic.
+
+Now it rewrites each message into a false one of the same form. A false digest is the true one with a flipped byte per peer, which no receiver can tell from the
+digest of false frames. False readings are hashed only when a message names them. The stronger lies (whole observations with readings, forged
+commits in statuses) go to 8 loops per shard and period in turn, so a test of up to 8 loops gets all that it got before, and with over 3 variants they go to all
+loops. The quiet liar sends no extra readings. New: a liar that commits also names a subset of the sources in odd periods, and sends a whole observation that
+contradicts its digest. In a shard of over 8 loops, `false_output` sends one copy under another name per period instead of four. `random_lies`, and so
+the worst liar, draws 4 variants where it drew 1 or 3, so it keeps the costly form in three of four equivocations.
+
+CPU time per period in us under `perf`, 200 `inverter` loops on one sleeping worker, on a loaded machine, one run each:
+
+| Quiet liar, and | Liar before | Correct replicas before | Liar now | Correct replicas now |
+|---|---|---|---|---|
+| Consistent sources | 3,022 | 2,031 to 2,077 | 2,289 | 1,767 to 1,931 |
+| All sources inconsistent | 5,602 | 4,410 to 4,747 | 4,632 | 3,977 to 4,025 |
+
+What remains is the second signature and tree of the false outputs, and sealing each datagram twice. **Comparisons with earlier versions include this change:** their
+quiet liar sends 12 times the bytes, which costs a correct replica about a tenth of its work.
+
+`equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more` looked for the false readings. It now requires 4 distinct digests in every slot, and that the liar sends nothing else.

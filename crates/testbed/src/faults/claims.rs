@@ -1,11 +1,12 @@
 //! What an equivocating replica remembers: the frames that its node received, and what it has claimed to each peer.
 
+use super::equivocation::{Masks, alter_input};
 use super::transport::decode_samples;
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_protocol::FRAME_PERIODS;
 use quorumloop_wire::{
-    Input, Kind, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Sample, SlotId, Value, ValueDigest, parse_datagram,
+    Input, Kind, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Sample, SlotId, Value, parse_datagram,
 };
 use std::ops::Range;
 
@@ -17,10 +18,11 @@ const SLOT_COUNT: usize = 2;
 #[derive(Clone, Copy, Default)]
 struct SlotClaims {
     id: SlotId,
-    /// The true observation.
-    observation: ValueDigest,
-    /// By the peer's replica index.
-    claims: [Value; REPLICA_COUNT],
+    /// Of the true observation. Bit `i` of `sources` is set if it has the frame of source `i`.
+    period: Period,
+    sources: u8,
+    /// By the peer's replica index: the masks for which its entry of [`ClaimStore::claims`] was computed.
+    masks: [Option<Masks>; REPLICA_COUNT],
 }
 
 /// For one shard. The node's workers share it.
@@ -32,6 +34,7 @@ pub struct ClaimStore {
     /// which make an equally valid lie.
     rows: Vec<u8>,
     slots: Vec<[SlotClaims; SLOT_COUNT]>,
+    claims: Vec<[[Value; REPLICA_COUNT]; SLOT_COUNT]>,
 }
 
 impl ClaimStore {
@@ -40,7 +43,8 @@ impl ClaimStore {
         let offsets: [usize; _] = std::array::from_fn(|source| frame_sizes.iter().take(source).sum());
         // A nonzero fill touches every page now instead of at first use.
         let rows = vec![1; (RECEIVED_ROW_COUNT + SLOT_COUNT) * loop_count * offsets[SOURCE_COUNT_MAX]];
-        Self { loops: shard.loops.clone(), offsets, rows, slots: vec![Default::default(); loop_count] }
+        let (slots, claims) = (vec![Default::default(); loop_count], vec![Default::default(); loop_count]);
+        Self { loops: shard.loops.clone(), offsets, rows, slots, claims }
     }
 
     #[inline]
@@ -82,18 +86,18 @@ impl ClaimStore {
         usize::from(first.id != id && (second.id == id || second.id > first.id))
     }
 
-    /// Keeps the readings of `observation`, so that it is falsified equally whenever it is sent again.
+    /// Keeps the readings of an observation, so that it is falsified equally whenever it is sent again.
     #[inline]
-    pub fn store_observation(&mut self, loop_index: usize, id: SlotId, observation: &ValueDigest) {
+    pub fn store_observation(&mut self, loop_index: usize, id: SlotId, period: Period, sources: u8) {
         let mut slot_index = self.get_slot_index(loop_index, id);
         if self.slots[loop_index][slot_index].id != id {
             slot_index ^= 1;
         }
         let slot = &mut self.slots[loop_index][slot_index];
-        if slot.id != id || slot.observation != *observation {
-            (slot.id, slot.observation) = (id, *observation);
-            for source in (0..SOURCE_COUNT_MAX).filter(|&source| observation.sources >> source & 1 == 1) {
-                let received = self.get_received_range(observation.period, loop_index, source);
+        if (slot.id, slot.period, slot.sources) != (id, period, sources) {
+            *slot = SlotClaims { id, period, sources, masks: [None; _] };
+            for source in (0..SOURCE_COUNT_MAX).filter(|&source| sources >> source & 1 == 1) {
+                let received = self.get_received_range(period, loop_index, source);
                 let destination = self.get_byte_range(RECEIVED_ROW_COUNT + slot_index, loop_index, source).start;
                 self.rows.copy_within(received, destination);
             }
@@ -103,7 +107,7 @@ impl ClaimStore {
     #[inline]
     pub fn get_observed_input(&self, loop_index: usize, id: SlotId) -> Input<'_> {
         let slot_index = self.get_slot_index(loop_index, id);
-        let observation = &self.slots[loop_index][slot_index].observation;
+        let observation = &self.slots[loop_index][slot_index];
         let get_frame = |source: usize| match observation.sources >> source & 1 == 0 {
             true => &[][..],
             false => &self.rows[self.get_byte_range(RECEIVED_ROW_COUNT + slot_index, loop_index, source)],
@@ -111,10 +115,26 @@ impl ClaimStore {
         Input { period: observation.period, frames: std::array::from_fn(get_frame) }
     }
 
-    /// The observation that was claimed to `peer`.
     #[inline]
-    pub fn get_claim_mut(&mut self, loop_index: usize, id: SlotId, peer: usize) -> &mut Value {
+    pub fn get_observed_period(&self, loop_index: usize, id: SlotId) -> Period {
+        self.slots[loop_index][self.get_slot_index(loop_index, id)].period
+    }
+
+    /// Returns the observation, altered by `masks`. It is hashed once for each `peer`, and only if a message names it.
+    #[inline]
+    pub fn compute_claim(
+        &mut self,
+        loop_index: usize,
+        id: SlotId,
+        peer: usize,
+        masks: Masks,
+        scratch: &mut Vec<u8>,
+    ) -> Value {
         let slot_index = self.get_slot_index(loop_index, id);
-        &mut self.slots[loop_index][slot_index].claims[peer]
+        if self.slots[loop_index][slot_index].masks[peer].replace(masks) != Some(masks) {
+            let claim = alter_input(self.get_observed_input(loop_index, id), masks, scratch).compute_value();
+            self.claims[loop_index][slot_index][peer] = claim;
+        }
+        self.claims[loop_index][slot_index][peer]
     }
 }

@@ -1,15 +1,22 @@
 //! Lies in agreement messages: other readings for each peer, backed by matching votes in every round.
 //!
-//! A liar that is late tests less than a timely one, so this is written for speed; see `journal/liar.md`.
+//! A liar that is late tests less than a timely one. So in most loops it sends only what a correct replica would, and
+//! hashes false readings only for a message that names them; see `journal/liar.md`.
 
 use super::claims::ClaimStore;
-use super::transport::{Outgoing, decode_messages};
+use super::transport::Outgoing;
 use crate::scenario::{Fault, FaultKind, MessageClass};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{
-    Ballot, Body, History, Input, LoopId, Message, Period, PreparedTable, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotId,
-    Status, Value,
+    Ballot, Body, History, Input, LoopId, Message, MessageGroup, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotId,
+    Status, Value, ValueDigest,
 };
+
+/// The loops of a shard that get extra lies in one period. They take turns.
+pub const FOCUS_LOOP_COUNT: usize = 8;
+
+/// By source: the bits to flip in the first reading.
+pub type Masks = [u16; SOURCE_COUNT_MAX];
 
 /// Appends `readings` with `mask` applied to the low mantissa bits of the first. The change is its own inverse.
 #[inline]
@@ -26,7 +33,7 @@ pub fn get_divergence(replica: usize) -> u16 {
 
 /// Alters each frame of `input` by its source's mask. The new frames are stored in `storage`.
 #[inline]
-pub fn alter_input<'a>(input: Input, masks: [u16; SOURCE_COUNT_MAX], storage: &'a mut Vec<u8>) -> Input<'a> {
+pub fn alter_input<'a>(input: Input, masks: Masks, storage: &'a mut Vec<u8>) -> Input<'a> {
     storage.clear();
     let frames = input.frames.iter().zip(masks).filter(|(readings, _)| !readings.is_empty());
     frames.for_each(|(readings, mask)| append_altered_readings(readings, mask, storage));
@@ -58,6 +65,8 @@ struct Lie {
     variant_count: u16,
     first_variant: u16,
     withholds_commits: bool,
+    /// The loops with forged votes in statuses and relays, and with observations that are also sent whole.
+    focus_loops: LoopSet,
 }
 
 /// The faults that rewrite messages, looked up once for all messages of a send.
@@ -81,7 +90,14 @@ impl RewritePlan {
             let FaultKind::Equivocate { variant_count, withholds_commits } = fault.kind else { return None };
             let (loops, variant_count) = (fault.loops.select_in_shard(outgoing.shard), variant_count as u16);
             let first_variant = ((peer + REPLICA_COUNT - own - 1) % REPLICA_COUNT) as u16 % variant_count;
-            Some(Lie { loops, variant_count, first_variant, withholds_commits })
+            let loop_count = outgoing.shard.loops.len();
+            let focus_loops = match usize::from(variant_count) >= REPLICA_COUNT {
+                true => LoopSet::ALL,
+                false => (0..FOCUS_LOOP_COUNT)
+                    .map(|offset| (outgoing.period as usize * FOCUS_LOOP_COUNT + offset) % loop_count)
+                    .collect(),
+            };
+            Some(Lie { loops, variant_count, first_variant, withholds_commits, focus_loops })
         };
         Self {
             peer,
@@ -108,16 +124,20 @@ impl RewritePlan {
     /// When the sources diverge, half of the time the liar confirms what the peer received, which puts every frame one
     /// vote short of a quorum.
     #[inline]
-    fn get_masks(&self, loop_index: usize, period: Period, variant: u16) -> [u16; SOURCE_COUNT_MAX] {
-        let echo_masks =
-            self.divergent_loops.each_ref().map(|loops| if loops.contains(loop_index) { self.echo_mask } else { 0 });
-        if period % 2 == 0 && echo_masks != [0; _] { echo_masks } else { [(1 + variant) << 4; _] }
+    fn find_echo_masks(&self, loop_index: usize, period: Period) -> Option<Masks> {
+        let get_mask = |loops: &LoopSet| if loops.contains(loop_index) { self.echo_mask } else { 0 };
+        Some(self.divergent_loops.each_ref().map(get_mask)).filter(|masks| period % 2 == 0 && *masks != [0; _])
+    }
+
+    #[inline]
+    fn get_masks(&self, loop_index: usize, period: Period, variant: u16) -> Masks {
+        self.find_echo_masks(loop_index, period).unwrap_or([(1 + variant) << 4; _])
     }
 }
 
 #[derive(Default)]
 pub struct Equivocator {
-    /// The slots whose observation is in the current send.
+    /// The slots whose observation is in the current send, and must follow whole.
     observed_slots: Vec<(LoopId, SlotId)>,
     readings: Vec<u8>,
     status_bytes: Vec<u8>,
@@ -133,15 +153,19 @@ impl Equivocator {
     ) {
         let plan = RewritePlan::new(outgoing);
         self.observed_slots.clear();
-        payloads.flat_map(decode_messages).for_each(|message| {
-            let loop_index = outgoing.get_loop_index(message.loop_id);
-            if !plan.is_dropped(loop_index, &message.body) {
-                match plan.find_lie(loop_index).zip(store.as_deref_mut()) {
-                    Some((lie, store)) => self.rewrite_message(&message, &plan, lie, store, outgoing),
-                    None => outgoing.push_message(&message),
+        for group in payloads.flat_map(MessageGroup::decode_all) {
+            let rewrite_row = |bit, body| {
+                let message = Message { loop_id: group.first_loop_id + bit, slot: group.header.slot, body };
+                let loop_index = outgoing.get_loop_index(message.loop_id);
+                if !plan.is_dropped(loop_index, &message.body) {
+                    match plan.find_lie(loop_index).zip(store.as_deref_mut()) {
+                        Some((lie, store)) => self.rewrite_message(&message, &plan, lie, store, outgoing),
+                        None => outgoing.push_message(&message),
+                    }
                 }
-            }
-        });
+            };
+            group.decode_rows(rewrite_row).expect("the engine sends valid groups");
+        }
         if let Some(store) = store {
             self.push_variants(&plan, store, outgoing);
         }
@@ -158,35 +182,43 @@ impl Equivocator {
         outgoing: &mut Outgoing,
     ) {
         let (loop_index, slot) = (outgoing.get_loop_index(message.loop_id), message.slot);
-        if let Some(observation) = &message.body.find_observation() {
-            store.store_observation(loop_index, slot, observation);
-            let masks = plan.get_masks(loop_index, observation.period, lie.first_variant);
-            let altered = alter_input(store.get_observed_input(loop_index, slot), masks, &mut self.readings);
-            *store.get_claim_mut(loop_index, slot, plan.peer) = altered.compute_value();
-            self.observed_slots.extend(matches!(message.body, Body::Observed(_)).then_some((message.loop_id, slot)));
-        }
-        let claim = store.get_claim_mut(loop_index, slot, plan.peer);
-        let body = match message.body {
+        match message.body {
             Body::Commit(..) | Body::CommitObserved if lie.withholds_commits => return,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
-            // They would replace the readings of the claim.
-            Body::Readings(_) => return,
+            Body::Observed(digest) => store.store_observation(loop_index, slot, digest.period, digest.sources),
+            Body::Prepare(0, value) => store.store_observation(loop_index, slot, value.period, get_sources(&value)),
+            _ => {}
+        }
+        let (period, is_focus) = (store.get_observed_period(loop_index, slot), lie.focus_loops.contains(loop_index));
+        let masks = plan.get_masks(loop_index, period, lie.first_variant);
+        let mut compute_claim = || store.compute_claim(loop_index, slot, plan.peer, masks, &mut self.readings);
+        let body = match message.body {
+            Body::Observed(digest) => {
+                let is_whole = is_focus && (!lie.withholds_commits || lie.focus_loops == LoopSet::ALL);
+                self.observed_slots.extend(is_whole.then_some((message.loop_id, slot)));
+                match plan.find_echo_masks(loop_index, period) {
+                    Some(_) => Body::Observed(compute_claim().compute_digest()),
+                    None => Body::Observed(falsify_digest(digest, lie)),
+                }
+            }
+            Body::Readings(_) => {
+                Body::Readings(alter_input(store.get_observed_input(loop_index, slot), masks, &mut self.readings))
+            }
             Body::Logged(input) => Body::Logged(alter_input(input, [u16::MAX; _], &mut self.readings)),
-            // A peer could do less with the digest of a false value.
-            Body::Observed(_) => Body::Prepare(0, *claim),
-            Body::Prepare(ballot, _) => Body::Prepare(ballot, *claim),
-            Body::Commit(ballot, _) => Body::Commit(ballot, *claim),
-            Body::Decided(_) => Body::Decided(*claim),
+            Body::Prepare(ballot, _) => Body::Prepare(ballot, compute_claim()),
+            Body::Commit(ballot, _) => Body::Commit(ballot, compute_claim()),
+            Body::Decided(_) => Body::Decided(compute_claim()),
             Body::Status(ballot, _) => {
                 self.status_bytes.clear();
-                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &compute_claim(), is_focus, outgoing, &mut self.status_bytes);
                 Body::Status(ballot, Status::from_bytes(&self.status_bytes))
             }
             Body::Relay(ballot, _) => {
+                let claim = compute_claim();
                 self.status_bytes.clear();
-                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &claim, is_focus, outgoing, &mut self.status_bytes);
                 let first_size = self.status_bytes.len();
-                append_forged_status(ballot, claim, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &claim, is_focus, outgoing, &mut self.status_bytes);
                 let statuses: [_; 2] = self.status_bytes.split_at(first_size).into();
                 Body::Relay(ballot, statuses.map(|bytes| Some(Status::from_bytes(bytes))))
             }
@@ -196,7 +228,7 @@ impl Equivocator {
         outgoing.push_message(&Message { body, ..*message });
     }
 
-    /// Adds the readings of each claim, and the peer's share of the other variants. Each pass over the loops sends one
+    /// Adds each claim with its readings, and the peer's share of the other variants. Each pass over the loops sends one
     /// type of message, so that they form groups.
     fn push_variants(&mut self, plan: &RewritePlan, store: &ClaimStore, outgoing: &mut Outgoing) {
         let mut push_pass = |rank: u16, has_readings: bool, rank_min: u16| {
@@ -219,8 +251,7 @@ impl Equivocator {
             }
             is_sent
         };
-        push_pass(0, true, 0);
-        let mut rank = 1;
+        let mut rank = 0;
         while push_pass(rank, false, 0) && push_pass(rank, true, 0) {
             rank += 1;
         }
@@ -229,11 +260,28 @@ impl Equivocator {
     }
 }
 
-/// Claims to have observed and prepared `claim` and, at random, to have committed it in the previous ballot.
+fn get_sources(value: &Value) -> u8 {
+    value.frames.iter().rev().fold(0, |sources, frame| sources << 1 | u8::from(!frame.is_absent()))
+}
+
+/// Until it gets the frames, a peer cannot tell the result from the digest of false ones. In odd periods a liar that commits
+/// also leaves out a source, so that the peer must hash its own frames to reject the digest.
 #[inline]
-fn append_forged_status(ballot: Ballot, claim: &Value, outgoing: &mut Outgoing, output: &mut Vec<u8>) {
-    let mut prepared = PreparedTable::default();
-    prepared.record_prepare(ballot - 1, claim);
-    let commit = outgoing.random.bool().then_some((ballot - 1, *claim));
-    History { observation: *claim, commit, prepared }.encode(output);
+fn falsify_digest(mut digest: ValueDigest, lie: &Lie) -> ValueDigest {
+    digest.digest.0[0] ^= 1 + lie.first_variant as u8;
+    if digest.period % 2 == 1 && !lie.withholds_commits {
+        digest.sources &= digest.sources.wrapping_sub(1);
+    }
+    digest
+}
+
+/// Claims to have observed `claim`. With `has_votes`, it claims to have prepared and, at random, committed it in the previous ballot.
+#[inline]
+fn append_forged_status(ballot: Ballot, claim: &Value, has_votes: bool, outgoing: &mut Outgoing, output: &mut Vec<u8>) {
+    let mut history = History { observation: *claim, ..History::default() };
+    if has_votes {
+        history.prepared.record_prepare(ballot - 1, claim);
+        history.commit = outgoing.random.bool().then_some((ballot - 1, *claim));
+    }
+    history.encode(output);
 }

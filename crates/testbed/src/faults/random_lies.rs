@@ -48,7 +48,7 @@ fn draw_lie(scenario: &Scenario, peer: NodeId, random: &mut Rng) -> Vec<FaultKin
     use MessageClass::*;
     let content = random
         .bool()
-        .then(|| FaultKind::Equivocate { variant_count: [1, 1, 3, 7][random.usize(..4)], withholds_commits: false });
+        .then(|| FaultKind::Equivocate { variant_count: [1, 4, 4, 7][random.usize(..4)], withholds_commits: false });
     let omission = match random.u8(..6) {
         0 | 1 => None,
         2 => Some(vec![Commit, Decision]),

@@ -52,13 +52,19 @@ fn equivocation_is_masked() {
 #[test]
 fn equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more() {
     let run = simulate_lies(&["kind = 'equivocate', node = 'replica0', withholds_commits = true"]);
-    assert_eq!(get_equivocated_loops(&run, 0), [0, 1, 2, 3]);
+    let mut digests: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for (_, message) in (0..2).flat_map(|replica| run.get_messages(replica)) {
+        if let Body::Observed(digest) = message.body {
+            digests.entry((digest.period - run.first_period, message.loop_id)).or_default().insert(digest);
+        }
+    }
+    // The true digest, and a false one for each peer.
+    assert_eq!(digests.range((1, 0)..(100, 0)).filter(|(_, digests)| digests.len() == 4).count(), 99 * 4, "{run}");
     let count_messages = |replica, is_match: fn(Body) -> bool| {
         let messages = run.get_messages(replica).filter(|(delivery, _)| delivery.arrived_at > PERIOD_NS);
         messages.filter(|(_, message)| is_match(message.body)).count()
     };
-    assert_eq!(count_messages(0, |body| matches!(body, Body::Commit(..) | Body::Decided(_) | Body::Logged(_))), 0);
-    assert_eq!(count_messages(0, |body| matches!(body, Body::CommitObserved | Body::DecidedObserved)), 0);
+    assert_eq!(count_messages(0, |body| !matches!(body, Body::Observed(_))), 0);
     // 99 periods, 4 loops, 3 peers, and an observation and a commit for each.
     assert!(count_messages(1, |body| body == Body::CommitObserved) >= 99 * 4 * 3, "{run}");
     assert_eq!(count_messages(1, |body| !matches!(body, Body::Observed(_) | Body::CommitObserved)), 0, "{run}");
