@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_testbed::benchmark::{
-    Case, RowWriter, TABLE_HEADER, create_cases, draw_sweeps, measure_case, read_rows,
+    Case, RowWriter, TABLE_HEADER, create_cases, draw_sweeps, find_missing_requirement, measure_case, read_rows,
 };
 use quorumloop_testbed::scenario::Scenario;
 use std::io::Write;
@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 #[derive(Args)]
 pub struct BenchmarkArguments {
-    /// Run only these cases. Each is a name, such as site/crash, or else the start of names, such as fleet/
+    /// Run only these cases. Each is a name, such as site/crash, or else the start of names, such as fleet/ [default: all that this machine allows]
     cases: Vec<String>,
     /// The length of each run
     #[arg(long, default_value_t = 60.0)]
@@ -52,30 +52,35 @@ fn select_cases(mut cases: Vec<Case>, patterns: &[String]) -> Result<Vec<Case>> 
 }
 
 impl BenchmarkArguments {
-    /// Returns one scenario per site. `run_number` counts from 1.
-    fn create_scenarios(&self, case: &Case, run_number: u64, registry: &Registry) -> Result<Vec<Scenario>> {
-        let create_scenario = |site_index| {
-            let keys = [
-                format!("seed = {}", run_number * case.site_count + site_index),
-                format!("duration_ms = {}", self.duration_s * 1e3),
-                "recording_budget_mib = 0".into(),
-            ];
-            Ok(Scenario::parse(&case.format_scenario(&[&keys, &self.overrides[..]].concat()), &case.name, registry)?)
-        };
-        (0..case.site_count).map(create_scenario).collect()
+    fn create_scenario(&self, case: &Case, seed: u64, registry: &Registry) -> Result<Scenario> {
+        let defaults = [
+            format!("seed = {seed}"),
+            format!("duration_ms = {}", self.duration_s * 1e3),
+            "recording_budget_mib = 0".into(),
+        ];
+        Ok(Scenario::parse(&case.format_scenario(&defaults, &self.overrides), &case.name, registry)?)
     }
 }
 
 pub fn run_benchmark(arguments: BenchmarkArguments, registry: &Registry) -> Result<ExitCode> {
-    let cases = select_cases(create_cases(arguments.duration_s * 1e3), &arguments.cases)?;
+    let duration_s = arguments.duration_s;
+    ensure!(
+        (0.0..=7.0 * 86_400.0).contains(&duration_s),
+        "--duration-s {duration_s} is out of range: expected at most 7 days"
+    );
+    let mut cases = select_cases(create_cases(duration_s * 1e3, registry), &arguments.cases)?;
+    cases.retain(|case| {
+        let requirement = find_missing_requirement(case).filter(|_| !arguments.cases.contains(&case.name));
+        requirement.inspect(|requirement| eprintln!("Skipping {}, which needs {requirement}.", case.name)).is_none()
+    });
     let mut writer = arguments.csv.as_deref().map(RowWriter::create).transpose()?;
     let (directory, is_interrupted) = (arguments.output.create_directory()?, catch_interrupts()?);
     let (mut has_violation, mut notes) = (false, Vec::new());
     println!("{TABLE_HEADER}");
     for (number, case) in (1..=arguments.run_count).flat_map(|number| cases.iter().map(move |case| (number, case))) {
-        let scenarios = arguments.create_scenarios(case, number, registry)?;
+        let scenario = arguments.create_scenario(case, number, registry)?;
         let run_directory = directory.join(format!("{}-{number}", case.name.replace('/', "-")));
-        let measurement = measure_case(&case.name, &scenarios, registry, &run_directory, &is_interrupted)?;
+        let measurement = measure_case(case, &scenario, registry, &run_directory, &is_interrupted)?;
         if is_interrupted.load(Relaxed) {
             break;
         }

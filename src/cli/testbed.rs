@@ -5,10 +5,12 @@ use super::progress::ProgressDisplay;
 use super::recordings::{DefaultParts, RecordingArguments};
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumloop_controller::{Registry, TRACE_EVENT_KIND};
+use quorumloop_controller::Registry;
 use quorumloop_node::count_cores;
 use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::launcher::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count, run_scenario};
+use quorumloop_testbed::launcher::{
+    DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count, run_scenario,
+};
 use quorumloop_testbed::monitor::{Monitor, check_directory};
 use quorumloop_testbed::report::Report;
 use quorumloop_testbed::scenario::Scenario;
@@ -21,8 +23,6 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
-
-const DEFAULT_SCENARIO: &str = include_str!("../../scenarios/default.toml");
 
 #[derive(Args)]
 pub struct OutputArguments {
@@ -93,11 +93,7 @@ fn create_default_scenario(core_count: usize, registry: &Registry) -> Result<Sce
              {DEFAULT_LOOP_COUNT_MAX}."
         );
     }
-    let controller = get_default_controller(registry)?;
-    let mut text = format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{DEFAULT_SCENARIO}");
-    if let Some(kind) = registry.get(controller)?.event_kinds.iter().find(|&kind| kind != TRACE_EVENT_KIND) {
-        text += &format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n");
-    }
+    let text = format_default_scenario(core_count, registry.get(get_default_controller(registry)?)?);
     Ok(Scenario::parse(&text, "the built-in scenario", registry)?)
 }
 

@@ -32,12 +32,32 @@ fn the_rows_of_a_sweep_are_written_and_plotted() {
     assert!(workspace.run_binary("plot bad.csv", 2).contains("line: 2"));
 }
 
+/// Returns the figure `name` of the row at `index`.
+fn get_figure(rows: &[Vec<String>], index: usize, name: &str) -> f64 {
+    rows[1 + index][rows[0].iter().position(|column| column == name).unwrap()].parse().unwrap()
+}
+
 #[test]
-fn twenty_sites_give_one_row() {
+fn recovery_ballots_show_in_the_work_and_the_received_bytes() {
     let workspace = Workspace::new(0, &[]);
-    workspace.run_binary(&format!("{LIGHT_BENCHMARK} --duration-s 0.5 sites/20"), 0);
+    workspace.run_binary(&format!("{LIGHT_BENCHMARK} --duration-s 0.6 --set loop_count=8 site/none divergent/none"), 0);
     let rows = read_rows(&workspace);
-    assert!(rows.len() == 2 && rows[1][..2] == ["sites/20", "20"], "{rows:?}");
-    let report = workspace.read_json("output/sites-20-1/site19/report.json");
-    assert!(report["loop_count"] == 1 && report["is_complete"] == true, "{report:#}");
+    let get_figures = |name| [0, 1].map(|index| get_figure(&rows, index, name));
+    for name in ["work_us", "work_p50_us", "sensor_work_us", "actuator_work_us", "received_mbit_s"] {
+        assert!(get_figures(name).iter().all(|&figure| figure > 0.0), "{name}: {rows:?}");
+    }
+    assert!(get_figures("ballot_period_count")[1] > 0.0 && get_figures("ballot_work_us")[1] > 0.0, "{rows:?}");
+    assert!(get_figures("received_mbit_s").is_sorted_by(|consistent, divergent| consistent < divergent), "{rows:?}");
+}
+
+#[test]
+#[ignore = "needs root, for network namespaces"]
+fn nodes_in_their_own_network_namespaces_apply_setpoints() {
+    let workspace = Workspace::new(0, &[]);
+    workspace.run_binary(
+        &format!("{LIGHT_BENCHMARK} --duration-s 0.6 --set loop_count=20 --set device_count=2 network/"),
+        0,
+    );
+    let rows = read_rows(&workspace);
+    assert!((0..2).all(|index| get_figure(&rows, index, "missed_ppm") < 1e6), "{rows:?}");
 }

@@ -27,5 +27,6 @@ pub use startup::{NodeSettings, OpenNode, StartupError, raise_descriptor_limit};
 pub use storage::{CheckpointFile, CheckpointStore, SAVE_INTERVAL, StorageError, write_atomically};
 pub use stored_state::{StateLoss, StoredState, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
+pub use system::mapping::Mapping;
 pub use system::memory_lock::lock_memory;
-pub use system::scheduler::{check_cores, pin_thread};
+pub use system::scheduler::{check_cores, pin_thread, set_fifo_policy};

@@ -39,6 +39,7 @@ struct Link {
     can_segment: bool,
     /// The sends that remain until segmentation is tried again.
     unsegmented_send_count: AtomicU32,
+    received_byte_count: AtomicU64,
 }
 
 struct Lane {
@@ -67,7 +68,14 @@ impl Link {
         // Both offloads only save system calls, so a kernel without them still works.
         _ = udp::enable_coalescing(socket.as_fd());
         let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok();
-        Ok(Self { peer, port_offset, socket, can_segment, unsegmented_send_count: 0.into() })
+        Ok(Self {
+            peer,
+            port_offset,
+            socket,
+            can_segment,
+            unsegmented_send_count: 0.into(),
+            received_byte_count: 0.into(),
+        })
     }
 
     fn send_bytes(&self, bytes: &[u8], is_segmented: bool) -> io::Result<usize> {
@@ -173,6 +181,11 @@ impl Network {
         self.send_error_count.load(Relaxed)
     }
 
+    /// Of all datagrams that were read, with their headers.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.lanes.iter().flat_map(|lane| &lane.links).map(|link| link.received_byte_count.load(Relaxed)).sum()
+    }
+
     #[inline]
     pub(crate) fn get_lane_index(&self, shard: ShardId) -> usize {
         self.lane_indexes[usize::from(shard)]
@@ -210,7 +223,11 @@ impl Network {
 
     #[inline]
     pub fn receive_datagrams(&self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
-        udp::receive_segments(self.get_link(shard, peer).socket.as_fd(), buffer).ok()
+        let link = self.get_link(shard, peer);
+        let reception = udp::receive_segments(link.socket.as_fd(), buffer).ok()?;
+        // Ethernet, IPv4 and UDP headers take 42 bytes.
+        link.received_byte_count.fetch_add((reception.size + 42 * reception.get_datagram_count()) as u64, Relaxed);
+        Some(reception)
     }
 
     #[inline]

@@ -56,6 +56,8 @@ pub struct Report {
     pub candidate_count_max: u64,
     pub eager_hit_ratio: f64,
     pub recovery_ballot_count: u64,
+    #[serde(default)]
+    pub recovery_ballot_periods: Vec<Period>,
     pub epoch_change_count: u64,
     pub discontinuities: Vec<Discontinuity>,
     pub self_repair_count: u64,

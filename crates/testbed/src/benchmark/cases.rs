@@ -1,30 +1,11 @@
 //! The benchmark matrix, as scenarios.
 
+use crate::launcher::format_default_scenario;
+use quorumloop_controller::Registry;
 use std::collections::BTreeMap;
 
-/// A few loops with a slow step, and a few whose sensors lose frames.
-const UNEVEN_LOAD: &str = r#"
-[[load]]
-loops = [5, 88, 141]
-extra_step_us = 100
-noise_scale = 20
-
-[[fault]]
-kind = "link"
-from = ["sensors"]
-loops = [17, 120, 190]
-loss = 0.02
-"#;
-
-const LIAR: &str = r#"
-[[fault]]
-kind = "equivocate"
-node = "replica3"
-
-[[fault]]
-kind = "false_output"
-node = "replica3"
-"#;
+const SLOW_LOOPS: &str = "[[load]]\nloops = [5, 88, 141]\nextra_step_us = 100\nnoise_scale = 20\n";
+const LOSSY_SENSORS: &str = "[[fault]]\nkind = 'link'\nfrom = ['sensors']\nloops = [17, 120, 190]\nloss = 0.02\n";
 
 /// Casts no vote that proves it faulty, and keeps every slot contested.
 const QUIET_LIAR: &str = r#"
@@ -68,98 +49,148 @@ kind = "false_output"
 node = "replica3"
 "#;
 
-const FAULTS: [(&str, &str); 13] = [
+const DIVERGENT_SENSORS: &str = "[[fault]]\nkind = 'divergent_sensor'\n";
+
+const FAULTS: [(&str, &str); 9] = [
     ("none", ""),
     ("crash", "[[fault]]\nkind = 'crash'\nnode = 'replica3'\n"),
-    ("liar", LIAR),
     ("quiet-liar", QUIET_LIAR),
     ("worst-liar", WORST_LIAR),
     ("withhold", "[[fault]]\nkind = 'withhold'\nnode = 'replica3'\n"),
     ("flood", "[[fault]]\nkind = 'flood'\nnode = 'replica3'\nrate_per_s = 100000\n"),
     ("budget-flood", BUDGET_FLOOD),
-    ("signature-flood", "[[fault]]\nkind = 'budget_flood'\nnode = 'replica3'\ninput = 'signatures'\n"),
-    ("vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\n"),
-    ("signed-vote-flood", "[[fault]]\nkind = 'vote_flood'\nnode = 'replica3'\nis_signed = true\n"),
     ("pause", "[[fault]]\nkind = 'pause'\nnode = 'replica3'\nat_ms = 0.7\nduration_ms = 300\nrepeat_ms = 1000.3\n"),
     ("restart", "[[fault]]\nkind = 'restart'\nnode = 'replica3'\nat_ms = 0.7\nrepeat_ms = 1000.3\n"),
 ];
 
-const SITE_KEYS: &str =
-    "loop_count = 1\npolling = 'sleep'\nworker_count = 1\nsensor_worker_count = 1\nactuator_worker_count = 1";
+/// What a case changes about the machine.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Machine {
+    Whole,
+    /// Only this many, without real-time priority.
+    Cores(usize),
+    /// This share of each core's time is taken away.
+    Interference(f64),
+    Namespaces,
+}
 
 pub struct Case {
     pub name: String,
-    /// Copies of the scenario that run at once, each on processes of its own.
-    pub site_count: u64,
+    pub(super) machine: Machine,
     /// Top-level keys, one per line.
     keys: String,
     tables: String,
 }
 
 impl Case {
-    /// Returns the scenario. Each of `overrides` is a `key = value` line that replaces earlier ones of that key.
-    pub fn format_scenario(&self, overrides: &[String]) -> String {
-        let lines = self.keys.lines().chain(overrides.iter().map(String::as_str));
+    fn new(name: impl Into<String>, keys: impl Into<String>, tables: &[&str]) -> Self {
+        Self { name: name.into(), machine: Machine::Whole, keys: keys.into(), tables: tables.concat() }
+    }
+
+    fn with_machine(self, machine: Machine) -> Self {
+        Self { machine, ..self }
+    }
+
+    /// Returns the scenario. `defaults` and `overrides` are `key = value` lines that the case's keys replace, and that
+    /// replace those.
+    pub fn format_scenario(&self, defaults: &[String], overrides: &[String]) -> String {
+        let lines =
+            defaults.iter().map(String::as_str).chain(self.keys.lines()).chain(overrides.iter().map(String::as_str));
         let lines: BTreeMap<_, _> = lines.map(|line| (line.split('=').next().map(str::trim), line)).collect();
         lines.into_values().chain([&self.tables[..]]).collect::<Vec<_>>().join("\n")
     }
 }
 
+/// The built-in scenario of `run`, with its own duration and its recording.
+fn create_default_case(name: &str, core_count: usize, registry: &Registry) -> Option<Case> {
+    let text = format_default_scenario(core_count, registry.get(crate::scenario::DEFAULT_CONTROLLER).ok()?);
+    let (keys, tables) = text.split_at(text.find("[[")?);
+    Some(Case::new(format!("default/{name}"), format!("recording_budget_mib = 4096\n{keys}"), &[tables]))
+}
+
+/// 200 loops on one worker per node, for the work of one replica.
+fn create_work_cases(duration_ms: f64) -> [Case; 4] {
+    let keys = "worker_count = 1\nsensor_worker_count = 1\nactuator_worker_count = 1";
+    let commands = String::from_iter((1..(duration_ms / 100.0) as usize).map(|index| {
+        format!("[[command]]\nat_ms = {}\nloops = [{}]\nvalues = [900, 0, 1]\n", 100 * index, 37 * index % 200)
+    }));
+    // The interval is no multiple of the period, so the stall starts in each phase of it.
+    let stall = "[[fault]]\nkind = 'pause'\nnode = 'replica1'\nat_ms = 50\nduration_ms = 1\nrepeat_ms = 100.3\n";
+    [
+        Case::new("work/even", keys, &[QUIET_LIAR]),
+        Case::new("work/uneven", keys, &[LOSSY_SENSORS, &commands, QUIET_LIAR]),
+        Case::new("work/worst-liar", keys, &[WORST_LIAR]),
+        Case::new("work/stall", keys, &[stall, QUIET_LIAR]),
+    ]
+}
+
 /// One loop whose step takes `step_us`, with 150 us of delay on every link.
-fn create_slow_step_case(execution: &str, step_us: u32) -> (String, String, String) {
-    let liar = if execution == "unreplicated" { "" } else { LIAR };
-    let tables = format!("[[load]]\nextra_step_us = {step_us}\n[[fault]]\nkind = 'link'\ndelay_us = 150\n{liar}");
-    (format!("step-{step_us}/{execution}"), format!("loop_count = 1\nexecution = '{execution}'"), tables)
+fn create_slow_step_case(execution: &str, step_us: u32) -> Case {
+    let liar = if execution == "unreplicated" { "" } else { QUIET_LIAR };
+    let tables = format!("[[load]]\nextra_step_us = {step_us}\n[[fault]]\nkind = 'link'\ndelay_us = 150\n");
+    Case::new(
+        format!("step-{step_us}/{execution}"),
+        format!("loop_count = 1\nexecution = '{execution}'"),
+        &[&tables, liar],
+    )
 }
 
 /// One loop with a step of 1,000 us, one inconsistent source and a liar, with 120 us of delay on every link.
-fn create_contested_step_case(execution: &str) -> (String, String, String) {
+fn create_contested_step_case(execution: &str) -> Case {
     let faults = "[[fault]]\nkind = 'link'\ndelay_us = 120\n[[fault]]\nkind = 'divergent_sensor'\nsources = ['ac']\n";
     let keys = format!("loop_count = 1\nworker_count = 6\nexecution = '{execution}'");
-    (format!("contested-step/{execution}"), keys, format!("[[load]]\nextra_step_us = 1000\n{faults}{LIAR}"))
+    Case::new(format!("contested-step/{execution}"), keys, &["[[load]]\nextra_step_us = 1000\n", faults, QUIET_LIAR])
 }
 
 /// `step_us` of extra step time on all loops, for a quarter of the run or 1 s if that is less.
-fn create_overload_case(step_us: u32, duration_ms: f64) -> (String, String, String) {
+fn create_overload_case(step_us: u32, duration_ms: f64) -> Case {
     let window_ms = (duration_ms / 4.0).min(1000.0);
     let tables = format!("[[load]]\nextra_step_us = {step_us}\nat_ms = {window_ms}\nduration_ms = {window_ms}\n");
-    (format!("overload/{step_us}us"), "controller = 'droop'".into(), tables)
+    Case::new(format!("overload/{step_us}us"), "controller = 'droop'", &[&tables])
 }
 
-pub fn create_cases(duration_ms: f64) -> Vec<Case> {
-    let create = |name: &str, keys: &str, tables: &str| (name.to_owned(), keys.to_owned(), tables.to_owned());
-    let fleet = FAULTS.map(|(name, fault)| create(&format!("fleet/{name}"), "", &format!("{UNEVEN_LOAD}{fault}")));
-    let site = FAULTS.map(|(name, fault)| create(&format!("site/{name}"), "loop_count = 1", fault));
-    let others = [
-        create("latency/liar", "", LIAR),
-        create("latency/sequential", "execution = 'sequential'", LIAR),
-        create("latency/unreplicated", "execution = 'unreplicated'", ""),
-        create("steps/worker-1", "loop_count = 1", ""),
-        create("steps/process-1", "loop_count = 1\nisolate_steps = true", ""),
-        create("steps/worker-200", "", ""),
-        create("steps/process-200", "isolate_steps = true", ""),
-        create("latency/droop", "controller = 'droop'", ""),
-        create("recovery/none", "", "[[fault]]\nkind = 'divergent_sensor'\n"),
-        create("recovery/liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{LIAR}")),
-        create("recovery/worst-liar", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{WORST_LIAR}")),
-        create("recovery/crash", "", &format!("[[fault]]\nkind = 'divergent_sensor'\n{}", FAULTS[1].1)),
-        create("capacity/none", "controller = 'droop'\nloop_count = 2000", ""),
-        create("capacity/budget-flood", "controller = 'droop'\nloop_count = 2000", BUDGET_FLOOD),
-        create("capacity/liar", "controller = 'droop'\nloop_count = 2000", LIAR),
-    ];
-    let slow_steps = [600, 1100, 1200, 1300, 1400, 1500, 1600]
-        .into_iter()
-        .flat_map(|step_us| ["eager", "sequential", "unreplicated"].map(|mode| create_slow_step_case(mode, step_us)));
-    let create_sweep_case = |name: String, key: String| create(&name, &format!("controller = 'droop'\n{key}"), LIAR);
-    let loops = [1, 20, 200, 600, 1000, 2000, 3000, 4000]
-        .map(|count| create_sweep_case(format!("loops/{count}"), format!("loop_count = {count}")));
-    let nodes =
-        [4, 8, 16].map(|count| create_sweep_case(format!("nodes/{count}"), format!("replica_node_count = {count}")));
-    let overloads = [50, 200, 1000].map(|step_us| create_overload_case(step_us, duration_ms));
-    let soak = create("soak/random", "", "[random_faults]\n");
-    let cases = fleet.into_iter().chain(site).chain(others).chain(slow_steps);
-    let cases = cases.chain(["eager", "sequential"].map(create_contested_step_case));
-    let cases = cases.chain(loops).chain(nodes).chain(overloads).chain([soak]);
-    let sites = Case { name: "sites/20".into(), site_count: 20, keys: SITE_KEYS.into(), tables: LIAR.into() };
-    cases.map(|(name, keys, tables)| Case { name, site_count: 1, keys, tables }).chain([sites]).collect()
+pub fn create_cases(duration_ms: f64, registry: &Registry) -> Vec<Case> {
+    let create_liar_case = |name: &str, keys: &str| Case::new(name, keys, &[QUIET_LIAR]);
+    let create_sweep_case =
+        |name: String, key: String| create_liar_case(&name, &format!("controller = 'droop'\n{key}"));
+    let mut cases = Vec::from(create_work_cases(duration_ms));
+    cases.extend(
+        FAULTS.map(|(name, fault)| Case::new(format!("fleet/{name}"), "", &[SLOW_LOOPS, LOSSY_SENSORS, fault])),
+    );
+    cases.extend(FAULTS.map(|(name, fault)| Case::new(format!("site/{name}"), "loop_count = 1", &[fault])));
+    cases.extend([
+        create_liar_case("latency/200", ""),
+        create_liar_case("latency/sequential", "execution = 'sequential'"),
+        Case::new("latency/unreplicated", "execution = 'unreplicated'", &[]),
+        create_liar_case("steps/process-1", "loop_count = 1\nisolate_steps = true"),
+        create_liar_case("steps/process-200", "isolate_steps = true"),
+        Case::new("divergent/200", "", &[DIVERGENT_SENSORS, QUIET_LIAR]),
+        Case::new("divergent/400", "loop_count = 400", &[DIVERGENT_SENSORS, QUIET_LIAR]),
+        Case::new("divergent/none", "", &[DIVERGENT_SENSORS]),
+        Case::new("divergent/worst-liar", "", &[DIVERGENT_SENSORS, WORST_LIAR]),
+        Case::new("capacity/none", "controller = 'droop'\nloop_count = 2000", &[]),
+        create_liar_case("devices/64", "loop_count = 64\ndevice_count = 64"),
+        create_liar_case("machine/4-cores", "").with_machine(Machine::Cores(4)),
+        create_liar_case("machine/2-cores", "loop_count = 50").with_machine(Machine::Cores(2)),
+        create_liar_case("machine/interference", "").with_machine(Machine::Interference(0.01)),
+        create_liar_case("network/offload", "").with_machine(Machine::Namespaces),
+        create_liar_case("network/no-offload", "receive_offload = false").with_machine(Machine::Namespaces),
+    ]);
+    cases.extend(create_default_case("all-cores", quorumloop_node::count_cores(), registry));
+    cases.extend([4, 2].into_iter().filter_map(|count| {
+        Some(create_default_case(&format!("{count}-cores"), count, registry)?.with_machine(Machine::Cores(count)))
+    }));
+    for step_us in [600, 1200, 1500] {
+        cases
+            .extend(["eager", "sequential", "unreplicated"].map(|execution| create_slow_step_case(execution, step_us)));
+    }
+    cases.extend(["eager", "sequential"].map(create_contested_step_case));
+    let loop_counts = [1, 20, 200, 600, 1000, 2000, 4000];
+    cases.extend(loop_counts.map(|count| create_sweep_case(format!("loops/{count}"), format!("loop_count = {count}"))));
+    cases.extend(
+        [4, 8, 16].map(|count| create_sweep_case(format!("nodes/{count}"), format!("replica_node_count = {count}"))),
+    );
+    cases.extend([50, 1000].map(|step_us| create_overload_case(step_us, duration_ms)));
+    cases.push(Case::new("soak/random", "", &["[random_faults]\n"]));
+    cases
 }

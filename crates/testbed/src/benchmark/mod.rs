@@ -1,6 +1,7 @@
 //! Runs cases of the benchmark matrix on real processes, with the checker on, and formats a table of the results.
 
 mod cases;
+mod interference;
 mod probe;
 mod row;
 
@@ -8,10 +9,13 @@ pub use crate::html::draw_sweeps;
 pub use cases::{Case, create_cases};
 pub use row::{Row, RowWriter, read_rows};
 
-use crate::launcher::{LOOP_COUNT_PER_CHECKER_THREAD, MemorySeries, Plan, RunResult, run_scenario};
+use crate::launcher::{
+    LOOP_COUNT_PER_CHECKER_THREAD, MemorySeries, Plan, RunResult, list_allowed_cores, restrict_thread, run_scenario,
+};
 use crate::report::{Report, Stage};
 use crate::scenario::Scenario;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use cases::Machine;
 use quorumloop_controller::Registry;
 use quorumloop_node::{Polling, count_cores, read_system_clock};
 use quorumloop_wire::Time;
@@ -21,8 +25,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub const TABLE_HEADER: &str = "\
-| Case | Missed ppm | In a row | Stale ppm | p50 | p99 | p99.9 | Stages p50 | Rejoin | Cores | Work | us per loop | Node MiB | Stolen % | Probe ppm | Misses in probe stalls | Largest attribution |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+| Case | Missed ppm | In a row | Stale ppm | Late % | p50 | p99 | Stages p50 | Rejoin | Work | Median | At ballots | At pauses | Liar, sensors, actuators, checker | Mbit/s | MB | Cores | Stolen % | Probe ppm | Misses in probe stalls |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 /// The memory of a run is summarized by its peak in each of this many equal intervals.
 const MEMORY_INTERVAL_COUNT: usize = 6;
 
@@ -30,7 +34,6 @@ pub struct Measurement {
     pub row: Row,
     /// Lines to print below the table.
     pub notes: Vec<String>,
-    /// Of the site with the most misses.
     report: Report,
     /// `None` if no core is free for the probe.
     probe: Option<ProbeResult>,
@@ -43,39 +46,68 @@ struct ProbeResult {
     coinciding_miss_count: u64,
 }
 
-/// Runs one scenario per site, all at once. Each is planned for an equal share of the cores.
+/// The bytes that this process and its ended children have written to disks; 0 if the kernel does not count them.
+fn count_written_bytes() -> u64 {
+    let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counts.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok()).unwrap_or(0)
+}
+
+/// Returns what this machine lacks for `case`.
+pub fn find_missing_requirement(case: &Case) -> Option<String> {
+    match case.machine {
+        Machine::Cores(count) if count > count_cores() => Some(format!("{count} cores")),
+        Machine::Interference(_) | Machine::Namespaces if !rustix::process::geteuid().is_root() => Some("root".into()),
+        _ => None,
+    }
+}
+
+/// Runs `scenario`, which `case` has formatted, on the machine of `case`.
 pub fn measure_case(
-    case_name: &str,
-    scenarios: &[Scenario],
+    case: &Case,
+    scenario: &Scenario,
     registry: &Registry,
     directory: &Path,
     is_interrupted: &AtomicBool,
 ) -> Result<Measurement> {
-    let measure_site = |index: usize, scenario| {
-        let directory = if scenarios.len() == 1 { directory.into() } else { directory.join(format!("site{index}")) };
-        measure_scenario(scenario, count_cores() / scenarios.len(), registry, &directory, is_interrupted)
+    let requirement = find_missing_requirement(case);
+    ensure!(requirement.is_none(), "the case {} needs {}", case.name, requirement.unwrap_or_default());
+    let (cores, is_finished, written_byte_count) =
+        (list_allowed_cores()?, &AtomicBool::new(false), count_written_bytes());
+    let measure = || {
+        if let Machine::Cores(count) = case.machine {
+            restrict_thread(&cores[cores.len() - count..])?;
+        }
+        let mut plan = Plan { reports_scheduling: false, ..Plan::new(scenario, count_cores()) };
+        plan.has_namespaces = case.machine == Machine::Namespaces;
+        plan.is_real_time &= !matches!(case.machine, Machine::Cores(_));
+        measure_scenario(scenario, plan, registry, directory, is_interrupted)
     };
-    let (sites, probes): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
-        let sites = scenarios.iter().enumerate();
-        let threads: Vec<_> =
-            sites.map(|(index, scenario)| scope.spawn(move || measure_site(index, scenario))).collect();
-        let results = threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
-        results.collect::<Result<_>>()
+    let (result, probe) = std::thread::scope(|scope| {
+        let stolen_ratio = if let Machine::Interference(ratio) = case.machine { Some(ratio) } else { None };
+        let stall = |core| {
+            stolen_ratio
+                .map(|ratio| scope.spawn(move || interference::stall_core(core, ratio, scenario.seed, is_finished)))
+        };
+        let threads = Vec::from_iter(cores.iter().copied().filter_map(stall));
+        let result = scope.spawn(measure).join();
+        is_finished.store(true, Relaxed);
+        threads.iter().for_each(|thread| thread.thread().unpark());
+        for thread in threads {
+            thread.join().unwrap_or_else(|panic| resume_unwind(panic)).context("cannot start a real-time thread")?;
+        }
+        result.unwrap_or_else(|panic| resume_unwind(panic))
     })?;
-    let row = Row::new(case_name, &sites);
-    let worst = sites.into_iter().zip(probes).max_by_key(|(site, _)| site.report.missed_count);
-    let (site, probe) = worst.context("a case needs at least one scenario")?;
-    Ok(Measurement { row, notes: format_notes(case_name, &scenarios[0], &site), report: site.report, probe })
+    let row = Row::new(&case.name, scenario, &result, count_written_bytes() - written_byte_count);
+    Ok(Measurement { row, notes: format_notes(&case.name, scenario, &result), report: result.report, probe })
 }
 
 fn measure_scenario(
     scenario: &Scenario,
-    core_count: usize,
+    plan: Plan,
     registry: &Registry,
     directory: &Path,
     is_interrupted: &AtomicBool,
 ) -> Result<(RunResult, Option<ProbeResult>)> {
-    let plan = Plan { reports_scheduling: false, ..Plan::new(scenario, core_count) };
     let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD));
     // The probe needs a core that neither a worker nor the checker uses.
     let has_probe = plan.polling == Polling::Busy && plan.total_worker_count + checker_core_count < plan.core_count;
@@ -88,7 +120,10 @@ fn measure_scenario(
         is_finished.store(true, Relaxed);
         (result, probing.and_then(|thread| thread.join().ok()))
     });
-    let result = result?;
+    let mut result = result?;
+    if let Some(launcher_core_count) = result.resources.work_core_counts.last_mut() {
+        *launcher_core_count -= f64::from(has_probe);
+    }
     let probe = stalls.zip(origin).map(|(stalls, origin)| {
         let first_tick = timing.get_tick(timing.get_period(origin));
         compare_stalls(
@@ -153,29 +188,29 @@ impl Measurement {
         let Self { row, report, .. } = self;
         let stages =
             Stage::ALL.map(|stage| report.stage_latency_us.get(&stage).map_or(0, |latency| latency.p50).to_string());
-        let largest = report.miss_attribution.iter().max_by_key(|attribution| attribution.missed_count);
         let cells = [
             row.case.clone(),
             format!("{:.1}", row.missed_ppm),
             row.misses_in_a_row.to_string(),
             format!("{:.0}", row.stale_ppm),
+            row.late_percent.to_string(),
             row.p50_us.to_string(),
             row.p99_us.to_string(),
-            row.p999_us.to_string(),
             stages.join("+"),
             row.rejoin_periods.to_string(),
+            row.work_us.to_string(),
+            row.work_p50_us.to_string(),
+            format!("{} ({})", row.ballot_work_us, row.ballot_period_count),
+            row.pause_work_us.to_string(),
+            format!("{} {} {} {}", row.liar_work_us, row.sensor_work_us, row.actuator_work_us, row.checker_work_us),
+            row.received_mbit_s.to_string(),
+            row.written_mb.to_string(),
             row.cpu_cores.to_string(),
-            row.work_cores.to_string(),
-            row.loop_work_us.to_string(),
-            row.node_mib.to_string(),
             row.stolen_percent.to_string(),
             self.probe.as_ref().map_or("-".into(), |probe| format!("{:.0}", probe.stalled_ppm)),
             self.probe
                 .as_ref()
                 .map_or("-".into(), |probe| format!("{}/{}", probe.coinciding_miss_count, report.missed_count)),
-            largest.map_or("-".into(), |largest| {
-                format!("{:?} {} {}", largest.stage, largest.node, largest.missed_count).to_lowercase()
-            }),
         ];
         let violations = if row.violations > 0 { format!(" {} VIOLATIONS", row.violations) } else { String::new() };
         format!("| {} |{violations}", cells.join(" | "))

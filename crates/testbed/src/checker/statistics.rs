@@ -101,7 +101,8 @@ pub struct Statistics {
     pub candidate_count_max: u64,
     pub decision_count: u64,
     pub eager_hit_count: u64,
-    pub recovery_ballot_count: u64,
+    recovery_ballot_count: u64,
+    recovery_ballot_periods: BTreeSet<Period>,
     epoch_change_count: u64,
     discontinuities: Vec<Discontinuity>,
     pub self_repair_count: u64,
@@ -148,6 +149,13 @@ impl Statistics {
         add_counts(&mut self.miss_histogram_ms, [(time_ms / interval_ms * interval_ms, loop_count)]);
     }
 
+    pub fn count_recovery_ballots(&mut self, period: Period, slot_count: u64) {
+        self.recovery_ballot_count += slot_count;
+        if self.recovery_ballot_periods.insert(period) && self.recovery_ballot_periods.len() > MISSED_PERIOD_COUNT_MAX {
+            self.recovery_ballot_periods.pop_last();
+        }
+    }
+
     pub fn count_epoch_change(&mut self, discontinuity: Discontinuity) {
         self.epoch_change_count += 1;
         add_examples(&mut self.discontinuities, [discontinuity]);
@@ -175,6 +183,7 @@ impl Statistics {
         self.decision_count += other.decision_count;
         self.eager_hit_count += other.eager_hit_count;
         self.recovery_ballot_count += other.recovery_ballot_count;
+        self.recovery_ballot_periods.extend(other.recovery_ballot_periods);
         self.epoch_change_count += other.epoch_change_count;
         add_examples(&mut self.discontinuities, other.discontinuities);
         self.self_repair_count += other.self_repair_count;
@@ -225,6 +234,9 @@ impl Statistics {
             candidate_count_max: self.candidate_count_max,
             eager_hit_ratio: divide_counts(self.eager_hit_count, self.decision_count),
             recovery_ballot_count: self.recovery_ballot_count,
+            recovery_ballot_periods: Vec::from_iter(
+                self.recovery_ballot_periods.iter().take(MISSED_PERIOD_COUNT_MAX).map(|period| period - periods.start),
+            ),
             epoch_change_count: self.epoch_change_count,
             discontinuities: self.discontinuities,
             self_repair_count: self.self_repair_count,

@@ -1,13 +1,14 @@
 //! The main function of a node process that the launcher started.
 
 use super::hosting::ProcessPlan;
+use super::meters::{MeterTarget, Meters};
+use super::namespaces::enter_namespace;
 use super::plan::Plan;
-use super::work_meter::WorkMeter;
 use crate::assembly::assemble_workers;
 use crate::faults::Injector;
 use crate::manifest::{Manifest, Setup};
 use crate::orchestration::{Origin, find_disk_fault, get_scenario_time};
-use crate::scenario::{Disk, FaultKind};
+use crate::scenario::{Disk, FaultKind, get_replica_node};
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Registry;
 use quorumloop_engine::Worker;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, RawFd};
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,32 +33,41 @@ pub(super) const LAUNCH_VARIABLE: &str = "QUORUMLOOP_LAUNCH";
 pub(super) const ORIGIN_WORD: usize = 0;
 pub(super) const DISK_ALARM_WORD: usize = 16;
 
-/// What a node process needs besides the manifest. The record rings of its first node are its standard input.
+/// What a node process needs besides the manifest. Descriptors are those of the launcher.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Launch {
     pub launcher_pid: u32,
     pub output_directory: PathBuf,
     pub data_directory: PathBuf,
     pub process: ProcessPlan,
-    /// For each of its nodes: the key, and the launcher's descriptor of the record rings.
+    pub process_index: usize,
+    pub meters_descriptor: RawFd,
+    /// For each of its nodes: the key, the record rings and, if the plan has them, the network namespace.
     pub secret_keys: Vec<[u8; 32]>,
     pub rings_descriptors: Vec<RawFd>,
+    pub namespace_descriptors: Vec<RawFd>,
     pub addresses: Vec<SocketAddr>,
     pub plan: Plan,
     /// The core of each worker; empty to let the kernel choose.
     pub cores: Vec<usize>,
 }
 
+impl Launch {
+    fn open_descriptor(&self, descriptor: RawFd, is_writable: bool) -> Result<File> {
+        let path = format!("/proc/{}/fd/{descriptor}", self.launcher_pid);
+        File::options().read(true).write(is_writable).open(&path).with_context(|| format!("cannot open {path}"))
+    }
+}
+
 type AssembledNode = (OpenNode, Vec<Box<dyn Worker>>, Origin);
 
 /// Opens the node at `index` in the process, and assembles its workers.
-fn assemble_node(launch: &Launch, setup: &Setup, index: usize) -> Result<AssembledNode> {
+fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarget) -> Result<AssembledNode> {
     let (cluster, node_id) = (&setup.cluster, launch.process.node_ids[index]);
-    let path = format!("/proc/{}/fd/{}", launch.launcher_pid, launch.rings_descriptors[index]);
-    let rings_file = match index {
-        0 => io::stdin().as_fd().try_clone_to_owned()?.into(),
-        _ => File::options().read(true).write(true).open(&path).with_context(|| format!("cannot open {path}"))?,
-    };
+    let rings_file = launch.open_descriptor(launch.rings_descriptors[index], true)?;
+    if let Some(&descriptor) = launch.namespace_descriptors.get(index) {
+        enter_namespace(&launch.open_descriptor(descriptor, false)?)?;
+    }
     let settings = NodeSettings {
         cluster,
         node_id,
@@ -81,7 +91,7 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize) -> Result<Assembl
     let injector = Injector::new(host.get_node(), &setup.scenario, origin.clone(), false);
     let workers =
         assemble_workers(setup, host.get_node(), &origin, &injector, &open_node.stored.file, &mut open_node.host);
-    Ok((open_node, workers.into_iter().map(|worker| WorkMeter::wrap_worker(worker, &host)).collect(), origin))
+    Ok((open_node, workers.into_iter().map(|worker| meter.wrap_worker(worker)).collect(), origin))
 }
 
 /// Runs until it is killed.
@@ -93,8 +103,15 @@ pub fn run_child(registry: &Registry) -> Result<()> {
 
     let setup = Setup::new_trusted(Manifest::read_from(&launch.output_directory)?, registry)?;
     let Launch { process, plan, .. } = &launch;
-    let nodes = (0..process.node_ids.len()).map(|index| assemble_node(&launch, &setup, index));
+    let meter = MeterTarget {
+        meters: Arc::new(Meters::open(launch.open_descriptor(launch.meters_descriptor, true)?)?),
+        process_index: launch.process_index,
+        has_period_work: process.node_ids == [get_replica_node(0)],
+        period_ns: setup.scenario.timing.period_ns,
+    };
+    let nodes = (0..process.node_ids.len()).map(|index| assemble_node(&launch, &setup, index, &meter));
     let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
+    let (host, mut published_count) = (nodes[0].0.host.clone(), 0);
     let scheduling =
         Scheduling { polling: process.polling, cores: launch.cores.clone(), is_real_time: plan.is_real_time };
     // All nodes have the same scheduling, so the first process of one reports it.
@@ -109,7 +126,12 @@ pub fn run_child(registry: &Registry) -> Result<()> {
         eprintln!("Scheduling: {}.", runtime.policy);
     }
     loop {
-        std::thread::park();
+        std::thread::sleep(if meter.has_period_work { Duration::from_millis(20) } else { Duration::MAX });
+        let count = host.get_network().count_received_bytes();
+        meter
+            .meters
+            .get_received_byte_count()
+            .fetch_add(count - std::mem::replace(&mut published_count, count), Relaxed);
     }
 }
 

@@ -4,6 +4,7 @@
 use super::hosting::ProcessPlan;
 use quorumloop_node::Polling;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
@@ -16,6 +17,18 @@ pub struct CoreReservation {
 
 fn list_cores(cores: &CpuSet) -> Vec<usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
+}
+
+/// The cores of the calling thread.
+pub(crate) fn list_allowed_cores() -> io::Result<Vec<usize>> {
+    Ok(list_cores(&sched_getaffinity(None)?))
+}
+
+/// Moves the calling thread, and so all that it starts, to `cores`.
+pub(crate) fn restrict_thread(cores: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
 }
 
 /// The lock is an abstract socket, which the kernel releases however the process ends.
@@ -50,9 +63,7 @@ impl CoreReservation {
         for index in replicas.into_iter().chain(devices.into_iter().rev()) {
             worker_cores[index].extend(next_cores.by_ref().take(count_cores(&processes[index])));
         }
-        let mut other_cores = CpuSet::new();
-        cores.into_iter().for_each(|core| other_cores.set(core));
-        sched_setaffinity(None, &other_cores).ok()?;
+        restrict_thread(&cores).ok()?;
         Some(Self { worker_cores, allowed_cores, _lock: lock })
     }
 

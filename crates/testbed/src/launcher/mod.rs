@@ -4,13 +4,15 @@ mod child;
 mod collector;
 mod cores;
 mod hosting;
+mod meters;
+mod namespaces;
 mod plan;
 mod process;
 mod resources;
-mod work_meter;
 
 pub use child::{CHILD_COMMAND, run_child};
-pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, get_default_loop_count};
+pub(crate) use cores::{list_allowed_cores, restrict_thread};
+pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count};
 pub use resources::ProcessUsage;
 pub use resources::{MemorySeries, Resources};
 
@@ -18,10 +20,12 @@ use crate::manifest::{Driver, Manifest, Setup};
 use crate::monitor::{Monitor, Progress};
 use crate::orchestration::{self, ProcessAction};
 use crate::report::Report;
-use crate::scenario::{Disk, FaultKind, Scenario, get_replica_node};
+use crate::scenario::{Disk, FaultKind, Scenario};
 use anyhow::{Context, Result};
 use child::{Launch, ORIGIN_WORD};
 use collector::Collector;
+use meters::Meters;
+use namespaces::Namespaces;
 use process::NodeProcess;
 use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
@@ -36,7 +40,6 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
-use work_meter::WORK_TIME_WORD;
 
 pub(crate) const LOOP_COUNT_PER_CHECKER_THREAD: usize = 400;
 /// Each further device has blocks and proofs of its own, which cost the checker as much as this many loops.
@@ -89,23 +92,29 @@ pub fn run_scenario(
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
     rings.iter().for_each(RecordRings::touch_pages);
 
-    let addresses = choose_addresses(secret_keys.len())?;
+    let namespaces = plan.has_namespaces.then(|| Namespaces::create(secret_keys.len(), scenario.receive_offload));
+    let (namespaces, meters) = (namespaces.transpose()?, Meters::create(process_plans.len())?);
+    let addresses = namespaces.as_ref().map_or(choose_addresses(secret_keys.len())?, |all| all.addresses.clone());
     let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
     let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
         let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
-        let rings_file = rings[usize::from(process.node_ids[0])].get_file().try_clone()?;
         let launch = Launch {
             launcher_pid: std::process::id(),
             output_directory: output_directory.into(),
             data_directory: output_directory.join("data").join(&process.name),
             secret_keys: indexes.clone().map(|index| secret_keys[index].0).collect(),
-            rings_descriptors: indexes.map(|index| rings[index].get_file().as_raw_fd()).collect(),
+            process_index: index,
+            meters_descriptor: meters.file.as_raw_fd(),
+            rings_descriptors: indexes.clone().map(|index| rings[index].get_file().as_raw_fd()).collect(),
+            namespace_descriptors: indexes
+                .flat_map(|index| Some(namespaces.as_ref()?.files[index].as_raw_fd()))
+                .collect(),
             addresses: addresses.clone(),
             process,
             plan,
             cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(index)),
         };
-        NodeProcess::new(launch, rings_file)
+        NodeProcess::new(launch)
     };
     let processes = process_plans.into_iter().enumerate().map(create_process).collect::<Result<_>>()?;
 
@@ -127,7 +136,7 @@ pub fn run_scenario(
             origin: None,
             memory,
         };
-        let result = supervisor.run_timeline(&rings, &is_ready);
+        let result = supervisor.run_timeline(&rings, &meters, &is_ready);
         let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let (resources, report) = (result?, report?);
         resources.memory.write_to(output_directory)?;
@@ -203,12 +212,8 @@ fn read_monotonic_time() -> Time {
     read_system_clock().monotonic
 }
 
-fn sum_work_time(rings: &[RecordRings]) -> u64 {
-    rings.iter().map(|rings| rings.get_mailbox()[WORK_TIME_WORD].load(Relaxed)).sum()
-}
-
 impl Supervisor<'_> {
-    fn run_timeline(mut self, rings: &[RecordRings], is_ready: &AtomicBool) -> Result<Resources> {
+    fn run_timeline(mut self, rings: &[RecordRings], meters: &Meters, is_ready: &AtomicBool) -> Result<Resources> {
         let timing = self.scenario.timing;
         for node in 0..self.scenario.get_node_count() as NodeId {
             self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
@@ -230,6 +235,7 @@ impl Supervisor<'_> {
         let origin = timing.get_tick(first_period) - self.clock_offset;
         self.origin = Some(origin);
         rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
+        meters.set_first_period(first_period);
         self.send_entry(Entry::Start { first_period });
         self.wait_until(origin - START_NOTICE / 4)?;
         for process in &mut self.processes {
@@ -237,8 +243,10 @@ impl Supervisor<'_> {
             process.cpu_s = 0.0;
         }
         let (measured_at, machine_time) = (read_monotonic_time(), MachineTime::read_from_kernel());
-        let replica_rings = &rings[usize::from(get_replica_node(0))..][..1];
-        let work_times = [rings, replica_rings].map(|rings| (rings, sum_work_time(rings)));
+        let counters = Vec::from_iter((0..self.processes.len()).map(|index| meters.get_process_work(index)));
+        counters.iter().chain([&meters.get_received_byte_count()]).for_each(|counter| counter.store(0, Relaxed));
+        let read_launcher_cpu_s = || ProcessUsage::read_from_kernel(std::process::id()).map(|usage| usage.cpu_s);
+        let launcher_cpu_s = read_launcher_cpu_s()?;
 
         for (at, node, action) in orchestration::plan_process_actions(self.scenario) {
             if self.wait_until(origin + at)? {
@@ -250,14 +258,16 @@ impl Supervisor<'_> {
             self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
         }
         let duration = (read_monotonic_time() - measured_at) as f64;
-        let [work_core_count, replica_core_count] =
-            work_times.map(|(rings, time)| (sum_work_time(rings) - time) as f64 / duration);
-        let replica_loop_count = self.scenario.loop_count * 4 / self.scenario.replica_node_count.max(4);
-        let loop_work_us = replica_core_count * timing.period_ns as f64 / 1e3 / replica_loop_count.max(1) as f64;
+        let work_times = counters.iter().map(|counter| counter.load(Relaxed) as f64);
+        let work_times = work_times.chain([(read_launcher_cpu_s()? - launcher_cpu_s) * 1e9]);
+        let work_core_counts = work_times.map(|time| time / duration).collect();
+        let period_work = meters.get_period_work().iter().take(self.scenario.get_period_count() as usize);
+        let period_work_us = period_work.map(|time| time.load(Relaxed) as f64 / 1e3).collect();
+        let received_bytes_per_s = meters.get_received_byte_count().load(Relaxed) as f64 * 1e9 / duration;
         let stolen_ratio = MachineTime::read_from_kernel().get_stolen_ratio(machine_time);
         // All at once, or the survivors would record the others' absence.
         self.processes.iter_mut().for_each(NodeProcess::kill_process);
-        Ok(Resources { work_core_count, loop_work_us, stolen_ratio, memory: self.memory })
+        Ok(Resources { work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory: self.memory })
     }
 
     fn send_entry(&self, entry: Entry<'static>) {

@@ -2,6 +2,7 @@
 
 use super::cores::are_cores_free;
 use crate::scenario::{FaultKind, Scenario};
+use quorumloop_controller::{Registration, TRACE_EVENT_KIND};
 use quorumloop_node::Polling;
 use quorumloop_wire::REPLICA_COUNT;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ pub struct Plan {
     /// Sleeping workers get real-time priority where that is permitted, as in a deployment. Otherwise, beside other
     /// busy processes, the waits for a core on a period's 5 wake-ups can add up to more than the period.
     pub is_real_time: bool,
+    /// Each node has a network namespace of its own, which needs root.
+    pub has_namespaces: bool,
     /// Print the scheduling policy in effect to standard error.
     pub reports_scheduling: bool,
 }
@@ -53,6 +56,15 @@ pub fn get_default_loop_count(core_count: usize) -> usize {
         POLLING_CORE_COUNT_MIN..REPLICA_CORE_COUNT_MIN => DEFAULT_LOOP_COUNT_MAX / 3,
         _ => DEFAULT_LOOP_COUNT_MAX,
     }
+}
+
+/// Returns the built-in scenario for a machine with `core_count` cores.
+pub fn format_default_scenario(core_count: usize, registration: &Registration) -> String {
+    let (loop_count, controller) = (get_default_loop_count(core_count), &registration.program.get_description().name);
+    let event_kind = registration.event_kinds.iter().find(|&kind| kind != TRACE_EVENT_KIND);
+    let event = event_kind.map_or(String::new(), |kind| format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n"));
+    let faults = include_str!("../../../../scenarios/default.toml");
+    format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{faults}{event}")
 }
 
 /// The workers that a node with `loop_count` loops can use. Even one loop has two, so that one can take over.
@@ -131,6 +143,7 @@ impl Plan {
             total_worker_count,
             polling,
             is_real_time: polling == Polling::Sleep && is_light_load(scenario, core_count),
+            has_namespaces: false,
             reports_scheduling: true,
         }
     }

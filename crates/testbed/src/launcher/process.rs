@@ -9,9 +9,8 @@ use quorumloop_files::entry::ProcessChange;
 use quorumloop_node::{CheckpointFile, SavedPeriods};
 use quorumloop_wire::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
-use std::fs::File;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 /// A process has touched all its memory by this age.
@@ -29,7 +28,6 @@ struct Running {
 /// Dropping it kills the process.
 pub struct NodeProcess {
     launch: Launch,
-    rings_file: File,
     running: Option<Running>,
     /// Killed, and not yet reaped.
     unreaped: Option<Child>,
@@ -41,20 +39,11 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub(super) fn new(launch: Launch, rings_file: File) -> Result<Self> {
+    pub(super) fn new(launch: Launch) -> Result<Self> {
         let directory = &launch.data_directory;
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let (cpu_s, memory_mib_max, memory_growth_mib_max) = Default::default();
-        Ok(Self {
-            launch,
-            rings_file,
-            running: None,
-            unreaped: None,
-            old_disk: None,
-            cpu_s,
-            memory_mib_max,
-            memory_growth_mib_max,
-        })
+        Ok(Self { launch, running: None, unreaped: None, old_disk: None, cpu_s, memory_mib_max, memory_growth_mib_max })
     }
 
     pub fn get_node_ids(&self) -> &[NodeId] {
@@ -113,7 +102,7 @@ impl NodeProcess {
         // In its own process group the node does not get the terminal's Ctrl-C, so the launcher can end the run in
         // order.
         command.args([CHILD_COMMAND, &self.launch.process.name]).process_group(0);
-        command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(self.rings_file.try_clone()?);
+        command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?).stdin(Stdio::null());
         let child = command.spawn().context("cannot start a node process")?;
         self.running = Some(Running {
             child,

@@ -11,10 +11,13 @@ const MEMORY_SAMPLE_COUNT_MAX: Time = 1000;
 
 /// The figures from time 0 on that a recording does not hold.
 pub struct Resources {
-    /// The mean number of workers in a poll that found work.
-    pub work_core_count: f64,
-    /// That time of `replica0`, per loop and period.
-    pub loop_work_us: f64,
+    /// By process, as in [`MemorySeries::process_names`]: the mean number of workers in a poll that found work. For the
+    /// launcher it is the CPU time per second.
+    pub work_core_counts: Vec<f64>,
+    /// That work of `replica0` in each of the first periods.
+    pub period_work_us: Vec<f64>,
+    /// What `replica0` reads from its sockets, with headers.
+    pub received_bytes_per_s: f64,
     /// The share of the machine's CPU time in which a hypervisor ran something else.
     pub stolen_ratio: f64,
     pub memory: MemorySeries,

@@ -83,8 +83,9 @@ impl ShardChecker {
                     if context.cluster.settings.early_votes { get_early_lead(decision, visit.clock.now) } else { 0 };
                 slot.note_output(replica, visit.clock.now - lead - self.timing.get_tick(decision.period));
             }
-            if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) {
-                context.statistics.recovery_ballot_count += u64::from(is_counted);
+            if decision.milestones.needed_recovery && !std::mem::replace(&mut slot.needed_recovery, true) && is_counted
+            {
+                context.statistics.count_recovery_ballots(decision.period, 1);
             }
         }
         state.history.match_application(decision.position, decision.period, context);
