@@ -16,6 +16,8 @@ mod message;
 mod replica_set;
 mod report;
 mod sample;
+#[cfg(target_arch = "x86_64")]
+mod sha256_lanes;
 mod signing_key;
 mod status;
 mod value;

@@ -3,6 +3,7 @@
 use crate::{BATCH_SIZE_MAX, DecodeError, Digest, Reader};
 use arrayvec::ArrayVec;
 use std::ops::Range;
+use zerocopy::IntoBytes;
 
 pub(crate) const DEPTH_MAX: usize = BATCH_SIZE_MAX.ilog2() as usize;
 /// Statements start with a nonzero type, so a leaf cannot pass for an inner node.
@@ -68,9 +69,7 @@ impl MerkleTree {
         let statement_size = statements.clone().map(<[u8]>::len).max().unwrap_or(0);
         DecodeError::check_field(statement_size <= u8::MAX.into(), "statement_size", statement_size)?;
         self.leaf_count = leaf_count;
-        for (leaf, statement) in self.nodes[range.clone()].iter_mut().zip(statements) {
-            *leaf = Digest::compute(&[statement]);
-        }
+        Digest::compute_each(&[], statements, &mut self.nodes[range.clone()]);
         let mut path = Reader::new(path);
         let mut root_index = 0;
         for level in get_levels(leaf_count, range) {
@@ -87,9 +86,11 @@ impl MerkleTree {
         let (children, parents) = self.nodes[level.offset..].split_at_mut(level.node_count);
         let (pairs, unpaired) = children.as_chunks::<2>();
         let Range { start, end } = level.get_parent_level().range;
-        for (parent, [left, right]) in parents[start..end].iter_mut().zip(&pairs[start..]) {
-            *parent = Digest::compute(&[&INNER_NODE_PREFIX, &left.0, &right.0]);
-        }
+        Digest::compute_each(
+            &INNER_NODE_PREFIX,
+            pairs[start..].iter().map(IntoBytes::as_bytes),
+            &mut parents[start..end],
+        );
         parents[pairs.len()..][..unpaired.len()].copy_from_slice(unpaired);
     }
 
