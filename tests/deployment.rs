@@ -49,6 +49,7 @@ struct Site {
     directory: tempfile::TempDir,
     /// Three bytes of a loopback address that no other test uses.
     subnet: String,
+    _subnet_reservation: UdpSocket,
     processes: BTreeMap<&'static str, Child>,
 }
 
@@ -62,15 +63,23 @@ fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
 }
 
 impl Site {
+    fn create_empty() -> Self {
+        let reserve_subnet = |_| {
+            let subnet = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+            UdpSocket::bind(format!("{subnet}.254:7399")).ok().map(|socket| (subnet, socket))
+        };
+        let (subnet, _subnet_reservation) = (0..100).find_map(reserve_subnet).expect("a loopback subnet is free");
+        Self { directory: tempfile::tempdir().unwrap(), subnet, _subnet_reservation, processes: BTreeMap::new() }
+    }
+
     fn new(loop_count: usize) -> Self {
         Self::with_site_count(loop_count, 1)
     }
 
     /// The sensor and actuator nodes of site `i` are the hosts `5 + 2 * i` and `6 + 2 * i`.
     fn with_site_count(loop_count: usize, site_count: usize) -> Self {
-        let [high, low] = quorumloop_node::draw_random_bytes().unwrap();
-        let subnet = format!("127.{}.{low}", high | 1);
-        let site = Self { directory: tempfile::tempdir().unwrap(), subnet: subnet.clone(), processes: BTreeMap::new() };
+        let site = Self::create_empty();
+        let subnet = &site.subnet;
         let sites =
             (0..site_count).map(|index| format!(" --site {subnet}.{},{subnet}.{}", 5 + 2 * index, 6 + 2 * index));
         let hosts = format!("--replicas {subnet}.1,{subnet}.2,{subnet}.3,{subnet}.4{}", String::from_iter(sites));
@@ -240,7 +249,7 @@ fn a_failing_disk_raises_an_alarm_and_the_replica_keeps_voting() {
 
 #[test]
 fn a_rotated_recording_stays_within_its_budget_and_replays() {
-    let mut site = Site::new(4);
+    let mut site = Site::new(16);
     site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 1");
     site.start_nodes();
     let recording = site.get_path("data/sensor0/recording");

@@ -39,9 +39,7 @@ fn copy_directory(source: &Path, target: &Path) {
 
 impl Site {
     fn copy_fixture(name: &str) -> Self {
-        let [high, low] = quorumloop_node::draw_random_bytes().unwrap();
-        let subnet = format!("127.{}.{low}", high | 1);
-        let site = Self { directory: tempfile::tempdir().unwrap(), subnet, processes: BTreeMap::new() };
+        let site = Self::create_empty();
         let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data");
         copy_directory(&fixtures.join(name), site.directory.path());
         if site.get_path("quorumloop.toml").exists() {

@@ -2,6 +2,7 @@
 
 use clap::ValueEnum;
 use quorumloop_verification::campaign::{Case, Family, run_cases, run_generated_cases};
+use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 20;
 /// A case of these families has 50 to 200 times the loops.
@@ -9,14 +10,13 @@ const LARGE_SHARD_SEED_COUNT: u64 = 3;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
-    let thread_count = std::thread::available_parallelism().map_or(2, usize::from);
-    for &family in Family::value_variants() {
+    Family::value_variants().par_iter().for_each(|&family| {
         let seed_count = if matches!(family, Family::LargeShard | Family::LargestShard) {
             LARGE_SHARD_SEED_COUNT
         } else {
             SEED_COUNT
         };
-        let summary = run_cases(family, 0..seed_count, thread_count);
+        let summary = run_cases(family, 0..seed_count, 3);
         assert!(
             summary.failures.is_empty(),
             "{family:?}:\n{}",
@@ -25,17 +25,17 @@ fn every_family_passes_its_first_seeds() {
         assert_eq!(summary.case_count, seed_count);
         assert!(summary.rejoin_periods_max > 0, "no fault of {family:?} made a replica rejoin");
         assert_eq!(summary.missed_count == 0, family.is_within_fault_limit(), "{family:?}");
-    }
+    });
 }
 
 /// In each, a liar that leaves no proof meets recovery ballots on 128 loops. See `journal/wasted-work.md`.
 #[test]
 fn the_most_loaded_large_shards_miss_nothing() {
-    for seed in [403, 1758, 1842, 2145, 3647, 4678] {
+    [403, 1758, 1842, 2145, 3647, 4678].into_par_iter().for_each(|seed| {
         let generate_case = |mode| Case::generate_with_delivery(Family::LargeShard, seed, mode == 0);
         let summary = run_generated_cases(generate_case, 0..2, 2);
         assert_eq!((summary.case_count, summary.failures.values().next()), (2, None), "seed={seed}");
-    }
+    });
 }
 
 /// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.

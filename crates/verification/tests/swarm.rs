@@ -1,6 +1,7 @@
 //! The quick set of the swarm. `quorumloop-verification trace SCENARIO SEED` replays a failure.
 
 use quorumloop_verification::swarm::{Expectation, Scenario, get_scenarios, run_schedule, run_schedules};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 const QUICK_SCHEDULE_COUNT: u64 = 16;
@@ -11,23 +12,23 @@ fn get_scenario(name: &str) -> Scenario {
 
 #[test]
 fn every_scenario_passes_its_first_seeds() {
-    for scenario in get_scenarios().iter().filter(|scenario| scenario.expectation != Expectation::Unsafe) {
+    get_scenarios().par_iter().filter(|scenario| scenario.expectation != Expectation::Unsafe).for_each(|scenario| {
         let summary = run_schedules(scenario, 0..scenario.scale_schedule_count(QUICK_SCHEDULE_COUNT), 2, 1);
         assert_eq!(summary.violations, BTreeMap::new(), "scenario={}", scenario.name);
-    }
+    });
 }
 
 /// Each of these schedules fails if one particular rule is broken, as `scripts/check-mutations` shows.
 #[test]
 fn pinned_schedules_pass() {
-    for line in include_str!("../pinned-seeds.txt").lines().filter(|line| !line.starts_with('#')) {
+    include_str!("../pinned-seeds.txt").par_lines().filter(|line| !line.starts_with('#')).for_each(|line| {
         let [mutation, scenario, seed] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             panic!("line {line:?} of pinned-seeds.txt must have 3 columns");
         };
         if let Err(violation) = run_schedule(&get_scenario(scenario), seed.parse().unwrap(), false) {
             panic!("scenario={scenario}, seed={seed}, pinned for {mutation}: {violation}");
         }
-    }
+    });
 }
 
 #[test]
