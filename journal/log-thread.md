@@ -11,5 +11,5 @@ SIGTERM. Lines now pass through a queue of 1,024 to a thread of their own.
 Panic messages use the queue too, or a worker would hang in its hook instead of aborting. `SIGXFSZ` is caught, since a log file at
 `RLIMIT_FSIZE` would end the node.
 
-The metrics endpoint parses with `httparse`, on the TCP server that it shares with the management channel. A whole server library was not
+`hyper` serves each connection of the metrics endpoint, on the TCP server that it shares with the management channel. A library's accept loop was not
 adopted, because that server's limit per client address keeps a faulty host from locking out the others.

@@ -10,7 +10,6 @@ use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
 use quorumloop_testbed::manifest::{Driver, Setup};
 use quorumloop_wire::{LoopId, Period, Time};
-use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 use std::str::FromStr;
@@ -29,17 +28,9 @@ pub struct TimeOfDay {
 }
 
 /// The error of a recording or a part that does not cover a time.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the recording does not cover {}; a time without an offset is in UTC", .0.text)]
 pub struct TimeNotRecorded(pub TimeOfDay);
-
-impl fmt::Display for TimeNotRecorded {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let text = &self.0.text;
-        write!(formatter, "the recording does not cover {text}; a time without an offset is in UTC")
-    }
-}
-
-impl std::error::Error for TimeNotRecorded {}
 
 /// Parses `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
 fn parse_offset(text: &str) -> Option<Time> {

@@ -1,16 +1,19 @@
 //! The commands `init`, `replica`, `sensor` and `actuator`.
 
-use super::get_default_controller;
 use crate::Devices;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_operations::init::{self, DeploymentParameters};
+use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_operations::log::start_node_log;
 use quorumloop_operations::{
-    Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled, TransientError,
+    Configuration, Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled,
+    TransientError,
 };
 use quorumloop_sunspec::Gateway;
+use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
+use quorumloop_wire::SecretKey;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -25,6 +28,23 @@ pub struct ConfigurationArguments {
         default_value = "/etc/quorumloop/quorumloop.toml"
     )]
     pub path: PathBuf,
+}
+
+#[derive(Args)]
+pub struct OperatorArguments {
+    /// The operator's secret key [default: keys/operator.key beside the configuration file]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    #[command(flatten)]
+    configuration: ConfigurationArguments,
+}
+
+impl OperatorArguments {
+    pub fn read_files(&self, registry: &Registry) -> Result<(Configuration, SecretKey)> {
+        let configuration = Configuration::read_file(&self.configuration.path, registry)?;
+        let key_path = self.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
+        read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key).map(|key| (configuration, key))
+    }
 }
 
 #[derive(Args)]
@@ -69,6 +89,11 @@ pub struct NodeArguments {
     /// For checkpoints and the recording [default: NAME in the configuration's data_directory]
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
+}
+
+/// The controller `inverter` if it is registered, and otherwise the first in alphabetical order.
+pub fn get_default_controller(registry: &Registry) -> Result<&str> {
+    registry.get_names().min_by_key(|&name| name != DEFAULT_CONTROLLER).context("no controller is registered")
 }
 
 fn parse_site(text: &str) -> Result<[String; 2]> {

@@ -1,17 +1,15 @@
 //! The command `dispatch`.
 
-use super::deployment::ConfigurationArguments;
+use super::deployment::OperatorArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use quorumloop_controller::{Command, CommandField, CommandValues, Description, Registry};
 use quorumloop_engine::Timing;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, describe_loops, dispatch_commands};
-use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 /// A replica must have the command before the period of its activation starts.
@@ -58,11 +56,8 @@ pub struct DispatchArguments {
     /// Must exceed that of the loop's last command [default: the activation time in microseconds]
     #[arg(long)]
     sequence: Option<u64>,
-    /// The operator's secret key [default: keys/operator.key beside the configuration file]
-    #[arg(long, value_name = "FILE")]
-    key_file: Option<PathBuf>,
     #[command(flatten)]
-    configuration: ConfigurationArguments,
+    operator: OperatorArguments,
 }
 
 fn parse_assignment(text: &str) -> Result<Assignment> {
@@ -212,9 +207,7 @@ impl DispatchArguments {
 }
 
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
-    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
-    let key_path = arguments.key_file.clone().unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
-    let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
+    let (configuration, key) = arguments.operator.read_files(registry)?;
     let loops = arguments.select_loops(&configuration)?;
     let Results { sent, unreachable } = arguments.send_commands(&configuration, &key, loops)?;
     let is_saved = unreachable.is_empty() && sent.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));

@@ -1,14 +1,11 @@
 //! The commands `save-recording` and `report`.
 
-use super::deployment::ConfigurationArguments;
+use super::deployment::OperatorArguments;
 use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::Result;
 use clap::Args;
 use quorumloop_controller::Registry;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_operations::recording::request_recordings;
-
 use quorumloop_testbed::monitor::{PAGE_FILE_NAME, write_page_of_directory};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -19,11 +16,8 @@ pub struct SaveRecordingArguments {
     /// Stored with the recording, up to 200 characters
     #[arg(long, value_name = "TEXT", default_value = "the operator requested it")]
     reason: String,
-    /// The operator's secret key [default: keys/operator.key beside the configuration file]
-    #[arg(long, value_name = "FILE")]
-    key_file: Option<PathBuf>,
     #[command(flatten)]
-    configuration: ConfigurationArguments,
+    operator: OperatorArguments,
 }
 
 #[derive(Args)]
@@ -42,9 +36,7 @@ pub struct ReportArguments {
 }
 
 pub fn save_recordings(arguments: SaveRecordingArguments, registry: &Registry) -> Result<ExitCode> {
-    let configuration = Configuration::read_file(&arguments.configuration.path, registry)?;
-    let key_path = arguments.key_file.unwrap_or(get_key_path(&configuration.get_directory(), OPERATOR_NAME));
-    let key = read_key_file(&key_path, OPERATOR_NAME, &configuration.operator_public_key)?;
+    let (configuration, key) = arguments.operator.read_files(registry)?;
     let (failures, node_count) =
         (request_recordings(&configuration, &key, arguments.reason)?, configuration.nodes.len());
     failures.iter().for_each(|(node, error)| eprintln!("{}: {error:#}", node.name));

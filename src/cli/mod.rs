@@ -1,26 +1,23 @@
 //! The command line.
 
-mod benchmark;
+mod check;
 mod check_controller;
 mod clock;
 mod deployment;
 mod dispatch;
+#[cfg(feature = "fault-injection")]
+mod fault_injection;
 mod incidents;
 mod memory_limit;
 mod operations;
-mod progress;
 mod recordings;
 mod replay;
 mod sunspec;
-mod testbed;
 
 use crate::devices::{Devices, SimulatedDevices};
-use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use quorumloop_controller::Registry;
 use quorumloop_operations::{TransientError, log};
-use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
-use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
 use std::process::ExitCode;
 
 /// `EX_TEMPFAIL`. The systemd units restart a node after it, but not after 2.
@@ -39,22 +36,17 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a scenario as processes on this machine, and check the promises
-    Run(testbed::RunArguments),
-    /// Run a scenario in virtual time, and check the promises
-    Simulate(testbed::SimulateArguments),
+    #[cfg(feature = "fault-injection")]
+    #[command(flatten)]
+    FaultInjection(fault_injection::Command),
     /// Check a recording against the promises, signatures included
-    Check(testbed::CheckArguments),
+    Check(check::CheckArguments),
     /// Print a recording as JSON Lines
-    Export(testbed::ExportArguments),
+    Export(check::ExportArguments),
     /// Re-execute one loop's recorded inputs, explain a period, and export CSV
     Replay(replay::ReplayArguments),
     /// Write report.html for a recording, with every channel and setpoint of one loop
     Report(incidents::ReportArguments),
-    /// Measure missed deadlines and latency under each fault, and print a table
-    Benchmark(benchmark::BenchmarkArguments),
-    /// Print an SVG plot of the cases loops/N and nodes/N in a benchmark's CSV file
-    Plot(benchmark::PlotArguments),
     /// Test a controller for nondeterminism, hidden global state, non-finite output and step time
     CheckController(check_controller::CheckControllerArguments),
     /// Write a configuration file and a secret key for each node
@@ -81,14 +73,6 @@ enum Command {
     SaveRecording(incidents::SaveRecordingArguments),
     /// Merge the recordings of deployed nodes into one
     Merge(operations::MergeArguments),
-    /// The node's name is an argument only so that process listings show it
-    #[command(name = CHILD_COMMAND, hide = true)]
-    Child { name: String },
-}
-
-/// The controller `inverter` if it is registered, and otherwise the first in alphabetical order.
-fn get_default_controller(registry: &Registry) -> Result<&str> {
-    registry.get_names().min_by_key(|&name| name != DEFAULT_CONTROLLER).context("no controller is registered")
 }
 
 /// Runs the command that the process's arguments name, with the controllers in `registry`.
@@ -99,14 +83,12 @@ pub fn run_cli(registry: &Registry) -> ExitCode {
 /// Like [`run_cli`], but the commands `sensor` and `actuator` drive `devices`.
 pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitCode {
     let result = match Arguments::parse().command {
-        Command::Run(arguments) => testbed::run_processes(arguments, registry),
-        Command::Simulate(arguments) => testbed::run_simulation(arguments, registry),
-        Command::Check(arguments) => testbed::check_recording(arguments, registry),
-        Command::Export(arguments) => testbed::export_recording(arguments, registry),
+        #[cfg(feature = "fault-injection")]
+        Command::FaultInjection(command) => fault_injection::run_command(command, registry),
+        Command::Check(arguments) => check::check_recording(arguments, registry),
+        Command::Export(arguments) => check::export_recording(arguments, registry),
         Command::Replay(arguments) => replay::run_replay(arguments, registry),
         Command::Report(arguments) => incidents::write_report(arguments, registry),
-        Command::Benchmark(arguments) => benchmark::run_benchmark(arguments, registry),
-        Command::Plot(arguments) => benchmark::plot_rows(arguments),
         Command::CheckController(arguments) => check_controller::run_check(arguments, registry),
         Command::Init(arguments) => deployment::create_deployment(arguments, registry),
         Command::Replica(arguments) => deployment::run_replica(arguments, registry),
@@ -120,7 +102,6 @@ pub fn run_cli_with_devices(registry: &Registry, devices: &dyn Devices) -> ExitC
         Command::Replace(arguments) => operations::replace_host(arguments, registry),
         Command::SaveRecording(arguments) => incidents::save_recordings(arguments, registry),
         Command::Merge(arguments) => operations::merge_directory(arguments, registry),
-        Command::Child { name } => run_child(registry).map(|()| ExitCode::SUCCESS).map_err(|error| error.context(name)),
     };
     let status = result.unwrap_or_else(|error| {
         log::write_line(&format!("error: {error:#}"));

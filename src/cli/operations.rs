@@ -10,7 +10,6 @@ use quorumloop_operations::preflight::{PreflightOptions, run_preflight};
 use quorumloop_operations::recording::find_node_recordings;
 use quorumloop_operations::status::{FleetStatus, fetch_status};
 use quorumloop_operations::{Configuration, replace_node};
-
 use quorumloop_testbed::monitor::{PAGE_FILE_NAME, write_page_of_directory};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;

@@ -1,6 +1,6 @@
 //! Divides a part into the incidents that the flight recorders have saved.
 
-use super::Part;
+use super::part::Part;
 use super::source::Source;
 use quorumloop_operations::recording::IncidentFile;
 use std::collections::BTreeMap;

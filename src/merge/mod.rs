@@ -1,10 +1,12 @@
 //! Merges the recordings of a deployment's nodes into one, which `check`, `export` and `replay` read like a run's.
 
 mod incidents;
-mod parts;
+mod part;
 mod source;
+mod split;
 
-pub use parts::{Part, split_recordings};
+pub use part::Part;
+pub use split::split_recordings;
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_engine::{Block, Record};
@@ -18,7 +20,6 @@ use quorumloop_wire::{Period, Time};
 use source::{Source, TimedEntry};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::fmt;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -27,16 +28,9 @@ const SCENARIO_KEYS: [&str; 6] =
     ["controller", "period_us", "delay_bound_us", "candidate_limit", "early_votes", "ride_through"];
 
 /// The error of a part whose recordings cannot be checked, because the nodes never controlled a loop together.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the recordings share no time in which an actuator node applied setpoints")]
 pub struct NothingApplied;
-
-impl fmt::Display for NothingApplied {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("the recordings share no time in which an actuator node applied setpoints")
-    }
-}
-
-impl std::error::Error for NothingApplied {}
 
 /// Two copies of a recording would distort the report without any sign of the cause.
 fn check_for_copies(recordings: &[Vec<PathBuf>], sources: &mut [Source]) -> Result<()> {

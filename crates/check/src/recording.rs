@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::CheckSettings;
+use crate::settings::CheckSettings;
 use quorumloop_controller::{ClosedLoop, PlantSettings, Program, Registration, Step, StepContext, StepError, math};
 
 const LOOP_COUNT: u32 = 4;

@@ -1,7 +1,9 @@
 //! Reads the TOML files that people write: scenarios and configurations.
 
 use serde::de::DeserializeOwned;
+use std::fmt::Display;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 const EXCERPT_LENGTH: usize = 48;
@@ -26,6 +28,12 @@ pub fn parse_toml<Table: DeserializeOwned>(text: &str) -> Result<Table, String> 
         let excerpt = excerpt.replace(char::is_control, " ");
         format!("line {} ({excerpt}): {message}{}", line_index + 1, hint.unwrap_or_default())
     })
+}
+
+/// Fails with an error that names `key`, its value and the range.
+pub fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> anyhow::Result<()> {
+    anyhow::ensure!(range.contains(&value), "{key} is {value}, expected {} to {}", range.start(), range.end());
+    Ok(())
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ mod lookup;
 pub mod management;
 pub mod metrics;
 pub mod observer;
+mod parallel;
 pub mod preflight;
 pub mod recording;
 #[warn(missing_docs)]
@@ -31,7 +32,7 @@ mod server;
 pub mod status;
 
 pub use address::Address;
-pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site, check_range};
+pub use configuration::{Configuration, NodeConfiguration, NodeKind, Site};
 pub use daemon::{
     Daemon, DaemonOptions, DeviceHealth, DeviceReporter, DeviceSettingsError, RenumberedLoops, StartCancelled,
     TransientError,

@@ -6,6 +6,7 @@
 //! Anyone who can connect may send a request. A handler that changes anything must itself verify that the request
 //! carries the operator's signature.
 
+use crate::parallel::map_in_parallel;
 use crate::server::{Connection, start_server};
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -62,11 +63,11 @@ impl Handlers {
 
     /// Serves until the process exits.
     pub fn start_serving(self, listener: TcpListener, keyring: Arc<Keyring>) -> io::Result<()> {
-        start_server("management", listener, move |connection| {
-            let request = read_message(connection, REQUEST_SIZE_MAX)?;
+        start_server("management", listener, move |mut connection| {
+            let request = read_message(&mut connection, REQUEST_SIZE_MAX)?;
             let response = serde_json::to_vec(&self.answer_request(&request).map_err(|error| format!("{error:#}")))?;
             let signature = keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &request, &response));
-            Ok(write_message(connection, &[&signature[..], &response].concat())?)
+            Ok(write_message(&mut connection, &[&signature[..], &response].concat())?)
         })
     }
 }
@@ -100,7 +101,7 @@ pub fn send_request<R: Request>(
     let request = serde_json::to_vec(&Envelope { name: R::NAME.into(), nonce, arguments })?;
     let size = request.len();
     ensure!(size <= REQUEST_SIZE_MAX, "the request has {size} bytes, expected at most {REQUEST_SIZE_MAX}");
-    let connection = &mut Connection::connect(node.address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
+    let connection = &mut Connection::connect_socket(node.address.resolve_host_within(LOOKUP_TIMEOUT)?, timeout)?;
     write_message(connection, &request)?;
     let message = read_message(connection, RESPONSE_SIZE_MAX)?;
     let (signature, response) = message.split_first_chunk().context("the response has no signature")?;
@@ -120,15 +121,5 @@ pub fn send_requests<R: Request<Response: Send> + Sync>(
     request: &R,
     timeout: Duration,
 ) -> Vec<Result<R::Response>> {
-    let send_chunk = |nodes: &[&NodeConfiguration]| -> Vec<_> {
-        nodes.iter().map(|node| send_request(configuration, node, request, timeout)).collect()
-    };
-    std::thread::scope(|scope| {
-        let chunks = nodes.chunks(nodes.len().div_ceil(CLIENT_THREAD_COUNT).max(1));
-        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || send_chunk(chunk))).collect();
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
+    map_in_parallel(nodes, CLIENT_THREAD_COUNT, |node| send_request(configuration, node, request, timeout))
 }

@@ -1,22 +1,18 @@
 //! A node's report in the Prometheus text format, and the HTTP endpoint for it.
 
+mod endpoint;
 mod families;
+
+pub(crate) use endpoint::serve_metrics;
 
 use crate::alarm::{AlarmDefinition, AlarmKind, Scope};
 use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, NodeReport, VoteCounts};
-use crate::server::start_server;
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use families::{Families, Labels};
-use prometheus::TEXT_FORMAT;
 use quorumloop_controller::Condition;
 use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read, Write};
-use std::net::TcpListener;
-
-const HTTP_REQUEST_SIZE_MAX: usize = 8192;
-const HTTP_HEADER_COUNT_MAX: usize = 64;
 
 struct Exposition<'a> {
     configuration: &'a Configuration,
@@ -274,29 +270,4 @@ pub fn format_metrics(configuration: &Configuration, node: &NodeConfiguration, r
         None => {}
     }
     exposition.families.encode_text()
-}
-
-/// Answers `GET /metrics` until the process exits.
-pub(crate) fn serve_metrics(
-    listener: TcpListener,
-    format_body: impl Fn() -> String + Send + Sync + 'static,
-) -> io::Result<()> {
-    start_server("metrics", listener, move |connection| {
-        let (mut bytes, mut size) = ([0; HTTP_REQUEST_SIZE_MAX], 0);
-        let is_found = loop {
-            let count = connection.read(&mut bytes[size..])?;
-            anyhow::ensure!(count > 0, "the request is incomplete after {size} bytes");
-            size += count;
-            let mut headers = [httparse::EMPTY_HEADER; HTTP_HEADER_COUNT_MAX];
-            let mut request = httparse::Request::new(&mut headers);
-            if request.parse(&bytes[..size])?.is_complete() {
-                break (request.method, request.path.and_then(|path| path.split('?').next()))
-                    == (Some("GET"), Some("/metrics"));
-            }
-        };
-        let (status, body) =
-            if is_found { ("200 OK", format_body()) } else { ("404 Not Found", "Use /metrics\n".into()) };
-        let fields = format!("Content-Type: {TEXT_FORMAT}\r\nContent-Length: {}\r\nConnection: close", body.len());
-        Ok(connection.write_all(format!("HTTP/1.1 {status}\r\n{fields}\r\n\r\n{body}").as_bytes())?)
-    })
 }

@@ -3,14 +3,17 @@
 use crate::alarm::{Alarm, AlarmKind};
 use crate::configuration::settings::NodeSettings;
 use crate::dispatch::CommandReport;
-use crate::management::Request;
+use crate::management::{Request, send_requests};
+use crate::{Configuration, NodeConfiguration};
 use quorumloop_engine::{Cluster, hash_state};
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Latency buckets divide the period equally.
 pub const LATENCY_BUCKET_COUNT: usize = 32;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct ReportRequest;
@@ -20,13 +23,18 @@ impl Request for ReportRequest {
     type Response = NodeReport;
 }
 
+/// Returns the responses in the order of `nodes`.
+pub fn fetch_reports(configuration: &Configuration, nodes: &[&NodeConfiguration]) -> Vec<anyhow::Result<NodeReport>> {
+    send_requests(configuration, nodes, &ReportRequest, REQUEST_TIMEOUT)
+}
+
 /// Missing fields take their defaults, so that `status` works across versions during an upgrade.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeReport {
     pub version: String,
     pub settings: SharedSettings,
-    /// What the node runs with, as the configuration file states it. Empty in a report of version 0.1.0.
+    /// What the node runs with, as the configuration file states it.
     pub node_settings: NodeSettings,
     /// A sensor or actuator node runs the controller's simulated plant.
     pub is_simulated: bool,
@@ -43,8 +51,8 @@ pub struct NodeReport {
     /// Why this replica process could not use the checkpoints on its disk.
     pub checkpoint_loss: Option<String>,
     pub alarms: Vec<Alarm>,
-    /// The loops that have a command in force. `None` in a report of version 0.1.0.
-    pub commands: Option<BTreeMap<LoopId, CommandReport>>,
+    /// The loops that have a command in force.
+    pub commands: BTreeMap<LoopId, CommandReport>,
     /// By loop: the setpoints that an actuator node last applied or held. Only for the metrics.
     #[serde(skip)]
     pub setpoints: BTreeMap<LoopId, Vec<f32>>,

@@ -18,12 +18,12 @@ const BIND_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A connection with one deadline for all its reads and writes, so that a slow peer cannot hold it open.
 pub struct Connection {
-    stream: TcpStream,
-    deadline: Instant,
+    pub stream: TcpStream,
+    pub deadline: Instant,
 }
 
 impl Connection {
-    pub fn connect(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
+    pub fn connect_socket(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
         let deadline = Instant::now() + timeout;
         Self::new(TcpStream::connect_timeout(&address, timeout)?, deadline)
     }
@@ -79,13 +79,12 @@ pub fn bind_listener(address: SocketAddr, purpose: &str) -> Result<TcpListener> 
 pub fn start_server(
     name: &'static str,
     listener: TcpListener,
-    serve_connection: impl Fn(&mut Connection) -> Result<()> + Send + Sync + 'static,
+    serve_connection: impl Fn(Connection) -> Result<()> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let serve_connection = Arc::new(serve_connection);
     let serve_stream = move |stream| {
         let connection = Connection::new(stream, Instant::now() + CONNECTION_TIMEOUT);
-        if let Err(error) = connection.map_err(Into::into).and_then(|mut connection| serve_connection(&mut connection))
-        {
+        if let Err(error) = connection.map_err(Into::into).and_then(&*serve_connection) {
             tracing::debug!("a {name} connection failed: {error:#}");
         }
         std::thread::sleep(CONNECTION_INTERVAL);
@@ -118,7 +117,7 @@ mod tests {
     fn idle_connections_of_one_host_do_not_lock_out_another() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        start_server("test", listener, |connection| {
+        start_server("test", listener, |mut connection| {
             connection.read_exact(&mut [0])?;
             Ok(connection.write_all(b"!")?)
         })
@@ -130,7 +129,8 @@ mod tests {
         };
         let _idle_connections: Vec<_> = (0..CONNECTION_COUNT_MAX + 8).map(open_idle_connection).collect();
 
-        let (mut connection, mut response) = (Connection::connect(address, 2 * CONNECTION_TIMEOUT).unwrap(), [0]);
+        let (mut connection, mut response) =
+            (Connection::connect_socket(address, 2 * CONNECTION_TIMEOUT).unwrap(), [0]);
         connection.write_all(b"?").unwrap();
         connection.read_exact(&mut response).unwrap();
         assert_eq!(&response, b"!");

@@ -1,7 +1,7 @@
 //! How a channel's reading follows from points: one entry of `[site.sunspec.channels]`.
 
-use crate::configuration::parse_entry;
 use crate::connection::Connection;
+use crate::entry::parse_entry;
 use crate::points::{Kind, Point, find_point};
 use crate::units::compute_base;
 use anyhow::{Result, bail, ensure};
@@ -44,7 +44,7 @@ pub struct ChannelMapping {
 }
 
 impl Term {
-    fn parse(entry: &toml::Value, unit: &str) -> Result<Self> {
+    fn from_entry(entry: &toml::Value, unit: &str) -> Result<Self> {
         let TermTable { point, constant, base, negate, is_one_of, has_any_bit, then, otherwise } = parse_entry(entry)?;
         for number in [constant, then, otherwise].into_iter().flatten() {
             ensure!(number.is_finite(), "expected a finite number, not {number}");
@@ -92,7 +92,7 @@ impl Term {
 }
 
 impl ChannelMapping {
-    pub fn parse(
+    pub fn from_entry(
         entry: &toml::Value,
         channel_index: usize,
         channel: &Channel,
@@ -104,7 +104,7 @@ impl ChannelMapping {
             channel_index,
             name: channel.name.clone(),
             plausible_range,
-            terms: entries.iter().map(|entry| Term::parse(entry, &channel.unit)).collect::<Result<_>>()?,
+            terms: entries.iter().map(|entry| Term::from_entry(entry, &channel.unit)).collect::<Result<_>>()?,
         })
     }
 

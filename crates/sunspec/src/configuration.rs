@@ -3,12 +3,11 @@
 use crate::channels::ChannelMapping;
 use crate::connection::{Connection, Endpoint};
 use crate::setpoints::SetpointMapping;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, UNLIMITED_RANGE};
-use quorumloop_files::toml_file::parse_toml;
-use quorumloop_operations::{Address, Configuration, Site, check_range};
+use quorumloop_files::toml_file::{check_range, parse_toml};
+use quorumloop_operations::{Address, Configuration, Site};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use toml::{Table, Value};
@@ -59,16 +58,6 @@ pub struct EquipmentGroup {
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
-}
-
-/// A string stands for a table with only the key `point`.
-pub(crate) fn parse_entry<Entry: DeserializeOwned>(entry: &Value) -> Result<Entry> {
-    let table = match entry {
-        Value::String(_) => Table::from_iter([("point".into(), entry.clone())]),
-        Value::Table(table) => table.clone(),
-        _ => bail!("the value is {entry}, expected a point's name in quotes, or a table"),
-    };
-    table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim_end().replace('\n', " ")))
 }
 
 /// The age beyond which the controller takes a channel as stale.
@@ -154,7 +143,7 @@ impl EquipmentGroup {
             age_limit.as_millis(),
             self.interval.as_millis()
         );
-        self.channels.push(ChannelMapping::parse(entry, index, &channels[index], plausible_range)?);
+        self.channels.push(ChannelMapping::from_entry(entry, index, &channels[index], plausible_range)?);
         Ok(())
     }
 
@@ -168,7 +157,7 @@ impl EquipmentGroup {
         let index = find_index(name, description.setpoints.iter().map(|setpoint| &*setpoint.name))?;
         match entry.as_str() {
             Some(UNUSED) => self.unused_setpoint_indexes.push(index),
-            _ => self.setpoints.push(SetpointMapping::parse(
+            _ => self.setpoints.push(SetpointMapping::from_entry(
                 entry,
                 index,
                 &description.setpoints[index],

@@ -5,7 +5,7 @@
 
 use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
-use crate::gateway::Cycle;
+use crate::scheduler::Cycle;
 use crate::timer::Timer;
 use anyhow::{Context, Result};
 use quorumloop_engine::SensorDevice;

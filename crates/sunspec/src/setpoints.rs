@@ -1,7 +1,7 @@
 //! How a setpoint reaches its point: one entry of `[site.sunspec.setpoints]`.
 
-use crate::configuration::parse_entry;
 use crate::connection::Connection;
+use crate::entry::parse_entry;
 use crate::function::Function;
 use crate::points::{Point, find_point};
 use crate::switch::Switch;
@@ -35,7 +35,7 @@ pub struct SetpointMapping {
 }
 
 impl SetpointMapping {
-    pub fn parse(
+    pub fn from_entry(
         entry: &toml::Value,
         setpoint_index: usize,
         setpoint: &Setpoint,

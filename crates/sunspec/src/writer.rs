@@ -9,7 +9,7 @@ use crate::actuator::{GatewayActuator, Setpoints};
 use crate::commands::CommandMonitor;
 use crate::connection::Connection;
 use crate::function::{Function, Unconfirmed};
-use crate::gateway::Cycle;
+use crate::scheduler::Cycle;
 use crate::setpoints::{SetpointMapping, Target};
 use crate::switch::Switch;
 use crate::timer::Timer;

@@ -1,7 +1,5 @@
 //! Finds columns by their names.
 
-use crate::{TraceOptions, known_names};
-
 /// Splits a column name into lowercase words, also where a capital follows two lowercase letters: `TimeMs`, but not `kV`.
 pub fn split_words(name: &str) -> Vec<String> {
     let (mut spaced, mut lowercase_count) = (String::new(), 0);
@@ -44,26 +42,6 @@ pub fn find_by_name(names: &[String], key: &str, name: &str) -> Result<usize, St
             Err(format!("{key} names {name:?}, but {} columns have that name; use one of {numbers:?}", numbers.len()))
         }
     }
-}
-
-/// Returns one column, a date column and a time column, or none if `sample_interval_s` is set.
-pub fn select_time(names: &[String], options: &TraceOptions) -> Result<Vec<usize>, String> {
-    if options.sample_interval_s.is_some() {
-        return Ok(Vec::new());
-    }
-    if let Some(name) = &options.time_column {
-        return Ok(vec![find_by_name(names, "time_column", name)?]);
-    }
-    let [dates, times] = [known_names::is_date, known_names::is_time]
-        .map(|is_known| Vec::from_iter((0..names.len()).filter(|&index| is_known(&names[index]))));
-    let indexes = [&dates[..], &times].concat();
-    if dates.len() > 1 || times.len() > 1 {
-        return Err(format!("columns {:?} are ambiguous; set time_column", list_names(names, &indexes)));
-    }
-    if indexes.is_empty() {
-        return Err(format!("none of {names:?} is a known name of a time; set time_column or sample_interval_s"));
-    }
-    Ok(indexes)
 }
 
 pub fn list_names<'a>(names: &'a [String], indexes: &[usize]) -> Vec<&'a str> {

@@ -1,12 +1,12 @@
 //! A CSV file as the source of a trace.
 
-use super::columns::{is_same_name, select_time, split_unit};
+use super::columns::{is_same_name, split_unit};
 use super::known_names::{find_phases, is_date, is_frequency, is_phase_voltage, is_time, is_voltage};
 use super::series::{GAP_INTERVAL_COUNT_MAX, MISSING_VALUE_ADVICE, Series};
 use super::source::{ColumnMatch, Source};
 use super::table::Table;
 use super::text::decode_text;
-use super::time_axis::TimeAxis;
+use super::time_axis::{TimeAxis, select_time};
 use super::{GapPolicy, MissingValue, TraceOptions};
 
 const MISSING_VALUE_MARKERS: [&str; 8] = ["", "-", "nan", "na", "n/a", "#n/a", "null", "none"];
@@ -19,14 +19,14 @@ pub struct CsvFile {
 
 impl CsvFile {
     /// `feed_names` are the names of columns that may feed a controller's channels, and help to find the header.
-    pub fn parse(bytes: &[u8], options: &TraceOptions, feed_names: &[&str]) -> Result<Self, String> {
+    pub fn parse_bytes(bytes: &[u8], options: &TraceOptions, feed_names: &[&str]) -> Result<Self, String> {
         let mut table = read_table(&decode_text(bytes), options, feed_names)?;
         let time_columns = select_time(&table.names, options).map_err(|reason| table.locate_in_header(reason))?;
         if let Some(&column) = time_columns.first() {
             table.detect_unit_row(column);
         }
         table.validate_decimal_mark(&time_columns)?;
-        let time_axis = TimeAxis::read(&table, &time_columns, options)?;
+        let time_axis = TimeAxis::from_table(&table, &time_columns, options)?;
         Ok(Self { table, time_columns, time_axis })
     }
 
@@ -78,7 +78,8 @@ impl Source for CsvFile {
 
     fn read_series(&self, column: usize, options: &TraceOptions) -> Result<Series, String> {
         let values = (0..self.table.rows.len()).map(|row_index| self.parse_cell(row_index, column, options));
-        let series = Series::new(self, column, self.get_times_s(), &values.collect::<Result<Vec<_>, _>>()?)?;
+        let series =
+            Series::new(self.get_names(), column, self.get_times_s(), &values.collect::<Result<Vec<_>, _>>()?)?;
         let is_interpolated = options.gaps == Some(GapPolicy::Interpolate);
         Ok(series.bridge_missing_samples(if is_interpolated { f64::INFINITY } else { GAP_INTERVAL_COUNT_MAX }))
     }

@@ -17,7 +17,7 @@ pub struct Grid {
 
 impl Grid {
     /// Adds what was read to `lines`.
-    pub fn read(
+    pub fn from_source(
         source: &dyn Source,
         time_columns: &[usize],
         options: &TraceOptions,

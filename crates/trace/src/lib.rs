@@ -90,22 +90,22 @@ impl TraceFile {
     fn read_for_usage(path: &Path, options: &TraceOptions, usage: Usage) -> Result<Self, TraceError> {
         let bytes = std::fs::read(path).map_err(|error| error.to_string());
         bytes
-            .and_then(|bytes| Self::parse(&bytes, path, options, usage))
+            .and_then(|bytes| Self::parse_bytes(&bytes, path, options, usage))
             .map_err(|reason| TraceError { path: path.to_owned(), reason })
     }
 
-    fn parse(bytes: &[u8], path: &Path, options: &TraceOptions, usage: Usage) -> Result<Self, String> {
-        let parts = comtrade::Parts::find(path, bytes)?;
+    fn parse_bytes(bytes: &[u8], path: &Path, options: &TraceOptions, usage: Usage) -> Result<Self, String> {
+        let parts = comtrade::Parts::find_files(path, bytes)?;
         options.validate_keys(parts.is_some())?;
         if let Some(parts) = parts {
-            return Self::read_source(&comtrade::Record::parse(&parts)?, &[], path, options, usage);
+            return Self::read_source(&comtrade::Record::parse_parts(&parts)?, &[], path, options, usage);
         }
         let feed_names: Vec<&str> = match (&options.channels, usage.fed_program) {
             (_, None) => Vec::new(),
             (Some(channels), _) if !channels.is_empty() => channels.values().map(|feed| &*feed.column).collect(),
             (_, Some(program)) => list_measured_channels(program).map(|(_, channel)| &*channel.name).collect(),
         };
-        let file = CsvFile::parse(bytes, options, &feed_names)?;
+        let file = CsvFile::parse_bytes(bytes, options, &feed_names)?;
         let trace = Self::read_source(&file, &file.time_columns, path, options, usage)?;
         file.validate_decimal_mark(&list_used_columns(&file.time_columns, &trace.grid, &trace.feeds))?;
         Ok(trace)
@@ -128,8 +128,11 @@ impl TraceFile {
             format!("Trace {}: {} rows, {shown_duration_s} s, one per {interval_s} s", path.display(), times_s.len()),
             format!("  time       {}", source.describe_times()),
         ];
-        let grid =
-            if usage.has_grid { Grid::read(source, time_columns, options, &mut lines)? } else { Grid::default() };
+        let grid = if usage.has_grid {
+            Grid::from_source(source, time_columns, options, &mut lines)?
+        } else {
+            Grid::default()
+        };
         let feeds = usage.fed_program.map(|program| read_feeds(source, options, program, &mut lines));
         let feeds = feeds.transpose()?.unwrap_or_default();
         lines.extend(describe_ignored(source.get_names(), &list_used_columns(time_columns, &grid, &feeds)));
@@ -170,11 +173,11 @@ impl GridTrace for TraceFile {
     }
 
     fn interpolate_frequency_hz(&self, time_s: f64) -> Option<f64> {
-        Some(self.grid.frequency.as_ref()?.interpolate(self.start_s + time_s))
+        Some(self.grid.frequency.as_ref()?.interpolate_value(self.start_s + time_s))
     }
 
     fn interpolate_voltages_pu(&self, time_s: f64) -> Option<[f64; 3]> {
-        let interpolate = |series: &Series| series.interpolate(self.start_s + time_s) / self.grid.nominal_voltage;
+        let interpolate = |series: &Series| series.interpolate_value(self.start_s + time_s) / self.grid.nominal_voltage;
         match &self.grid.voltages[..] {
             [voltage] => Some([interpolate(voltage); 3]),
             [first, second, third] => Some([first, second, third].map(interpolate)),

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::columns::split_words;
-use super::series::{Series, compute_median};
+use super::series::{MISSING_VALUE_ADVICE, Series, compute_median};
 use super::source::Source;
 
 pub const NOMINAL_FREQUENCIES_HZ: [f64; 2] = [50.0, 60.0];
@@ -37,7 +37,7 @@ pub fn find_nominal_frequency(source: &dyn Source, frequency: &Series) -> Result
         )
     })?;
     let (lowest_hz, highest_hz) = (nominal_hz - FREQUENCY_TOLERANCE_HZ, nominal_hz + FREQUENCY_TOLERANCE_HZ);
-    frequency.check_range(source, lowest_hz..=highest_hz, &format!("{lowest_hz} to {highest_hz} Hz"))?;
+    check_range(source, frequency, lowest_hz..=highest_hz, &format!("{lowest_hz} to {highest_hz} Hz"))?;
     Ok(nominal_hz)
 }
 
@@ -105,7 +105,7 @@ pub fn find_nominal_voltage(
     let symbol = if let VoltageUnit::Absolute(symbol) = unit { format!(" {symbol}") } else { String::new() };
     let description = format!("1 pu = {}{symbol}, from {origin}", nominal as f32);
     let range_text = format!("0 to {highest_pu} pu ({description}; nominal_voltage sets it)");
-    voltages.iter().try_for_each(|series| series.check_range(source, 0.0..=highest_pu * nominal, &range_text))?;
+    voltages.iter().try_for_each(|series| check_range(source, series, 0.0..=highest_pu * nominal, &range_text))?;
     if !voltages.iter().flat_map(Series::get_values).any(|value| value >= ENERGIZED_VOLTAGE_MIN_PU * nominal) {
         let cell = describe_level(source, &voltages[0], voltages[0].compute_initial_level());
         return Err(format!(
@@ -146,5 +146,21 @@ fn describe_doubt(source: &dyn Source, series: &Series, value: f64, level: f64) 
 
 /// `level` is a median of `series`, and so one of its values.
 fn describe_level(source: &dyn Source, series: &Series, level: f64) -> String {
-    series.describe_first(source, |value| value == level).unwrap_or_default()
+    describe_first_cell(source, series, |value| value == level).unwrap_or_default()
+}
+
+/// The start of an error message about the first sample that `predicate` accepts.
+fn describe_first_cell(source: &dyn Source, series: &Series, predicate: impl Fn(f64) -> bool) -> Option<String> {
+    series.find_sample(predicate).map(|(row_index, value)| source.describe_cell(row_index, series.column, value))
+}
+
+/// `range_text` names `range` in the error.
+fn check_range(
+    source: &dyn Source,
+    series: &Series,
+    range: RangeInclusive<f64>,
+    range_text: &str,
+) -> Result<(), String> {
+    let outlier = describe_first_cell(source, series, |value| !range.contains(&value));
+    outlier.map_or(Ok(()), |cell| Err(format!("{cell} is outside {range_text}; {MISSING_VALUE_ADVICE}")))
 }

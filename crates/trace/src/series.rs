@@ -1,8 +1,5 @@
 //! One quantity against time.
 
-use std::ops::RangeInclusive;
-
-use super::source::Source;
 use quorumloop_controller::math;
 
 /// A longer distance between the samples of a CSV column, in median sample intervals, is a gap.
@@ -34,15 +31,13 @@ pub struct Series {
 
 impl Series {
     /// `values` has one entry per row, which is NaN if the sample is missing.
-    pub fn new(source: &dyn Source, column: usize, times_s: &[f64], values: &[f64]) -> Result<Self, String> {
+    pub fn new(names: &[String], column: usize, times_s: &[f64], values: &[f64]) -> Result<Self, String> {
         let rows = times_s.iter().zip(values).enumerate();
         let samples = rows.map(|(row_index, (&time_s, &value))| Sample { time_s, value, row_index }).collect();
         let (row_count, end_s) = (times_s.len(), times_s[times_s.len() - 1]);
         let series = Self { column, samples, row_count, end_s, gap_max_s: f64::INFINITY };
         match series.get_values().count() {
-            count @ ..2 => {
-                Err(format!("column {:?} has {count} numbers, expected at least 2", source.get_names()[column]))
-            }
+            count @ ..2 => Err(format!("column {:?} has {count} numbers, expected at least 2", names[column])),
             _ => Ok(series),
         }
     }
@@ -79,7 +74,7 @@ impl Series {
             let end_s = math::max(sample.time_s, first_s + cycle_s);
             let start_s = end_s - cycle_s;
             let next_gap = &gaps_s[gaps_s.partition_point(|gap_s| gap_s.end <= start_s + TIME_TOLERANCE_S)];
-            let mean_square = (integral.interpolate(end_s) - integral.interpolate(start_s)) / cycle_s;
+            let mean_square = (integral.interpolate_value(end_s) - integral.interpolate_value(start_s)) / cycle_s;
             sample.value = if next_gap.start < end_s - TIME_TOLERANCE_S { f64::NAN } else { mean_square.sqrt() };
         }
         if self.get_values().count() < 2 {
@@ -92,7 +87,7 @@ impl Series {
     /// and BC, are 120 degrees apart. A positive correlation in the first cycle shows that one is reversed, as CB is.
     pub fn compute_third_waveform(&self, other: &Self, frequency_hz: f64) -> Self {
         let products =
-            self.samples.iter().map(|sample| (sample.time_s, sample.value * other.interpolate(sample.time_s)));
+            self.samples.iter().map(|sample| (sample.time_s, sample.value * other.interpolate_value(sample.time_s)));
         let products = Vec::from_iter(products.filter(|(_, product)| !product.is_nan()));
         let first_cycle = products.iter().take_while(|(time_s, _)| time_s - products[0].0 < 1.0 / frequency_hz);
         let sign = first_cycle.map(|(_, product)| product).sum::<f64>().signum();
@@ -100,7 +95,7 @@ impl Series {
         third
             .samples
             .iter_mut()
-            .for_each(|sample| sample.value = sign * other.interpolate(sample.time_s) - sample.value);
+            .for_each(|sample| sample.value = sign * other.interpolate_value(sample.time_s) - sample.value);
         third
     }
 
@@ -129,16 +124,10 @@ impl Series {
         compute_median(self.get_values().take(INITIAL_SAMPLE_COUNT))
     }
 
-    /// The start of an error message about the first sample that `predicate` accepts.
-    pub fn describe_first(&self, source: &dyn Source, predicate: impl Fn(f64) -> bool) -> Option<String> {
+    /// Returns the row index and the value of the first sample that `predicate` accepts.
+    pub fn find_sample(&self, predicate: impl Fn(f64) -> bool) -> Option<(usize, f64)> {
         let sample = self.samples.iter().find(|sample| !sample.value.is_nan() && predicate(sample.value))?;
-        Some(source.describe_cell(sample.row_index, self.column, sample.value))
-    }
-
-    /// `range_text` names `range` in the error.
-    pub fn check_range(&self, source: &dyn Source, range: RangeInclusive<f64>, range_text: &str) -> Result<(), String> {
-        let outlier = self.describe_first(source, |value| !range.contains(&value));
-        outlier.map_or(Ok(()), |cell| Err(format!("{cell} is outside {range_text}; {MISSING_VALUE_ADVICE}")))
+        Some((sample.row_index, sample.value))
     }
 
     /// Describes the range of the values, in multiples of `scale`, and the samples that are missing.
@@ -158,7 +147,7 @@ impl Series {
         text
     }
 
-    pub fn interpolate(&self, time_s: f64) -> f64 {
+    pub fn interpolate_value(&self, time_s: f64) -> f64 {
         self.compute_value(time_s, false)
     }
 

@@ -1,6 +1,8 @@
 //! The time of each row.
 
 use super::TraceOptions;
+use super::columns::{find_by_name, list_names};
+use super::known_names;
 use super::series::{GAP_INTERVAL_COUNT_MAX, compute_median_interval};
 use super::table::{Row, Table};
 use super::time_unit::find_time_unit;
@@ -16,8 +18,28 @@ pub struct TimeAxis {
     pub description: String,
 }
 
+/// Returns one column, a date column and a time column, or none if `sample_interval_s` is set.
+pub fn select_time(names: &[String], options: &TraceOptions) -> Result<Vec<usize>, String> {
+    if options.sample_interval_s.is_some() {
+        return Ok(Vec::new());
+    }
+    if let Some(name) = &options.time_column {
+        return Ok(vec![find_by_name(names, "time_column", name)?]);
+    }
+    let [dates, times] = [known_names::is_date, known_names::is_time]
+        .map(|is_known| Vec::from_iter((0..names.len()).filter(|&index| is_known(&names[index]))));
+    let indexes = [&dates[..], &times].concat();
+    if dates.len() > 1 || times.len() > 1 {
+        return Err(format!("columns {:?} are ambiguous; set time_column", list_names(names, &indexes)));
+    }
+    if indexes.is_empty() {
+        return Err(format!("none of {names:?} is a known name of a time; set time_column or sample_interval_s"));
+    }
+    Ok(indexes)
+}
+
 impl TimeAxis {
-    pub fn read(table: &Table, columns: &[usize], options: &TraceOptions) -> Result<Self, String> {
+    pub fn from_table(table: &Table, columns: &[usize], options: &TraceOptions) -> Result<Self, String> {
         if let Some(interval_s) = options.sample_interval_s {
             let times_s = (0..table.rows.len()).map(|index| index as f64 * interval_s).collect();
             return Ok(Self { times_s, description: "from sample_interval_s".into() });

@@ -3,11 +3,12 @@
 use crate::Address;
 use crate::keys::parse_public_key;
 use crate::recording::FlightRecorderSettings;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumloop_controller::{Retention, RideThroughSettings};
-use quorumloop_files::toml_file::parse_toml;
+use quorumloop_engine::Timing;
+use quorumloop_files::toml_file::{check_range, parse_toml};
 use quorumloop_node::Polling;
-use quorumloop_wire::{ClusterId, PublicKey};
+use quorumloop_wire::{ClusterId, PublicKey, REPLICA_COUNT, Time};
 use serde::{Deserialize, Deserializer, de};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -89,7 +90,36 @@ fn deserialize_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 }
 
 impl RootTable {
-    pub fn parse(text: &str) -> Result<Self> {
+    pub fn parse_text(text: &str) -> Result<Self> {
         parse_toml(text).map_err(anyhow::Error::msg)
+    }
+
+    pub fn check_table_counts(&self) -> Result<()> {
+        check_range("the number of [[replica]] tables", self.replica.len(), REPLICA_COUNT..=256)?;
+        check_range("the number of [[site]] tables", self.site.len(), 1..=8192)
+    }
+
+    pub fn convert_timing(&self) -> Result<Timing> {
+        let RootTable { period_us, delay_bound_us, sensor_delay_us, .. } = *self;
+        check_range("period_us", period_us, 100.0..=1e6)?;
+        check_range("delay_bound_us", delay_bound_us, 10.0..=1e6)?;
+        ensure!(
+            8.0 * delay_bound_us <= period_us,
+            "delay_bound_us = {delay_bound_us} does not fit period_us = {period_us}: a period must last 8 delay bounds, so \
+         set delay_bound_us to at most {} or period_us to at least {}",
+            period_us / 8.0,
+            8.0 * delay_bound_us
+        );
+        check_range("sensor_delay_us", sensor_delay_us, 0.0..=1e6)?;
+        ensure!(
+            sensor_delay_us + 8.0 * delay_bound_us <= period_us,
+            "sensor_delay_us = {sensor_delay_us} does not fit period_us = {period_us}: a period must last the sensor delay \
+         and 8 delay bounds, so set sensor_delay_us to at most {} or period_us to at least {}",
+            period_us - 8.0 * delay_bound_us,
+            sensor_delay_us + 8.0 * delay_bound_us
+        );
+        let [period_ns, delay_bound_ns, sensor_delay_ns] =
+            [period_us, delay_bound_us, sensor_delay_us].map(|time_us| (time_us * 1e3) as Time);
+        Ok(Timing { period_ns, delay_bound_ns, sensor_delay_ns })
     }
 }

@@ -1,26 +1,24 @@
 //! The names of a configuration's loops, and the layout that a recorded configuration describes.
 
+use super::Configuration;
 use super::file::RootTable;
-use super::{Configuration, Site, convert_timing, list_nodes, placement, validation};
+use super::nodes::list_nodes;
+use super::placement::{list_site_loops, place_sites};
 use anyhow::{Context, Result};
 use quorumloop_controller::{ControllerIdentity, Description};
-use quorumloop_engine::{Layout, LoopName, Sites};
+use quorumloop_engine::{Layout, LoopName};
 use quorumloop_wire::LoopId;
-
-pub(super) fn list_site_loops(sites: &[Site]) -> Sites {
-    Sites(sites.iter().map(|site| (site.id.clone(), site.loops.clone())).collect())
-}
 
 /// Returns the layout of a configuration that version 0.1.0 ran, whose controller need not be available. The caller
 /// must set the state size.
 pub(crate) fn parse_version_1_layout(text: &str) -> Result<Layout> {
-    let mut table = RootTable::parse(text)?;
-    validation::check_table_counts(&table)?;
+    let mut table = RootTable::parse_text(text)?;
+    table.check_table_counts()?;
     let nodes = list_nodes(&table)?;
     table.site.iter_mut().flat_map(|site| &mut site.sensor).for_each(|sensor| sensor.sources = None);
-    let (sites, shards) = placement::place_sites(&table, &nodes, &Description::default())?;
+    let (sites, shards) = place_sites(&table, &nodes, &Description::default())?;
     let public_keys: Vec<_> = nodes.iter().map(|node| node.public_key).collect();
-    let period_ns = convert_timing(&table)?.period_ns;
+    let period_ns = table.convert_timing()?.period_ns;
     let controller = ControllerIdentity { name: table.controller, revision: None };
     Ok(Layout::new(controller, 0, period_ns, list_site_loops(&sites), &shards, &public_keys))
 }

@@ -2,82 +2,26 @@
 
 mod file;
 pub(crate) mod layout;
+mod nodes;
 mod placement;
 pub mod settings;
-mod validation;
 
-use crate::Address;
 use crate::recording::FlightRecorderSettings;
 use anyhow::{Context, Result, ensure};
-use file::{NodeTable, RootTable};
+use file::RootTable;
+pub use nodes::{NodeConfiguration, NodeKind};
+pub use placement::Site;
 use quorumloop_controller::{Registration, Registry, RideThrough};
-use quorumloop_engine::{Cluster, ExecutionMode, Timing};
-use quorumloop_files::toml_file;
-use quorumloop_node::Polling;
-use quorumloop_wire::{LoopId, NodeId, PublicKey, Time};
-use serde::{Deserialize, Serialize};
-use std::fmt;
-use std::ops::Range;
+use quorumloop_engine::{Cluster, ExecutionMode};
+use quorumloop_files::toml_file::{self, check_range};
+use quorumloop_wire::{NodeId, PublicKey};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-pub use validation::check_range;
 
 const DEFAULT_CANDIDATE_LIMIT: usize = 8;
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
 pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
-
-/// The role of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeKind {
-    /// Agrees on the inputs and executes the steps.
-    Replica,
-    /// Publishes readings.
-    Sensor,
-    /// Verifies and applies setpoints.
-    Actuator,
-}
-
-/// The settings of one node.
-#[derive(Clone, Debug, PartialEq)]
-pub struct NodeConfiguration {
-    /// The node's number in messages, and its index in [`Configuration::nodes`].
-    pub id: NodeId,
-    /// The name in the configuration file.
-    pub name: String,
-    /// The node's role.
-    pub kind: NodeKind,
-    /// The node uses UDP ports from this one up, one per shard, and this TCP port for management.
-    pub address: Address,
-    /// The key by which its peers authenticate it.
-    pub public_key: PublicKey,
-    /// Where it serves metrics, if that is not the default address.
-    pub metrics_address: Option<Address>,
-    /// The number of worker threads, if it is not the default.
-    pub worker_count: Option<usize>,
-    /// How the workers wait for datagrams, if that is not the default.
-    pub polling: Option<Polling>,
-    /// The cores to which the workers are pinned; empty if they are not.
-    pub cores: Vec<usize>,
-    /// The settings of the user's own devices.
-    pub device: Option<toml::Table>,
-}
-
-/// Loops that share their sensor and actuator nodes.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Site {
-    /// The name in the configuration file.
-    pub name: String,
-    /// Part of its loops' identities. It is the name, unless the site has been renamed.
-    pub id: String,
-    /// The numbers of its loops.
-    pub loops: Range<LoopId>,
-    /// The sensor node of each source.
-    pub sources: Vec<NodeId>,
-    /// The id of its actuator node.
-    pub actuator: NodeId,
-}
 
 /// A deployment's validated configuration file.
 #[derive(Clone, Debug)]
@@ -108,23 +52,13 @@ pub struct Configuration {
     pub checkpoint_interval: Option<Duration>,
 }
 
-impl fmt::Display for NodeKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Replica => "replica",
-            Self::Sensor => "sensor",
-            Self::Actuator => "actuator",
-        })
-    }
-}
-
 impl Configuration {
     /// Loads the `controller_library`, if the file names one. That runs its code, so the file is trusted like a program.
     #[expect(unsafe_code, reason = "this is the C boundary")]
     pub fn read_file(path: &Path, registry: &Registry) -> Result<Self> {
         let text = read_text(path)?;
         let convert_text = || {
-            let table = RootTable::parse(&text)?;
+            let table = RootTable::parse_text(&text)?;
             let registration = match &table.controller_library {
                 Some(library) => {
                     // SAFETY: the operator has named this library as the controller.
@@ -144,13 +78,13 @@ impl Configuration {
             let registration = registry.get(&table.controller)?;
             Self::convert_table(table, text, path, registration)
         };
-        RootTable::parse(text).and_then(convert_table).with_context(|| path.display().to_string())
+        RootTable::parse_text(text).and_then(convert_table).with_context(|| path.display().to_string())
     }
 
     /// Parses an edited version of this configuration's file.
     pub fn parse_revision(&self, text: &str) -> Result<Self> {
         let convert_table = |table| Self::convert_table(table, text, &self.path, &self.registration);
-        RootTable::parse(text).and_then(convert_table).with_context(|| self.path.display().to_string())
+        RootTable::parse_text(text).and_then(convert_table).with_context(|| self.path.display().to_string())
     }
 
     /// Names the first setting that keeps nodes with `other` from working with these. Keys and addresses may differ.
@@ -179,20 +113,20 @@ impl Configuration {
             "controller is {:?}, but the loaded controller is {name:?}",
             table.controller
         );
-        let timing = convert_timing(&table)?;
+        let timing = table.convert_timing()?;
         let candidate_limit = table.candidate_limit.unwrap_or(DEFAULT_CANDIDATE_LIMIT);
         check_range("candidate_limit", candidate_limit, 1..=64)?;
         table.step_timeout_us.map_or(Ok(()), |value| check_range("step_timeout_us", value, 200..=10_000_000))?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
-        table.flight_recorder.validate(registration.program.get_description())?;
+        table.flight_recorder.check_values(registration.program.get_description())?;
         table
             .checkpoint_interval_ms
             .map_or(Ok(()), |value| check_range("checkpoint_interval_ms", value, 250..=3_600_000))?;
-        validation::check_table_counts(&table)?;
+        table.check_table_counts()?;
 
-        let nodes = list_nodes(&table)?;
-        validation::check_identities(&nodes, &table.operator_public_key)?;
+        let nodes = nodes::list_nodes(&table)?;
+        nodes::check_identities(&nodes, &table.operator_public_key)?;
         let (sites, shards) = placement::place_sites(&table, &nodes, registration.program.get_description())?;
         let (program, public_keys) = (registration.program.clone(), nodes.iter().map(|node| node.public_key).collect());
         let mode = ExecutionMode::Eager;
@@ -200,12 +134,12 @@ impl Configuration {
         let ride_through =
             table.ride_through.as_ref().map(|settings| RideThrough::new(settings, cluster.program.get_description()));
         let cluster = cluster
-            .with_sites(layout::list_site_loops(&sites))
+            .with_sites(placement::list_site_loops(&sites))
             .with_carry_over(table.carry_over)
             .with_early_votes(table.early_votes)
             .with_step_timeout(table.step_timeout_us.map(|value| value * 1000))
             .with_ride_through(ride_through.transpose()?);
-        validation::check_ports(&nodes, &cluster)?;
+        nodes::check_ports(&nodes, &cluster)?;
         Ok(Self {
             path: path.into(),
             cluster: Arc::new(cluster),
@@ -250,57 +184,4 @@ impl Configuration {
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     toml_file::read_text(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn convert_timing(table: &RootTable) -> Result<Timing> {
-    let RootTable { period_us, delay_bound_us, sensor_delay_us, .. } = *table;
-    check_range("period_us", period_us, 100.0..=1e6)?;
-    check_range("delay_bound_us", delay_bound_us, 10.0..=1e6)?;
-    ensure!(
-        8.0 * delay_bound_us <= period_us,
-        "delay_bound_us = {delay_bound_us} does not fit period_us = {period_us}: a period must last 8 delay bounds, so \
-         set delay_bound_us to at most {} or period_us to at least {}",
-        period_us / 8.0,
-        8.0 * delay_bound_us
-    );
-    check_range("sensor_delay_us", sensor_delay_us, 0.0..=1e6)?;
-    ensure!(
-        sensor_delay_us + 8.0 * delay_bound_us <= period_us,
-        "sensor_delay_us = {sensor_delay_us} does not fit period_us = {period_us}: a period must last the sensor delay \
-         and 8 delay bounds, so set sensor_delay_us to at most {} or period_us to at least {}",
-        period_us - 8.0 * delay_bound_us,
-        sensor_delay_us + 8.0 * delay_bound_us
-    );
-    let [period_ns, delay_bound_ns, sensor_delay_ns] =
-        [period_us, delay_bound_us, sensor_delay_us].map(|time_us| (time_us * 1e3) as Time);
-    Ok(Timing { period_ns, delay_bound_ns, sensor_delay_ns })
-}
-
-/// Numbers the nodes. The first site comes before the replicas, so that one site has the ids of a scenario.
-fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
-    let mut tables: Vec<(NodeKind, &NodeTable)> = Vec::new();
-    for site in &table.site {
-        check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)?;
-        let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
-        tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
-    }
-    tables.splice(2..2, table.replica.iter().map(|replica| (NodeKind::Replica, replica)));
-    let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
-        validation::check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
-        let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
-        let device = table.device.clone();
-        Ok(NodeConfiguration {
-            id,
-            name,
-            kind,
-            address,
-            public_key,
-            metrics_address,
-            worker_count,
-            polling,
-            cores,
-            device,
-        })
-    };
-    (0..).zip(tables).map(convert_node).collect()
 }

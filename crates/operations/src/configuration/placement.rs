@@ -1,17 +1,37 @@
 //! Spreads the sites' loops over the replica nodes.
 
 use super::file::{RootTable, SiteTable};
-use super::validation::check_range;
-use super::{NodeConfiguration, NodeKind, Site};
+use super::nodes::{NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, bail, ensure};
 use quorumloop_controller::Description;
 use quorumloop_engine::{
-    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, place_devices,
+    DEFAULT_SHARD_SIZE, DEVICE_COUNT_MAX, DEVICE_NODE_COUNT_MAX, Device, SHARD_SIZE_MAX, Shard, Sites, place_devices,
 };
+use quorumloop_files::toml_file::check_range;
 use quorumloop_wire::{LoopId, NodeId, REPLICA_COUNT, ShardId};
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 const LOOP_COUNT_MAX: usize = 100_000;
+
+/// Loops that share their sensor and actuator nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Site {
+    /// The name in the configuration file.
+    pub name: String,
+    /// Part of its loops' identities. It is the name, unless the site has been renamed.
+    pub id: String,
+    /// The numbers of its loops.
+    pub loops: Range<LoopId>,
+    /// The sensor node of each source.
+    pub sources: Vec<NodeId>,
+    /// The id of its actuator node.
+    pub actuator: NodeId,
+}
+
+pub fn list_site_loops(sites: &[Site]) -> Sites {
+    Sites(sites.iter().map(|site| (site.id.clone(), site.loops.clone())).collect())
+}
 
 /// One site's loops, and how they may be divided.
 struct SitePlan {

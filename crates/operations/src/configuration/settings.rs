@@ -116,7 +116,7 @@ pub struct SettingsFile {
 }
 
 impl SettingsFile {
-    pub fn parse(text: &str) -> Result<Self> {
+    pub fn parse_text(text: &str) -> Result<Self> {
         let root: Table = text.parse()?;
         let (mut remainder, mut node_tables) = (root.clone(), BTreeMap::new());
         move_sunspec_tables(&mut remainder);
@@ -129,13 +129,12 @@ impl SettingsFile {
         let defaults: [(_, Value); _] = [
             ("sensor_delay_us", 0.into()),
             ("candidate_limit", (DEFAULT_CANDIDATE_LIMIT as i64).into()),
+            ("sites_per_shard", 1.into()),
             ("early_votes", false.into()),
             ("data_directory", DEFAULT_DATA_DIRECTORY.into()),
             ("recording_budget_mib", (DEFAULT_RECORDING_BUDGET_MIB as i64).into()),
         ];
         defaults.into_iter().for_each(|(key, value)| _ = remainder.entry(key).or_insert(value));
-        // A node of version 0.2.0 does not report this key.
-        remainder.retain(|key, value| (key, &*value) != ("sites_per_shard", &1.into()));
         if let Some(table) = remainder.get_mut("ride_through") {
             *table = Value::try_from(table.clone().try_into::<RideThroughSettings>()?)?;
         }

@@ -89,7 +89,7 @@ impl ClockMonitor {
 }
 
 fn send_probes(local: IpAddr, remote: SocketAddr) -> Vec<ProbeSample> {
-    let Ok(prober) = Prober::connect(local, remote) else { return Vec::new() };
+    let Ok(prober) = Prober::connect_socket(local, remote) else { return Vec::new() };
     (0..PROBE_COUNT).map_while(|_| prober.send_clock_probe()).collect()
 }
 

@@ -1,45 +1,23 @@
 //! Tells a supervisor whether starting a node again can help.
 
 use quorumloop_node::{NetworkError, StartupError, StorageError};
-use std::fmt;
 use std::io::{self, ErrorKind};
 
 /// A failure that can end without an operator, such as a port in use or a name that does not resolve. Any other error of
 /// [`Daemon::open`](super::Daemon::open) repeats until the node's files or arguments are corrected.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
 pub struct TransientError(pub anyhow::Error);
 
 /// The configuration of a node's devices is wrong. Unlike any other error of a device, a restart does not end it.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
 pub struct DeviceSettingsError(pub anyhow::Error);
 
 /// SIGTERM or SIGINT arrived while the node was starting.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the node was stopped before it had started")]
 pub struct StartCancelled;
-
-impl fmt::Display for TransientError {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:#}", self.0)
-    }
-}
-
-impl fmt::Display for DeviceSettingsError {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:#}", self.0)
-    }
-}
-
-impl fmt::Display for StartCancelled {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("the node was stopped before it had started")
-    }
-}
-
-impl std::error::Error for TransientError {}
-
-impl std::error::Error for DeviceSettingsError {}
-
-impl std::error::Error for StartCancelled {}
 
 /// Marks the error of a system call as transient, unless it is about a permission or a wrong path.
 pub fn classify_system_error(error: impl Into<anyhow::Error>) -> anyhow::Error {

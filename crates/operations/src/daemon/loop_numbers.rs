@@ -4,7 +4,6 @@ use crate::Configuration;
 use crate::recording::list_version_1_layouts;
 use quorumloop_node::write_atomically;
 use quorumloop_wire::LoopId;
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 const FILE_NAME: &str = "first_loop";
@@ -12,7 +11,14 @@ const FILE_NAME: &str = "first_loop";
 const FILE_HEADER: &str = "quorumloop-first-loop-1 ";
 
 /// A site's loops have other numbers than in its device node's last run. A restart does not end this error.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "loop_count or the order of the sites has changed, so the loops of {site_id} are numbered from {first_loop} \
+     instead of {earlier_first_loop}, and this program opens its devices by loop number. Open them by name, with \
+     run_named_sensor or run_named_actuator. Or adapt the program to the new numbers, and put this line at the top of \
+     the configuration: carry_over.{} = \"everything\"",
+    self.format_change_id()
+)]
 pub struct RenumberedLoops {
     site_id: String,
     earlier_first_loop: LoopId,
@@ -24,22 +30,6 @@ impl RenumberedLoops {
         format!("{}-from-{}-to-{}", self.site_id, self.earlier_first_loop, self.first_loop)
     }
 }
-
-impl fmt::Display for RenumberedLoops {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { site_id, earlier_first_loop, first_loop } = self;
-        write!(
-            formatter,
-            "loop_count or the order of the sites has changed, so the loops of {site_id} are numbered from {first_loop} \
-             instead of {earlier_first_loop}, and this program opens its devices by loop number. Open them by name, \
-             with run_named_sensor or run_named_actuator. Or adapt the program to the new numbers, and put this line at \
-             the top of the configuration: carry_over.{} = \"everything\"",
-            self.format_change_id()
-        )
-    }
-}
-
-impl std::error::Error for RenumberedLoops {}
 
 /// The number of the first loop of a device node's site, now and in the node's last run.
 pub struct LoopNumbers {

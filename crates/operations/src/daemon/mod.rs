@@ -298,11 +298,11 @@ impl Daemon {
         let runtime = open_node.start_threads(workers, &self.scheduling, || Ok(()), report_disk)?;
 
         telemetry.observer.lock_observer().totals.node_settings =
-            SettingsFile::parse(&configuration.text)?.list_settings(&node);
+            SettingsFile::parse_text(&configuration.text)?.list_settings(&node);
         let clock_monitor = ClockMonitor::start_thread(&self.peers, node.id, telemetry.observer.clone())?;
         let (observer, engine_node) = (telemetry.observer.clone(), host.get_node().clone());
         handlers.add_handler(move |ReportRequest| {
-            Ok(NodeReport { commands: Some(list_commands_in_force(&engine_node)), ..observer.create_report() })
+            Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
         });
         let notices = telemetry.notices.clone();
         handlers.add_handler(move |notice| notices.receive_notice(notice));

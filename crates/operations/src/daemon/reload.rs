@@ -58,8 +58,8 @@ impl Reloader {
     /// Returns the changes that need a restart. They do not hold back the others: a replaced key must stop being valid.
     fn apply_file(&self, host: &SystemHost, peers: &mut Peers, telemetry: &Telemetry) -> Result<Vec<String>> {
         let old = peers.configuration.clone();
-        let (old_file, text) = (SettingsFile::parse(&old.text)?, read_text(&old.path)?);
-        let file = SettingsFile::parse(&text);
+        let (old_file, text) = (SettingsFile::parse_text(&old.text)?, read_text(&old.path)?);
+        let file = SettingsFile::parse_text(&text);
         // Only the node that runs another controller can validate a file for it.
         if !file
             .as_ref()
@@ -70,7 +70,7 @@ impl Reloader {
         let file = file?;
         let merged_text = old_file.merge_reloadable_settings(&file, &self.node)?;
         let (running, configured) =
-            (SettingsFile::parse(&merged_text)?.list_settings(&self.node), file.list_settings(&self.node));
+            (SettingsFile::parse_text(&merged_text)?.list_settings(&self.node), file.list_settings(&self.node));
         let describe_difference =
             |Difference { name, running, configured }| format!("{name} = {configured} (running: {running})");
         let mut unapplied: Vec<_> =

@@ -11,24 +11,9 @@ use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
 use std::sync::{Arc, Mutex, PoisonError};
 
-#[derive(Debug)]
-struct LateCommand {
-    activation_period: Period,
-    expiry_period: Period,
-    period: Period,
-}
-
-impl std::fmt::Display for LateCommand {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Self { activation_period, expiry_period, period } = self;
-        match expiry_period <= period {
-            true => write!(formatter, "expired: the expiry is period {expiry_period}, and it is period {period}"),
-            false => write!(formatter, "late: the activation is period {activation_period}, and it is period {period}"),
-        }
-    }
-}
-
-impl std::error::Error for LateCommand {}
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct LateCommand(String);
 
 struct Service {
     node: Node,
@@ -134,7 +119,10 @@ impl Service {
             expiry_period > activation_period,
             "the expiry is period {expiry_period}, expected after the activation in period {activation_period}"
         );
-        ensure!(activation_period > period, LateCommand { activation_period, expiry_period, period });
+        let create_error =
+            |cause, due_period| LateCommand(format!("{cause} is period {due_period}, and it is period {period}"));
+        ensure!(expiry_period > period, create_error("expired: the expiry", expiry_period));
+        ensure!(activation_period > period, create_error("late: the activation", activation_period));
         ensure!(
             activation_period - period <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000),
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"

@@ -8,6 +8,7 @@ pub use findings::{Finding, Findings, HostMeasurements, LinkMeasurements, Outcom
 pub use probe::ProbeSample;
 
 use crate::daemon::plan_workers;
+use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result};
 use findings::create_finding;
@@ -50,15 +51,6 @@ fn measure_stalls(polling: Polling, duration: Duration) -> Vec<Time> {
     stalls
 }
 
-/// Calls `function` for all `items` at once, each on a thread of its own.
-fn map_in_parallel<Item: Sync, Output: Send>(items: &[Item], function: impl Fn(&Item) -> Output + Sync) -> Vec<Output> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| function(item))).collect();
-        let results = threads.into_iter().map(|thread| thread.join());
-        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
-    })
-}
-
 /// Measures on the cores that the workers are pinned to, if there are any.
 fn measure_worker_stalls(scheduling: &Scheduling, duration: Duration) -> Vec<Time> {
     if scheduling.cores.is_empty() {
@@ -69,7 +61,7 @@ fn measure_worker_stalls(scheduling: &Scheduling, duration: Duration) -> Vec<Tim
         _ = pin_thread(core);
         measure_stalls(scheduling.polling, duration)
     };
-    map_in_parallel(&scheduling.cores, measure_core).concat()
+    map_in_parallel(&scheduling.cores, usize::MAX, measure_core).concat()
 }
 
 /// Returns the mean time of a control step on the simulated plant.
@@ -123,7 +115,8 @@ fn measure_link(prober: &Prober, options: &PreflightOptions, interval: Duration)
 }
 
 fn connect_prober(local: IpAddr, remote: SocketAddr) -> Result<Prober> {
-    let prober = Prober::connect(local, remote).with_context(|| format!("cannot reach {remote} from {local}"))?;
+    let prober =
+        Prober::connect_socket(local, remote).with_context(|| format!("cannot reach {remote} from {local}"))?;
     prober.forbid_fragmentation()?;
     Ok(prober)
 }
@@ -160,7 +153,7 @@ pub fn run_preflight(
         node.address.resolve_host().map(|address| get_probe_address(configuration, node, address.ip()))
     };
     let (local, peers) = (resolve_probe_address(node)?, Vec::from_iter(configuration.get_peers(node.id)));
-    let remotes = map_in_parallel(&peers, |peer| resolve_probe_address(peer));
+    let remotes = map_in_parallel(&peers, usize::MAX, |peer| resolve_probe_address(peer));
     let peer_ips: Vec<_> = remotes.iter().flatten().map(SocketAddr::ip).collect();
     let answered_at = match start_responder(local, move |ip| peer_ips.contains(&ip)) {
         // The node is running, and answers the probes itself.
@@ -175,7 +168,7 @@ pub fn run_preflight(
     };
     let (timing, interval) = (configuration.cluster.settings.timing, PROBE_INTERVAL * peers.len().div_ceil(8) as u32);
     let probers = remotes.into_iter().map(|remote| connect_prober(local.ip(), remote?));
-    let links = map_in_parallel(&Vec::from_iter(peers.iter().zip(probers)), |(peer, prober)| {
+    let links = map_in_parallel(&Vec::from_iter(peers.iter().zip(probers)), usize::MAX, |(peer, prober)| {
         check_link(timing, &peer.name, prober, |prober| measure_link(prober, options, interval))
     });
     let (worker_count, scheduling) = plan_workers(configuration, node, count_cores());

@@ -76,7 +76,7 @@ pub fn start_responder(
 pub struct Prober(UdpSocket);
 
 impl Prober {
-    pub fn connect(local: IpAddr, remote: SocketAddr) -> io::Result<Self> {
+    pub fn connect_socket(local: IpAddr, remote: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind((local, 0))?;
         socket.connect(remote)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;

@@ -1,8 +1,8 @@
 //! What a node records and when it saves it. `docs/configuration.md` describes each key.
 
-use crate::check_range;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Description;
+use quorumloop_files::toml_file::check_range;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -47,7 +47,7 @@ impl Default for FlightRecorderSettings {
 }
 
 impl FlightRecorderSettings {
-    pub(crate) fn validate(&self, description: &Description) -> Result<()> {
+    pub(crate) fn check_values(&self, description: &Description) -> Result<()> {
         check_range("flight_recorder.history_s", self.history_s, 10..=86_400)?;
         check_range("flight_recorder.memory_mib", self.memory_mib, 1..=1 << 20)?;
         ensure!(

@@ -2,8 +2,7 @@
 
 use crate::Configuration;
 use crate::dispatch::{CommandReport, describe_loops};
-use crate::management::send_requests;
-use crate::report::{NodeReport, ReportRequest};
+use crate::report::{NodeReport, fetch_reports};
 use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
 use serde::Serialize;
@@ -43,7 +42,7 @@ pub fn fetch_commands(configuration: &Configuration, loops: impl Iterator<Item =
     let shards = loops.filter_map(|loop_id| configuration.cluster.find_shard(loop_id));
     let node_ids: BTreeSet<_> = shards.flat_map(|shard| shard.replicas.iter().copied()).collect();
     let nodes: Vec<_> = node_ids.into_iter().map(|node_id| configuration.get_node(node_id)).collect();
-    let responses = send_requests(configuration, &nodes, &ReportRequest, super::REQUEST_TIMEOUT);
+    let responses = fetch_reports(configuration, &nodes);
     let mut reports = vec![None; configuration.nodes.len()];
     for (node, response) in nodes.iter().zip(&responses) {
         reports[usize::from(node.id)] = response.as_ref().ok();
@@ -75,8 +74,8 @@ fn find_agreed_state(
     reports: &[Option<&NodeReport>],
     names: &[String],
 ) -> CommandState {
-    let commands = shard.replicas.iter().filter_map(|&node_id| reports[usize::from(node_id)]?.commands.as_ref());
-    let claims: Vec<_> = commands.map(|commands| commands.get(&loop_id)).collect();
+    let reports = shard.replicas.iter().filter_map(|&node_id| reports[usize::from(node_id)]);
+    let claims: Vec<_> = reports.map(|report| report.commands.get(&loop_id)).collect();
     let list_matching = |claim: &CommandReport| -> Vec<_> {
         claims.iter().flatten().copied().filter(|other| other.command == claim.command).collect()
     };

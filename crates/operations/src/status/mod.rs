@@ -12,8 +12,7 @@ pub use verdict::State;
 
 use crate::alarm::Alarm;
 use crate::configuration::settings::{Difference, SettingsFile};
-use crate::management::send_requests;
-use crate::report::{NodeReport, Refusal, ReportRequest, SharedSettings};
+use crate::report::{NodeReport, Refusal, SharedSettings, fetch_reports};
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use alarms::ConfirmedAlarms;
 use anyhow::Result;
@@ -21,11 +20,8 @@ use quorumloop_engine::Shard;
 use quorumloop_wire::{LoopId, NodeId};
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::time::Duration;
 use stop_hazard::find_stop_hazard;
 use verdict::NodeReports;
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize)]
 pub struct FleetStatus {
@@ -80,7 +76,7 @@ pub struct SiteStatus {
 
 pub fn fetch_status(configuration: &Configuration) -> FleetStatus {
     let nodes: Vec<_> = configuration.nodes.iter().collect();
-    FleetStatus::new(configuration, &send_requests(configuration, &nodes, &ReportRequest, REQUEST_TIMEOUT))
+    FleetStatus::new(configuration, &fetch_reports(configuration, &nodes))
 }
 
 impl FleetStatus {
@@ -89,7 +85,7 @@ impl FleetStatus {
         let reports: Vec<_> = responses.iter().map(|response| response.as_ref().ok()).collect();
         let (node_reports, settings) = (NodeReports(&reports), SharedSettings::new(&configuration.cluster));
         let alarms = ConfirmedAlarms::new(configuration, &reports);
-        let file = SettingsFile::parse(&configuration.text).expect("the configuration was parsed from this text");
+        let file = SettingsFile::parse_text(&configuration.text).expect("the configuration was parsed from this text");
         let evaluate_node = |(node, response): (&NodeConfiguration, &Result<NodeReport>)| {
             let mut status = NodeStatus::new(configuration, node, response, &settings, &file, &alarms);
             match node.kind {

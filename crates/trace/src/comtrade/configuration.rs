@@ -109,7 +109,7 @@ impl Line<'_> {
 }
 
 impl Configuration {
-    pub fn parse(text: &str) -> Result<Self, String> {
+    pub fn parse_text(text: &str) -> Result<Self, String> {
         let mut lines = (1..).zip(text.lines()).map(|(number, text)| Line { number, fields: split_fields(text) });
         let mut read_line =
             |content: &str| lines.next().ok_or_else(|| format!("the COMTRADE configuration ends before {content}"));

@@ -27,8 +27,8 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn parse(parts: &Parts) -> Result<Self, String> {
-        let configuration = Configuration::parse(&decode_text(&parts.configuration))?;
+    pub fn parse_parts(parts: &Parts) -> Result<Self, String> {
+        let configuration = Configuration::parse_text(&decode_text(&parts.configuration))?;
         let data = Data::new(&parts.data, &configuration)?;
         let times_s = read_times(&configuration, &data)?;
         Ok(Self { configuration, data, times_s })
@@ -102,7 +102,7 @@ impl Source for Record {
             values.iter_mut().filter(|value| **value as f32 == marker as f32).for_each(|value| *value = f64::NAN);
         }
         let times_s = Vec::from_iter(self.times_s.iter().map(|time_s| time_s + skew_s));
-        let series = Series::new(self, column, &times_s, &values)?;
+        let series = Series::new(self.get_names(), column, &times_s, &values)?;
         let is_interpolated = options.gaps == Some(GapPolicy::Interpolate);
         Ok(if is_interpolated { series.bridge_missing_samples(f64::INFINITY) } else { series })
     }

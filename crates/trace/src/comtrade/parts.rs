@@ -9,7 +9,7 @@ pub struct Parts {
 
 impl Parts {
     /// `bytes` is the content of `path`. Returns `None` if that is not a part of a record.
-    pub fn find(path: &Path, bytes: &[u8]) -> Result<Option<Self>, String> {
+    pub fn find_files(path: &Path, bytes: &[u8]) -> Result<Option<Self>, String> {
         let read_file =
             |path: PathBuf| std::fs::read(&path).map_err(|error| format!("cannot read {}: {error}", path.display()));
         let extension = path.extension().unwrap_or_default().to_ascii_lowercase();

@@ -1,23 +1,19 @@
-//! The commands `run`, `simulate`, `check` and `export`.
+//! The commands `run` and `simulate`.
 
-use super::get_default_controller;
 use super::progress::ProgressDisplay;
-use super::recordings::{DefaultParts, RecordingArguments};
+use crate::cli::check::print_report;
+use crate::cli::deployment::get_default_controller;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
 use quorumloop_node::count_cores;
-use quorumloop_testbed::export::export_directory;
 use quorumloop_testbed::launcher::{
     DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count, run_scenario,
 };
-use quorumloop_testbed::monitor::{Monitor, check_directory};
-use quorumloop_testbed::report::Report;
+use quorumloop_testbed::monitor::Monitor;
 use quorumloop_testbed::scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
-use quorumloop_wire::LoopId;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -45,27 +41,6 @@ pub struct SimulateArguments {
     scenario: PathBuf,
     #[command(flatten)]
     output: OutputArguments,
-}
-
-#[derive(Args)]
-pub struct CheckArguments {
-    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
-    #[command(flatten)]
-    recording: RecordingArguments,
-}
-
-#[derive(Args)]
-pub struct ExportArguments {
-    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
-    #[arg(value_name = "DIR")]
-    directory: PathBuf,
-    /// Only these loops, such as 0,5,88
-    #[arg(long, value_delimiter = ',')]
-    loops: Option<Vec<LoopId>>,
-    #[command(flatten)]
-    recording: RecordingArguments,
 }
 
 impl OutputArguments {
@@ -106,14 +81,6 @@ pub fn catch_interrupts() -> Result<Arc<AtomicBool>> {
     Ok(is_interrupted)
 }
 
-/// `output_directory` is where the report was written, if it was.
-fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCode {
-    let location = output_directory.map(|directory| format!("\nReport and recording: {}", directory.display()));
-    // The exit status must stand even if the reader of the summary has gone.
-    _ = writeln!(std::io::stdout(), "{}{}", report.to_string().trim_end(), location.unwrap_or_default());
-    ExitCode::from(u8::from(report.violation_count > 0))
-}
-
 pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<ExitCode> {
     let core_count = count_cores();
     let scenario = match &arguments.scenario {
@@ -145,24 +112,4 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
     let mut monitor = Monitor::new(&simulator.setup, Some(&directory), count_cores())?;
     simulator.run_in_parallel(count_cores(), |entry| monitor.push_entry(entry))?;
     Ok(print_report(&monitor.finish()?, Some(&directory)))
-}
-
-pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
-    let CheckArguments { directory, recording } = arguments;
-    let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
-    recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
-        let part_status = print_report(&check_directory(directory, registry)?, None);
-        status = if status == ExitCode::SUCCESS { part_status } else { status };
-        Ok(())
-    })?;
-    Ok(status)
-}
-
-pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
-    let ExportArguments { directory, loops, recording } = arguments;
-    let registry = &recording.select_registry(registry)?;
-    recording.read_recording(&directory, registry, DefaultParts::Last, &mut std::io::stderr(), |directory| {
-        export_directory(directory, registry, loops.as_deref(), std::io::stdout().lock())
-    })?;
-    Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
 //! The commands `benchmark` and `plot`.
 
-use super::testbed::{OutputArguments, catch_interrupts};
+use super::scenarios::{OutputArguments, catch_interrupts};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use quorumloop_controller::Registry;

@@ -1,0 +1,143 @@
+//! The nodes of a configuration, and the checks on them that their types do not express.
+
+use super::file::{NodeTable, RootTable};
+use crate::Address;
+use crate::keys::OPERATOR_NAME;
+use anyhow::{Context, Result, bail, ensure};
+use quorumloop_engine::Cluster;
+use quorumloop_files::toml_file::check_range;
+use quorumloop_node::Polling;
+use quorumloop_wire::{NodeId, PublicKey};
+use serde::{Deserialize, Serialize};
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+
+/// The role of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeKind {
+    /// Agrees on the inputs and executes the steps.
+    Replica,
+    /// Publishes readings.
+    Sensor,
+    /// Verifies and applies setpoints.
+    Actuator,
+}
+
+/// The settings of one node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeConfiguration {
+    /// The node's number in messages, and its index in [`Configuration::nodes`].
+    pub id: NodeId,
+    /// The name in the configuration file.
+    pub name: String,
+    /// The node's role.
+    pub kind: NodeKind,
+    /// The node uses UDP ports from this one up, one per shard, and this TCP port for management.
+    pub address: Address,
+    /// The key by which its peers authenticate it.
+    pub public_key: PublicKey,
+    /// Where it serves metrics, if that is not the default address.
+    pub metrics_address: Option<Address>,
+    /// The number of worker threads, if it is not the default.
+    pub worker_count: Option<usize>,
+    /// How the workers wait for datagrams, if that is not the default.
+    pub polling: Option<Polling>,
+    /// The cores to which the workers are pinned; empty if they are not.
+    pub cores: Vec<usize>,
+    /// The settings of the user's own devices.
+    pub device: Option<toml::Table>,
+}
+
+impl fmt::Display for NodeKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Replica => "replica",
+            Self::Sensor => "sensor",
+            Self::Actuator => "actuator",
+        })
+    }
+}
+
+/// Numbers the nodes. The first site comes before the replicas, so that one site has the ids of a scenario.
+pub fn list_nodes(table: &RootTable) -> Result<Vec<NodeConfiguration>> {
+    let mut tables: Vec<(NodeKind, &NodeTable)> = Vec::new();
+    for site in &table.site {
+        check_range(&format!("the number of sensors of site {}", site.name), site.sensor.len(), 1..=4)?;
+        let mut sensors = site.sensor.iter().map(|sensor| (NodeKind::Sensor, sensor));
+        tables.extend(sensors.next().into_iter().chain([(NodeKind::Actuator, &site.actuator)]).chain(sensors));
+    }
+    tables.splice(2..2, table.replica.iter().map(|replica| (NodeKind::Replica, replica)));
+    let convert_node = |(id, (kind, table)): (NodeId, (NodeKind, &NodeTable))| {
+        check_node(kind, table).with_context(|| format!("{kind} {:?}", table.name))?;
+        let NodeTable { name, address, public_key, metrics_address, worker_count, polling, cores, .. } = table.clone();
+        let device = table.device.clone();
+        Ok(NodeConfiguration {
+            id,
+            name,
+            kind,
+            address,
+            public_key,
+            metrics_address,
+            worker_count,
+            polling,
+            cores,
+            device,
+        })
+    };
+    (0..).zip(tables).map(convert_node).collect()
+}
+
+fn check_node(kind: NodeKind, table: &NodeTable) -> Result<()> {
+    // The name becomes a file name, a systemd instance name and a metric label.
+    let is_valid = table.name.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character));
+    ensure!(is_valid && (1..=64).contains(&table.name.len()), "a name must be 1 to 64 letters, digits, - or _");
+    ensure!(table.name != OPERATOR_NAME, "this name is reserved for the operator's key");
+    ensure!(kind == NodeKind::Sensor || table.sources.is_none(), "only a sensor node has the key `sources`");
+    ensure!(
+        kind != NodeKind::Replica || table.device.is_none(),
+        "only a sensor or an actuator node has the key `device`"
+    );
+    ensure!(table.sources.as_ref().is_none_or(|names| !names.is_empty()), "sources is empty");
+    let core_count = table.cores.len();
+    let worker_count = table.worker_count.unwrap_or(core_count.max(1));
+    check_range("worker_count", worker_count, 1..=64)?;
+    ensure!(
+        [0, worker_count].contains(&core_count),
+        "cores has {core_count} entries, but worker_count is {worker_count}"
+    );
+    Ok(())
+}
+
+/// A key that two nodes share would let one host vote twice.
+pub fn check_identities(nodes: &[NodeConfiguration], operator_public_key: &PublicKey) -> Result<()> {
+    let (mut names, mut owners) = (HashSet::new(), HashMap::from([(operator_public_key.signing, OPERATOR_NAME)]));
+    for NodeConfiguration { name, public_key, .. } in nodes {
+        ensure!(names.insert(name), "the node name {name:?} is used twice");
+        if let Some(owner) = owners.insert(public_key.signing, name) {
+            bail!("{owner} and {name} have the same public key");
+        }
+    }
+    Ok(())
+}
+
+pub fn check_ports(nodes: &[NodeConfiguration], cluster: &Cluster) -> Result<()> {
+    // One port per shard, and one for probes.
+    let count_ports = |node: &NodeConfiguration| cluster.get_shards_of(node.id).count() + 1;
+    let mut ranges: Vec<_> =
+        nodes.iter().map(|node| (node, usize::from(node.address.port) + count_ports(node) - 1)).collect();
+    ranges.sort_by_key(|(node, _)| &node.address);
+    for (index, &(NodeConfiguration { name, address, .. }, last_port)) in ranges.iter().enumerate() {
+        ensure!(last_port <= u16::MAX.into(), "{name} at {address} needs the ports up to {last_port}, above 65535");
+        if let Some((next, _)) = ranges.get(index + 1).filter(|(next, _)| next.address.host == address.host) {
+            ensure!(next.address != *address, "{name} and {} have the same address {address}", next.name);
+            ensure!(
+                usize::from(next.address.port) > last_port,
+                "{name} at {address} needs the ports up to {last_port}, which overlap {} at {}",
+                next.name,
+                next.address
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! The commands `check` and `export`.
+
+use super::recordings::{DefaultParts, RecordingArguments};
+use anyhow::Result;
+use clap::Args;
+use quorumloop_controller::Registry;
+use quorumloop_testbed::export::export_directory;
+use quorumloop_testbed::monitor::check_directory;
+use quorumloop_testbed::report::Report;
+use quorumloop_wire::LoopId;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(Args)]
+pub struct CheckArguments {
+    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    #[command(flatten)]
+    recording: RecordingArguments,
+}
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// The output directory of a run or a simulation, or a directory with the data directories of deployed nodes
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Only these loops, such as 0,5,88
+    #[arg(long, value_delimiter = ',')]
+    loops: Option<Vec<LoopId>>,
+    #[command(flatten)]
+    recording: RecordingArguments,
+}
+
+/// `output_directory` is where the report was written, if it was.
+pub fn print_report(report: &Report, output_directory: Option<&Path>) -> ExitCode {
+    let location = output_directory.map(|directory| format!("\nReport and recording: {}", directory.display()));
+    // The exit status must stand even if the reader of the summary has gone.
+    _ = writeln!(std::io::stdout(), "{}{}", report.to_string().trim_end(), location.unwrap_or_default());
+    ExitCode::from(u8::from(report.violation_count > 0))
+}
+
+pub fn check_recording(arguments: CheckArguments, registry: &Registry) -> Result<ExitCode> {
+    let CheckArguments { directory, recording } = arguments;
+    let (registry, mut status) = (&recording.select_registry(registry)?, ExitCode::SUCCESS);
+    recording.read_recording(&directory, registry, DefaultParts::All, &mut std::io::stdout(), |directory| {
+        let part_status = print_report(&check_directory(directory, registry)?, None);
+        status = if status == ExitCode::SUCCESS { part_status } else { status };
+        Ok(())
+    })?;
+    Ok(status)
+}
+
+pub fn export_recording(arguments: ExportArguments, registry: &Registry) -> Result<ExitCode> {
+    let ExportArguments { directory, loops, recording } = arguments;
+    let registry = &recording.select_registry(registry)?;
+    recording.read_recording(&directory, registry, DefaultParts::Last, &mut std::io::stderr(), |directory| {
+        export_directory(directory, registry, loops.as_deref(), std::io::stdout().lock())
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

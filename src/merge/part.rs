@@ -1,0 +1,71 @@
+//! The segments of a deployment's recordings that can be checked together.
+
+use quorumloop_operations::Configuration;
+use quorumloop_operations::recording::{ControllerFile, IncidentFile};
+use quorumloop_testbed::manifest::NodeKeys;
+use quorumloop_testbed::utc_time::UtcTime;
+use quorumloop_wire::{NodeId, Time};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+
+/// Segments of nodes that accepted each other.
+#[derive(Clone)]
+pub struct Part {
+    /// That of one segment. The others differ from it at most in keys and in settings that concern one node.
+    pub configuration: Configuration,
+    /// `None` for version 0.1.0.
+    pub controller: Option<ControllerFile>,
+    /// Each other key that a node has in any segment.
+    pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+    /// By the index of the recording, oldest first.
+    pub segments: BTreeMap<usize, Vec<PathBuf>>,
+    /// Those of sensor and actuator nodes that ran with these settings, but with another build of the controller.
+    pub device_segments: BTreeMap<usize, Vec<PathBuf>>,
+    pub start_time: Time,
+    /// `None` for a continuous recording.
+    pub incident: Option<IncidentFile>,
+    pub(super) has_replica: bool,
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let cluster = &self.configuration.cluster;
+        let start = UtcTime::from_seconds(self.start_time / 1_000_000_000);
+        write!(formatter, "from {start}, {:?}", cluster.program.get_description().name)?;
+        match &self.controller {
+            Some(ControllerFile { description, fingerprint, .. }) => {
+                write!(formatter, " version {} ({:016x})", description.version, u64::from_be_bytes(*fingerprint))?;
+            }
+            None => write!(formatter, " on quorumloop 0.1.0")?,
+        }
+        let (period_us, loop_count) = (cluster.settings.timing.period_ns as f64 / 1e3, cluster.get_loop_count());
+        write!(formatter, ", period_us {period_us}, {loop_count} loops, {} nodes", self.segments.len())?;
+        self.describe_incident().map_or(Ok(()), |text| write!(formatter, "; {text}"))
+    }
+}
+
+impl Part {
+    pub fn describe_incident(&self) -> Option<String> {
+        let IncidentFile { cause, trigger_s, .. } = self.incident.as_ref()?;
+        let time = UtcTime::from_seconds(*trigger_s);
+        Some(format!("saved at {time}: {}", cause.replace(char::is_control, " ")))
+    }
+
+    pub(super) fn has_settings_of(&self, other: &Configuration) -> bool {
+        self.configuration.find_incompatibility(other).is_none()
+    }
+
+    pub(super) fn note_keys(&mut self, other: &Configuration) {
+        for node in other.nodes.iter().filter(|node| node.public_key != self.configuration.get_node(node.id).public_key)
+        {
+            if !self
+                .alternative_keys
+                .iter()
+                .any(|(id, keys)| (*id, keys.signing_key) == (node.id, node.public_key.signing))
+            {
+                self.alternative_keys.push((node.id, node.public_key.into()));
+            }
+        }
+    }
+}
