@@ -1,8 +1,9 @@
 //! The replicated state of each loop, and the competing executions of its next slot.
 
+use crate::agreement::CandidateValue;
 use crate::step::StepResult;
 use crate::{LoopSet, Priority, SPECULATING_LOOP_COUNT, Settings, StepFailure, StepJob, allocate_bytes};
-use quorumloop_wire::{CheckpointId, Input, Period, Value};
+use quorumloop_wire::{CheckpointId, Period, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
@@ -17,7 +18,7 @@ enum Progress {
 struct Candidate {
     /// Never reused, so a result that arrives after its slot is recognized.
     id: u64,
-    value: Value,
+    value: CandidateValue,
     priority: Priority,
     progress: Progress,
     result: StepResult,
@@ -52,7 +53,7 @@ pub struct LoopExecution {
 impl LoopExecution {
     /// The result that the next slot has if it decides `value`, once that step has finished.
     #[inline]
-    pub fn find_eager_result(&self, value: &Value) -> Option<EagerResult<'_>> {
+    pub fn find_eager_result(&self, value: &CandidateValue) -> Option<EagerResult<'_>> {
         let Candidate { progress, result, .. } =
             &**self.candidates.iter().find(|candidate| candidate.value == *value)?;
         let Progress::Done(failure) = *progress else { return None };
@@ -85,7 +86,7 @@ pub struct Executor {
 impl Executor {
     pub fn new(settings: &Settings, loop_count: usize) -> Self {
         let spare_count = (settings.candidate_limit - 1) * loop_count.min(SPECULATING_LOOP_COUNT) + loop_count / 4;
-        let (value, priority, result) = (Value::default(), Priority::Decided, StepResult::new(settings));
+        let (value, priority, result) = (CandidateValue::Observation, Priority::Decided, StepResult::new(settings));
         let create_loop = |_| LoopExecution {
             position: CheckpointId::default(),
             period: 0,
@@ -126,7 +127,7 @@ impl Executor {
     }
 
     #[inline]
-    fn push_candidate(&mut self, index: usize, value: &Value, priority: Priority) {
+    fn push_candidate(&mut self, index: usize, value: &CandidateValue, priority: Priority) {
         let (mut candidate, candidates) =
             (self.pool.pop().expect("the pool has room"), &mut self.loops[index].candidates);
         self.spare_count -= usize::from(!candidates.is_empty());
@@ -155,6 +156,17 @@ impl Executor {
         execution.current.state.copy_from_slice(state);
     }
 
+    /// Call when the replica has observed in the slot of the candidates. Those before that are named by their frames.
+    #[inline]
+    pub fn rename_candidate<'a>(&mut self, index: usize, get_observation: impl Fn() -> &'a Value) {
+        let mut candidates = self.loops[index].candidates.iter_mut();
+        let is_observation =
+            |value: &CandidateValue| matches!(value, CandidateValue::Other(value) if value == get_observation());
+        if let Some(candidate) = candidates.find(|candidate| is_observation(&candidate.value)) {
+            candidate.value = CandidateValue::Observation;
+        }
+    }
+
     /// Drops the candidates that have not started, before they are selected again.
     pub fn drop_queued_candidates(&mut self, index: usize) {
         self.drop_candidates(index, |candidate| {
@@ -164,7 +176,7 @@ impl Executor {
 
     /// Returns false if there is no room. Alternatives leave the last entry for a value that gets prepared.
     #[inline]
-    pub fn schedule_candidate(&mut self, index: usize, value: &Value, priority: Priority) -> bool {
+    pub fn schedule_candidate(&mut self, index: usize, value: &CandidateValue, priority: Priority) -> bool {
         let candidates = &self.loops[index].candidates;
         if candidates.iter().any(|candidate| candidate.value == *value) {
             return true;
@@ -181,7 +193,13 @@ impl Executor {
     /// Gives `value` the `priority`, and drops all other candidates unless it was one and `keeps_others`.
     /// Returns true if it was a candidate.
     #[inline]
-    pub fn promote_value(&mut self, index: usize, value: &Value, priority: Priority, keeps_others: bool) -> bool {
+    pub fn promote_value(
+        &mut self,
+        index: usize,
+        value: &CandidateValue,
+        priority: Priority,
+        keeps_others: bool,
+    ) -> bool {
         let candidate = self.loops[index].candidates.iter_mut().find(|candidate| candidate.value == *value);
         let id = candidate.map(|candidate| {
             candidate.priority = priority;
@@ -196,7 +214,7 @@ impl Executor {
 
     /// Makes `value`, the decision of the slot after the last executed one, the only candidate.
     #[inline]
-    pub fn store_decision(&mut self, index: usize, value: &Value) {
+    pub fn store_decision(&mut self, index: usize, value: &CandidateValue) {
         let candidates = self.loops[index].candidates.iter();
         let started_count = candidates.filter(|candidate| candidate.progress != Progress::Queued).count();
         let was_candidate = self.promote_value(index, value, Priority::Decided, false);
@@ -205,42 +223,41 @@ impl Executor {
         execution.decision = Some(Speculation { was_candidate, execution_count });
     }
 
-    /// Once the decided step has finished, returns its value and its failure. Its result becomes the loop's state unless
+    /// Once the decided step, which is of `period`, has finished, returns its failure. Its result becomes the loop's state unless
     /// it was [aborted](StepFailure::is_abort).
     #[inline]
-    pub fn apply_decision(&mut self, index: usize) -> Option<(Value, Speculation, Option<StepFailure>)> {
+    pub fn apply_decision(&mut self, index: usize, period: Period) -> Option<(Speculation, Option<StepFailure>)> {
         let execution = &mut self.loops[index];
         let (speculation, candidate) = (execution.decision?, &mut *execution.candidates[0]);
-        let (value, Progress::Done(failure)) = (candidate.value, candidate.progress) else { return None };
+        let Progress::Done(failure) = candidate.progress else { return None };
         if !failure.is_some_and(StepFailure::is_abort) {
             std::mem::swap(&mut execution.current.state, &mut execution.previous.1);
             std::mem::swap(&mut execution.current, &mut candidate.result);
             (execution.previous.0, execution.decision) = (Some(execution.period), None);
-            (execution.position.slot, execution.period) = (execution.position.slot + 1, value.period);
+            (execution.position.slot, execution.period) = (execution.position.slot + 1, period);
             self.pool.extend(execution.candidates.pop());
         }
-        Some((value, speculation, failure))
+        Some((speculation, failure))
     }
 
-    /// Copies the best waiting step into `job`. If `find_input` has no readings for it, a candidate that has never
+    /// Copies the best waiting step into `job`. If `copy_readings` has none for it, a candidate that has never
     /// started is dropped, and any other is left to its first worker.
     #[inline]
-    pub fn claim_step<'a>(
+    pub fn claim_step(
         &mut self,
         index: usize,
         job: &mut StepJob,
-        find_input: impl FnOnce(&Value) -> Option<Input<'a>>,
+        copy_readings: impl FnOnce(&CandidateValue, &mut StepJob) -> bool,
     ) -> bool {
         let Some(candidate) = self.loops[index].find_waiting_candidate() else { return false };
         (job.candidate_id, job.priority, job.failure) = (candidate.id, candidate.priority, None);
         let is_new = std::mem::replace(&mut candidate.progress, Progress::Running) == Progress::Queued;
-        let Some(input) = find_input(&candidate.value) else {
+        if !copy_readings(&candidate.value, job) {
             self.drop_candidates(index, |candidate| is_new && candidate.id == job.candidate_id);
             return false;
-        };
+        }
         let execution = &self.loops[index];
         (job.previous_period, job.is_state_lost) = (execution.period, execution.position.slot == 0);
-        job.set_input(&input);
         job.result.state.copy_from_slice(&execution.current.state);
         self.update_waiting_loops(index);
         true

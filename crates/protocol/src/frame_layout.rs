@@ -1,23 +1,53 @@
 //! Where each source's frame is within a row of readings.
 
 use crate::Rejection;
-use quorumloop_wire::{Frames, Input, Period, SOURCE_COUNT_MAX};
+use quorumloop_wire::{Frames, Input, Period, SOURCE_COUNT_MAX, ValueDigest};
 use std::ops::Range;
 
 /// Bit `i` represents source `i`.
 pub(crate) type SourceSet = u8;
 
+/// The readings of one loop and period, each frame at its offset. The bytes of the other sources are arbitrary.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub period: Period,
+    pub sources: SourceSet,
+    pub bytes: &'a [u8],
+}
+
+/// Readings that can be copied into a row.
+pub(crate) trait Readings {
+    /// Returns the period and the sources that are present.
+    fn write_row(&self, layout: &FrameLayout, bytes: &mut [u8]) -> (Period, SourceSet);
+}
+
+impl Readings for Input<'_> {
+    #[inline]
+    fn write_row(&self, layout: &FrameLayout, bytes: &mut [u8]) -> (Period, SourceSet) {
+        (self.period, layout.write_row(&self.frames, bytes))
+    }
+}
+
+impl Readings for Row<'_> {
+    #[inline]
+    fn write_row(&self, layout: &FrameLayout, bytes: &mut [u8]) -> (Period, SourceSet) {
+        let size = layout.get_used_size(self.sources);
+        bytes[..size].copy_from_slice(&self.bytes[..size]);
+        (self.period, self.sources)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FrameLayout {
     offsets: [u16; SOURCE_COUNT_MAX + 1],
-    pub(crate) sensor_count: usize,
+    sensors: SourceSet,
 }
 
 impl FrameLayout {
     /// The first `sensor_count` sources are sensors. No period waits for the others.
     pub fn new(frame_sizes: &[usize], sensor_count: usize) -> Self {
         let offsets = std::array::from_fn(|source| frame_sizes.iter().take(source).sum::<usize>() as u16);
-        Self { offsets, sensor_count }
+        Self { offsets, sensors: (1 << sensor_count) - 1 }
     }
 
     #[inline]
@@ -29,6 +59,26 @@ impl FrameLayout {
     #[inline]
     pub fn get_total_size(&self) -> usize {
         self.offsets[SOURCE_COUNT_MAX].into()
+    }
+
+    /// The size of a row up to the end of the last of `sources`.
+    #[inline]
+    fn get_used_size(&self, sources: SourceSet) -> usize {
+        self.offsets[(SourceSet::BITS - sources.leading_zeros()) as usize].into()
+    }
+
+    #[inline]
+    pub(crate) fn has_all_sensors(&self, sources: SourceSet) -> bool {
+        sources & self.sensors == self.sensors
+    }
+
+    #[inline]
+    pub(crate) fn compute_digest(&self, row: Row) -> ValueDigest {
+        let has_gap = row.sources & (row.sources + 1) != 0;
+        match has_gap {
+            true => self.read_row(row).compute_digest(),
+            false => ValueDigest::compute(row.period, row.sources, &[&row.bytes[..self.get_used_size(row.sources)]]),
+        }
     }
 
     #[inline]
@@ -55,8 +105,9 @@ impl FrameLayout {
 
     /// The inverse of [`Self::write_row`].
     #[inline]
-    pub(crate) fn read_row<'a>(&self, period: Period, sources: SourceSet, row: &'a [u8]) -> Input<'a> {
-        let get_frame = |source: usize| if sources >> source & 1 == 1 { &row[self.get_range(source)] } else { &[][..] };
+    pub(crate) fn read_row<'a>(&self, Row { period, sources, bytes }: Row<'a>) -> Input<'a> {
+        let get_frame =
+            |source: usize| if sources >> source & 1 == 1 { &bytes[self.get_range(source)] } else { &[][..] };
         Input { period, frames: std::array::from_fn(get_frame) }
     }
 }

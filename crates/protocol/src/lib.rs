@@ -26,7 +26,7 @@ mod transfer;
 mod vouchers;
 
 pub use actuator::{Action, Actuator};
-pub use agreement::{Agreement, CarryContext, Context, Priority};
+pub use agreement::{Agreement, CandidateValue, CarryContext, Context, Priority};
 pub use bit_set::{BitSet, LoopSet, SlotSet};
 pub use certificate::OpenedCertificate;
 pub use constants::*;

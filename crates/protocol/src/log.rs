@@ -1,6 +1,6 @@
 //! The most recently decided slots of each loop, for execution and for peers that lag.
 
-use crate::frame_layout::SourceSet;
+use crate::frame_layout::{Readings, Row, SourceSet};
 use crate::{FrameLayout, LOG_LENGTH, Milestones, allocate_bytes};
 use quorumloop_wire::{CheckpointId, Input, Period, SlotId, SlotIndex};
 
@@ -63,12 +63,18 @@ impl Log {
 
     /// Overwrites the oldest entry if the log is full.
     #[inline]
-    pub fn push_entry(&mut self, index: usize, input: &Input, is_voted: bool, milestones: Milestones) {
+    pub(crate) fn push_entry(
+        &mut self,
+        index: usize,
+        readings: &impl Readings,
+        is_voted: bool,
+        milestones: Milestones,
+    ) {
         let (row, size) = (self.get_row(index, self.heads[index].position.slot + 1), self.layout.get_total_size());
-        let (head, sources) =
-            (&mut self.heads[index], self.layout.write_row(&input.frames, &mut self.bytes[row * size..][..size]));
-        self.entries[row] = Entry { previous_period: head.period, milestones, is_voted, period: input.period, sources };
-        (head.position.slot, head.period) = (head.position.slot + 1, input.period);
+        let (period, sources) = readings.write_row(&self.layout, &mut self.bytes[row * size..][..size]);
+        let head = &mut self.heads[index];
+        self.entries[row] = Entry { previous_period: head.period, milestones, is_voted, period, sources };
+        (head.position.slot, head.period) = (head.position.slot + 1, period);
         head.entry_count = LOG_LENGTH.min(head.entry_count + 1);
     }
 
@@ -80,9 +86,16 @@ impl Log {
 
     /// `slot` must be in the log.
     #[inline]
-    pub fn get_input(&self, index: usize, slot: SlotIndex) -> Input<'_> {
+    pub(crate) fn get_readings(&self, index: usize, slot: SlotIndex) -> Row<'_> {
         let (row, size) = (self.get_row(index, slot), self.layout.get_total_size());
-        self.layout.read_row(self.entries[row].period, self.entries[row].sources, &self.bytes[row * size..][..size])
+        let Entry { period, sources, .. } = self.entries[row];
+        Row { period, sources, bytes: &self.bytes[row * size..][..size] }
+    }
+
+    /// `slot` must be in the log.
+    #[inline]
+    pub fn get_input(&self, index: usize, slot: SlotIndex) -> Input<'_> {
+        self.layout.read_row(self.get_readings(index, slot))
     }
 
     /// Returns the index of the slot named `id`, if it is logged or open.

@@ -1,6 +1,6 @@
 //! One control step, as a replica hands it to a worker.
 
-use crate::frame_layout::SourceSet;
+use crate::frame_layout::{Readings, Row, SourceSet};
 use crate::{FrameLayout, Priority, Settings, allocate_bytes};
 use quorumloop_wire::{Input, LoopId, Period};
 
@@ -82,14 +82,14 @@ impl StepJob {
     }
 
     #[inline]
-    pub(crate) fn set_input(&mut self, input: &Input) {
-        (self.period, self.sources) = (input.period, self.layout.write_row(&input.frames, &mut self.readings));
+    pub(crate) fn set_input(&mut self, readings: &impl Readings) {
+        (self.period, self.sources) = readings.write_row(&self.layout, &mut self.readings);
     }
 
     /// Returns the input, the state to update in place, and the setpoints to write.
     #[inline]
     pub fn get_arguments(&mut self) -> (Input<'_>, &mut [u8], &mut [f32]) {
-        let input = self.layout.read_row(self.period, self.sources, &self.readings);
+        let input = self.layout.read_row(Row { period: self.period, sources: self.sources, bytes: &self.readings });
         (input, &mut self.result.state, &mut self.result.setpoints)
     }
 }

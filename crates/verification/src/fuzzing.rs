@@ -230,7 +230,7 @@ impl ReplicaFuzzer {
         let copies = [(); 2].map(|()| script.take_item(&[Some(status), Some(status), None]));
         let missing_value = script.take_item(&[None, Some(value)]);
         let body = script.take_item(&[
-            Body::Observed(value.compute_digest()),
+            Body::Observed(input.compute_digest()),
             Body::Prepare(0, value),
             Body::Prepare(ballot, value),
             Body::Commit(0, value),

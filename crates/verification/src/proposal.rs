@@ -48,7 +48,7 @@ impl Proposal {
         };
         (0..count.pow(SOURCE_COUNT as u32))
             .map(create_proposal)
-            .find(|proposal| proposal.to_value().compute_digest() == *digest)
+            .find(|proposal| proposal.to_input().compute_digest() == *digest)
     }
 
     pub fn to_input(self) -> Input<'static> {

@@ -163,11 +163,10 @@ impl<'a> Body<'a> {
         }
     }
 
-    /// Returns the digest of an observation in either form.
-    pub fn find_observation(&self) -> Option<ValueDigest> {
-        match self {
-            Self::Prepare(0, value) => Some(value.compute_digest()),
-            Self::Observed(digest) => Some(*digest),
+    /// Returns the period of an observation in either form.
+    pub fn find_observed_period(&self) -> Option<Period> {
+        match *self {
+            Self::Prepare(0, Value { period, .. }) | Self::Observed(ValueDigest { period, .. }) => Some(period),
             _ => None,
         }
     }

@@ -1,6 +1,7 @@
 //! What replicas agree on: a period and one frame, or none, per source.
 
 use crate::codec::write_sized_bytes;
+use crate::digest::Hasher;
 use crate::{DecodeError, Digest, FRAME_SIZE_MAX, Period, Reader, SOURCE_COUNT_MAX};
 
 /// Each source's readings as little-endian `f32`; empty if the frame is absent.
@@ -33,14 +34,26 @@ impl PartialEq for Input<'_> {
     }
 }
 
-/// Stands for a [`Value`] in a third of its bytes.
+/// Stands for a [`Value`] in a third of its bytes, and takes one hash instead of one per frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ValueDigest {
     pub period: Period,
     /// Bit `i` is set if the frame of source `i` is present.
     pub sources: u8,
-    /// Of the present frames' digests, in the order of their sources.
+    /// Of the period, `sources` and the readings. The layout fixes the size of each source's frame.
     pub digest: Digest,
+}
+
+impl ValueDigest {
+    /// The concatenation of `readings` is that of the frames of `sources`.
+    #[inline]
+    pub fn compute(period: Period, sources: u8, readings: &[&[u8]]) -> Self {
+        let mut hasher = Hasher::default();
+        // The byte after the period differs from that of every frame's digest.
+        hasher.append_bytes(&period.to_le_bytes()).append_bytes(&[0x80 | sources]);
+        readings.iter().filter(|part| !part.is_empty()).for_each(|part| _ = hasher.append_bytes(part));
+        Self { period, sources, digest: hasher.finish_digest() }
+    }
 }
 
 impl Value {
@@ -50,26 +63,9 @@ impl Value {
         Self { period, ..Self::default() }
     }
 
-    #[inline]
-    pub fn compute_digest(&self) -> ValueDigest {
-        let (mut frames, mut count, mut sources) = ([[0; Digest::SIZE]; SOURCE_COUNT_MAX], 0, 0);
-        for (source, frame) in self.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent()) {
-            frames[count] = frame.0;
-            (count, sources) = (count + 1, sources | 1 << source);
-        }
-        ValueDigest { period: self.period, sources, digest: Digest::compute(&[frames[..count].as_flattened()]) }
-    }
-
-    /// Returns the value that has only the frames of `sources`, or `None` if one of those is absent.
-    pub fn select_frames(mut self, sources: u8) -> Option<Self> {
-        for (source, frame) in self.frames.iter_mut().enumerate() {
-            match sources >> source & 1 {
-                0 => *frame = Digest::ABSENT,
-                _ if frame.is_absent() => return None,
-                _ => {}
-            }
-        }
-        Some(self)
+    /// Bit `i` is set if the frame of source `i` is present.
+    pub fn get_sources(&self) -> u8 {
+        (0..SOURCE_COUNT_MAX).map(|source| u8::from(!self.frames[source].is_absent()) << source).sum()
     }
 
     #[inline(always)]
@@ -88,6 +84,12 @@ impl Value {
 }
 
 impl<'a> Input<'a> {
+    #[inline]
+    pub fn compute_digest(&self) -> ValueDigest {
+        let sources = (0..SOURCE_COUNT_MAX).map(|source| u8::from(!self.frames[source].is_empty()) << source).sum();
+        ValueDigest::compute(self.period, sources, &self.frames)
+    }
+
     pub fn compute_value(&self) -> Value {
         let frames = std::array::from_fn(|source| Digest::compute_for_frame(self.period, source, self.frames[source]));
         Value { period: self.period, frames }

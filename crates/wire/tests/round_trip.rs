@@ -72,7 +72,7 @@ proptest! {
         let stored_votes = StoredVotes { observations, statuses, relays };
         let bodies = [
             Body::Logged(input), Body::Readings(input), Body::Contested, Body::CommitObserved, Body::DecidedObserved,
-            Body::Observed(value.compute_digest()), Body::Prepare(0, value), Body::Prepare(ballot, value),
+            Body::Observed(input.compute_digest()), Body::Prepare(0, value), Body::Prepare(ballot, value),
             Body::Commit(ballot, value), Body::Commit(0, value), Body::Decided(value),
             Body::Status(ballot, status), Body::Status(ballot, Status::UNKNOWN),
             Body::Relay(ballot, [Some(status), None]), Body::Relay(ballot, [None, Some(Status::UNKNOWN)]),

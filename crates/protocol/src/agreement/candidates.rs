@@ -6,6 +6,7 @@
 //! `journal/contested-candidates.md`.
 
 use super::choice::merge_observations;
+use super::tally::{OBSERVED_ID, ValueId, Vote};
 use super::{Agreement, get_loop_index};
 use crate::{LoopSet, SlotSet};
 use arrayvec::ArrayVec;
@@ -23,7 +24,24 @@ pub enum Priority {
     Decided,
 }
 
+/// A value of a loop's next slot. This replica's observation is never named by its frames, so that none has to be hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CandidateValue {
+    Observation,
+    Other(Value),
+}
+
 impl Agreement {
+    #[inline]
+    pub(super) fn get_candidate_value(&self, slot: usize, id: ValueId) -> CandidateValue {
+        if id == OBSERVED_ID { CandidateValue::Observation } else { CandidateValue::Other(*self.get_value(slot, id)) }
+    }
+
+    pub(crate) fn to_candidate_value(&self, slot: usize, value: &Value) -> CandidateValue {
+        let is_observation = self.find_observation(self.replica_index, slot) == Some(value);
+        if is_observation { CandidateValue::Observation } else { CandidateValue::Other(*value) }
+    }
+
     /// Returns, once, the open slots of `loops` that have new candidates: those whose only candidate is the observation,
     /// and those for which [`Self::select_candidates`] is due.
     pub(crate) fn take_changed_slots(&mut self, loops: LoopSet) -> (SlotSet, SlotSet) {
@@ -49,10 +67,10 @@ impl Agreement {
     /// Offers the candidates of `slot` to `schedule`, best first. Above [`Priority::Likely`], only this replica's prepare
     /// in a recovery ballot is left. `schedule` returns false if it has no room.
     pub(crate) fn select_candidates(
-        &mut self,
+        &self,
         slot: usize,
         priority_min: Priority,
-        mut schedule: impl FnMut(&Value, Priority) -> bool,
+        mut schedule: impl FnMut(&CandidateValue, Priority) -> bool,
     ) {
         let ballot_min = self.slots[slot].ballot.max(1);
         let find_prepared = |count_min| {
@@ -66,18 +84,21 @@ impl Agreement {
             true => [find_prepared(QUORUM_SIZE), prepare, find_prepared(WEAK_QUORUM_SIZE), observation],
             false => [prepare, None, None, None],
         };
-        let (peers, frames, values) = (self.get_peers(), &mut self.frames, &self.values);
-        let mut offer =
-            |value: &Value, priority| !frames.has_readings(get_loop_index(slot), value) || schedule(value, priority);
-        let get_value = |vote: super::Vote| &values[usize::from(vote.value_id)][slot];
-        votes.into_iter().flatten().for_each(|vote| _ = offer(get_value(vote), Priority::Likely));
+        let mut offer = |value: CandidateValue, priority| {
+            matches!(&value, CandidateValue::Other(value) if !self.frames.has_readings(get_loop_index(slot), value))
+                || schedule(&value, priority)
+        };
+        for vote in votes.into_iter().flatten() {
+            offer(self.get_candidate_value(slot, vote.value_id), Priority::Likely);
+        }
         // The alternatives only anticipate the result of rule V. A commit leaves none: if another value is chosen
         // nevertheless, the 2 other correct replicas have not committed, and run its step.
         let is_open = prepare.is_none() && !self.commits.present[self.replica_index].contains(slot);
         if let Some(observation) = observation.filter(|_| priority_min == Priority::Alternative && is_open) {
-            let peer_votes = peers.iter().filter_map(|peer| self.observations.find_vote(peer, slot));
+            let get_value = |vote: Vote| self.get_value(slot, vote.value_id);
+            let peer_votes = self.get_peers().iter().filter_map(|peer| self.observations.find_vote(peer, slot));
             select_alternatives(get_value(observation), peer_votes.map(get_value))
-                .all(|value| offer(&value, Priority::Alternative));
+                .all(|value| offer(self.to_candidate_value(slot, &value), Priority::Alternative));
         }
     }
 }

@@ -3,21 +3,16 @@
 //!
 //! A peer that holds other frames gets the whole value with the readings, or in reply to its `FETCH`.
 
-use super::tally::{OBSERVED_ID, ReplicaSlots, Vote, unite_slots};
+use super::tally::{OBSERVED_ID, Vote, unite_slots};
 use super::{Agreement, get_loop_index};
 use crate::SlotSet;
-use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet, Value, ValueDigest, WEAK_QUORUM_SIZE};
+use crate::frame_layout::Row;
+use quorumloop_wire::{Period, REPLICA_COUNT, ValueDigest, WEAK_QUORUM_SIZE};
 
-/// The last value that was hashed for a slot, which is usually the one that the replica then observes.
-pub(super) type HashedValue = Option<(Value, ValueDigest)>;
-
-/// Returns the digest of `value`, from `hashed` if possible.
-#[inline]
-pub(super) fn compute_digest(value: &Value, hashed: &mut HashedValue) -> ValueDigest {
-    match hashed {
-        Some((last, digest)) if last == value => *digest,
-        _ => hashed.insert((*value, value.compute_digest())).1,
-    }
+/// True if the local frames give both digests the same value.
+#[inline(always)]
+fn name_same_frames(first: &ValueDigest, second: &ValueDigest) -> bool {
+    (first.period, first.sources) == (second.period, second.sources)
 }
 
 impl Agreement {
@@ -26,71 +21,84 @@ impl Agreement {
         if self.observations.present[sender].contains(slot) || self.masks.unresolved[sender].contains(slot) {
             return;
         }
-        if self.observations.present[self.replica_index].contains(slot)
-            && self.digests[self.replica_index][slot] == *digest
-        {
+        let own_digest = &self.digests[self.replica_index][slot];
+        if self.observations.present[self.replica_index].contains(slot) && own_digest == digest {
             self.observations.store_vote(sender, slot, Vote { ballot: 0, value_id: OBSERVED_ID });
         } else {
+            let is_tried = self.masks.has_local_frames.contains(slot) && name_same_frames(own_digest, digest);
             self.digests[sender][slot] = *digest;
             self.masks.unresolved[sender].add_member(slot);
+            self.masks.untried[sender].set_member(slot, !is_tried);
             self.masks.resolvable.add_member(slot);
         }
         self.masks.changed.add_member(slot);
     }
 
-    /// Resolves the digests that equal that of the observation, which has just been stored.
-    #[inline(always)]
-    pub(super) fn resolve_equal_digests(&mut self, slot: usize, digest: ValueDigest) {
-        self.digests[self.replica_index][slot] = digest;
-        for sender in 0..REPLICA_COUNT {
-            if self.masks.unresolved[sender].contains(slot) && self.digests[sender][slot] == digest {
-                self.masks.unresolved[sender].set_member(slot, false);
-                self.observations.store_vote(sender, slot, Vote { ballot: 0, value_id: OBSERVED_ID });
+    /// Compares the peers' digests with this replica's observations in `slots`, which have just been stored.
+    pub(super) fn resolve_equal_digests(&mut self, slots: SlotSet) {
+        for sender in self.get_peers().iter() {
+            let (own, digests) = (&self.digests[self.replica_index], &self.digests[sender]);
+            let alike = (slots & self.masks.unresolved[sender])
+                .select_members(|slot| name_same_frames(&own[slot], &digests[slot]));
+            if !alike.is_empty() {
+                let equal = alike.select_members(|slot| own[slot].digest == digests[slot].digest);
+                self.masks.unresolved[sender] -= equal;
+                self.masks.untried[sender] -= equal | alike & self.masks.has_local_frames;
+                self.observations.store_matching_votes(sender, equal, 0);
             }
         }
     }
 
-    /// True if `slot` has digests, all of `local`, and at most one other observation. Rule O then has no other value to adopt.
+    /// False if rule O has no other value to adopt than the local one of this period: each peer's observation is of this
+    /// period, and at most one can stand for other frames.
     #[inline(always)]
-    pub(super) fn is_confirmed(&self, slot: usize, local: &Value, hashed: &mut HashedValue) -> bool {
-        let select_senders = |slots: &ReplicaSlots| ReplicaSet::from_predicate(|sender| slots[sender].contains(slot));
-        let senders = select_senders(&self.masks.unresolved);
-        !senders.is_empty() && select_senders(&self.observations.present).len() < WEAK_QUORUM_SIZE && {
-            let digest = compute_digest(local, hashed);
-            senders.iter().all(|sender| self.digests[sender][slot] == digest)
+    pub(super) fn may_adopt_other_value(&self, slot: usize) -> bool {
+        let (sources, mut other_count) = (self.frames.get_local_row(get_loop_index(slot), self.period).sources, 0);
+        for peer in self.get_peers().iter() {
+            if self.find_observed_period(peer, slot).is_some_and(|period| period != self.period) {
+                return true;
+            }
+            let has_other_sources =
+                self.masks.unresolved[peer].contains(slot) && self.digests[peer][slot].sources != sources;
+            other_count += usize::from(has_other_sources || self.observations.present[peer].contains(slot));
         }
+        other_count >= WEAK_QUORUM_SIZE
     }
 
-    /// Tries the local frames on the digests of `slot`.
-    pub(super) fn resolve_local_digests(&mut self, slot: usize, hashed: &mut HashedValue) {
+    /// Tries the local frames on the digests of `slot`. Only the first frame of a source counts, so one try is enough.
+    pub(super) fn resolve_local_digests(&mut self, slot: usize) {
         self.masks.resolvable.set_member(slot, false);
+        let (index, mut local_digest) = (get_loop_index(slot), None);
         for sender in self.get_peers().iter() {
-            let digest = self.digests[sender][slot];
-            if self.masks.unresolved[sender].contains(slot)
-                && let Some(value) =
-                    self.frames.get_local_value(get_loop_index(slot), digest.period).select_frames(digest.sources)
-                && self.find_observation(self.replica_index, slot) != Some(&value)
-                && compute_digest(&value, hashed) == digest
+            let digest @ ValueDigest { period, sources, .. } = self.digests[sender][slot];
+            let row = self.frames.get_local_row(index, period);
+            if !self.masks.untried[sender].contains(slot) || sources & !row.sources != 0 {
+                continue;
+            }
+            self.masks.untried[sender].set_member(slot, false);
+            local_digest.take_if(|last| !name_same_frames(last, &digest));
+            if *local_digest.get_or_insert_with(|| self.frames.layout.compute_digest(Row { sources, ..row })) == digest
             {
-                self.store_prepare(sender, slot, 0, &value);
+                self.store_prepare(sender, slot, 0, &self.frames.compute_local_value(index, period, sources));
             }
         }
     }
 
     /// Tries the local frames wherever rule O will not: the replica has observed, or a commit waits for the digest.
     pub(super) fn resolve_digests(&mut self) {
-        let slots = self.masks.resolvable & self.get_unresolved_slots();
+        let slots = self.get_resolvable_slots();
         if !slots.is_empty() {
             let committed = unite_slots(self.pending_commits.as_flattened(), |pending| *pending);
             for slot in slots & (self.observations.present[self.replica_index] | committed) {
-                self.resolve_local_digests(slot, &mut None);
+                self.resolve_local_digests(slot);
             }
         }
     }
 
+    /// The slots in which [`Self::resolve_local_digests`] may find a value.
     #[inline]
-    pub(super) fn get_unresolved_slots(&self) -> SlotSet {
-        unite_slots(self.masks.unresolved, |slots| slots)
+    pub(super) fn get_resolvable_slots(&self) -> SlotSet {
+        self.masks.resolvable & unite_slots(self.masks.untried, |slots| slots)
     }
 
     /// The slots in which `replica` has sent an observation in either form.
@@ -99,10 +107,12 @@ impl Agreement {
         self.observations.present[replica] | self.masks.unresolved[replica]
     }
 
+    #[inline(always)]
     pub fn find_observed_period(&self, replica: usize, slot: usize) -> Option<Period> {
         let find_unresolved =
             || self.masks.unresolved[replica].contains(slot).then(|| self.digests[replica][slot].period);
-        self.find_observation(replica, slot).map(|value| value.period).or_else(find_unresolved)
+        let vote = self.observations.find_vote(replica, slot);
+        vote.map(|vote| self.get_value_period(slot, vote.value_id)).or_else(find_unresolved)
     }
 
     /// The slots in which this replica and `peer` have observed different values.

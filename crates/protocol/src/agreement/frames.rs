@@ -1,9 +1,10 @@
 //! The readings that a replica holds, in columns of one row per loop. A vote names frames by digest, and any row that
-//! has those digests supplies them.
+//! has those digests supplies them. A frame is hashed only once a vote asks for it, which none does in a loop in lockstep.
 
-use crate::frame_layout::SourceSet;
+use crate::frame_layout::{Row, SourceSet};
 use crate::{FrameLayout, LoopSet, SHARD_SIZE_MAX, STORED_FRAME_PERIODS, allocate_bytes};
 use quorumloop_wire::{Digest, Input, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, Value};
+use std::cell::Cell;
 use std::ops::Range;
 
 /// By period: the first frame received from each source.
@@ -12,18 +13,36 @@ const LOCAL_COLUMNS: Range<usize> = 0..STORED_FRAME_PERIODS;
 const OBSERVED_COLUMNS: Range<usize> = LOCAL_COLUMNS.end..LOCAL_COLUMNS.end + 2;
 /// The other frames that the replica has prepared in the open slot. Each is from the observation of a correct peer.
 const PREPARED_COLUMNS: Range<usize> = OBSERVED_COLUMNS.end..OBSERVED_COLUMNS.end + REPLICA_COUNT - 1;
-/// The last readings that each peer sent for the open slot. They are hashed only if a value needs them.
+/// The last readings that each peer sent for the open slot.
 const RECEIVED_COLUMNS: Range<usize> = PREPARED_COLUMNS.end..PREPARED_COLUMNS.end + REPLICA_COUNT - 1;
+
+#[derive(Clone, Default)]
+struct RowHeader {
+    period: Period,
+    sources: SourceSet,
+    /// The frames whose digests are in [`FrameStore::digests`].
+    hashed_sources: Cell<SourceSet>,
+}
+
+impl RowHeader {
+    fn new(period: Period, sources: SourceSet) -> Self {
+        Self { period, sources, hashed_sources: Cell::new(0) }
+    }
+
+    #[inline(always)]
+    fn get_sources(&self, period: Period) -> SourceSet {
+        if self.period == period { self.sources } else { 0 }
+    }
+}
 
 #[derive(Clone)]
 pub struct FrameStore {
     pub layout: FrameLayout,
     loop_count: usize,
-    /// By row: the period and the digests of its frames.
-    values: Box<[Value]>,
+    /// By row, as are `digests` and `bytes`.
+    headers: Box<[RowHeader]>,
+    digests: Box<[[Cell<Digest>; SOURCE_COUNT_MAX]]>,
     bytes: Box<[u8]>,
-    /// By loop and received column: the frames whose digest has not been computed.
-    unhashed_sources: Box<[[SourceSet; REPLICA_COUNT - 1]]>,
     /// By local column: a period, and the loops that have a frame of every sensor in it.
     complete_loops: [(Period, LoopSet); STORED_FRAME_PERIODS],
     /// The loops whose prepared or received rows are in use.
@@ -49,41 +68,47 @@ impl FrameStore {
         Self {
             layout,
             loop_count,
-            values: vec![Value::default(); row_count].into(),
+            headers: vec![RowHeader::default(); row_count].into(),
+            digests: vec![Default::default(); row_count].into(),
             bytes: allocate_bytes(row_count * layout.get_total_size()),
-            unhashed_sources: vec![[0; _]; loop_count].into(),
             complete_loops: Default::default(),
             disputed_loops: LoopSet::EMPTY,
         }
     }
 
     #[inline(always)]
-    fn get_row(&self, column: usize, index: usize) -> usize {
+    fn get_row_index(&self, column: usize, index: usize) -> usize {
         column * self.loop_count + index
     }
 
     #[inline(always)]
-    fn get_byte_range(&self, row: usize, source: usize) -> Range<usize> {
-        let (row_offset, range) = (row * self.layout.get_total_size(), self.layout.get_range(source));
+    fn get_byte_range(&self, row_index: usize, source: usize) -> Range<usize> {
+        let (row_offset, range) = (row_index * self.layout.get_total_size(), self.layout.get_range(source));
         row_offset + range.start..row_offset + range.end
+    }
+
+    #[inline(always)]
+    fn get_row(&self, row_index: usize, period: Period, sources: SourceSet) -> Row<'_> {
+        let size = self.layout.get_total_size();
+        Row { period, sources, bytes: &self.bytes[row_index * size..][..size] }
     }
 
     /// `period` must be recent or the next one, and `readings` must fit the layout.
     #[inline]
     pub fn store_local_frame(&mut self, index: usize, period: Period, source: usize, readings: &[u8]) {
-        let (column, row) = (get_local_column(period), self.get_row(get_local_column(period), index));
-        let (range, value) = (self.get_byte_range(row, source), &mut self.values[row]);
-        if value.period != period {
-            *value = Value::create_empty(period);
+        let (column, row_index) = (get_local_column(period), self.get_row_index(get_local_column(period), index));
+        let (range, header) = (self.get_byte_range(row_index, source), &mut self.headers[row_index]);
+        if header.period != period {
+            *header = RowHeader::new(period, 0);
         }
-        if value.frames[source].is_absent() && !readings.is_empty() {
-            value.frames[source] = Digest::compute_for_frame(period, source, readings);
+        if header.sources >> source & 1 == 0 && !readings.is_empty() {
+            header.sources |= 1 << source;
             self.bytes[range].copy_from_slice(readings);
         }
-        if self.complete_loops[column].0 != period {
-            self.complete_loops[column] = (period, LoopSet::EMPTY);
-        }
-        if !value.frames[..self.layout.sensor_count].iter().rev().any(Digest::is_absent) {
+        if self.layout.has_all_sensors(header.sources) {
+            if self.complete_loops[column].0 != period {
+                self.complete_loops[column] = (period, LoopSet::EMPTY);
+            }
             self.complete_loops[column].1.add_member(index);
         }
     }
@@ -95,54 +120,83 @@ impl FrameStore {
         loops.keep_if(*stored_period == period)
     }
 
+    /// Returns the readings of the local value of `period`.
+    #[inline(always)]
+    pub(crate) fn get_local_row(&self, index: usize, period: Period) -> Row<'_> {
+        let row_index = self.get_row_index(get_local_column(period), index);
+        self.get_row(row_index, period, self.headers[row_index].get_sources(period))
+    }
+
+    /// Returns the row of [`Self::keep_observed_frames`] or [`Self::keep_local_frames`].
     #[inline]
-    pub fn get_local_value(&self, index: usize, period: Period) -> Value {
-        let value = &self.values[self.get_row(get_local_column(period), index)];
-        if value.period == period { *value } else { Value::create_empty(period) }
+    pub(crate) fn get_observed_row(&self, slot: usize) -> Row<'_> {
+        let row_index = self.get_row_index(get_observed_column(slot), slot % SHARD_SIZE_MAX);
+        self.get_row(row_index, self.headers[row_index].period, self.headers[row_index].sources)
+    }
+
+    /// The row must have a frame of `source`.
+    #[inline]
+    fn get_digest(&self, row_index: usize, source: usize) -> Digest {
+        let (RowHeader { period, hashed_sources, .. }, digest) =
+            (&self.headers[row_index], &self.digests[row_index][source]);
+        if hashed_sources.get() >> source & 1 == 0 {
+            hashed_sources.set(hashed_sources.get() | 1 << source);
+            digest.set(Digest::compute_for_frame(*period, source, &self.bytes[self.get_byte_range(row_index, source)]));
+        }
+        digest.get()
+    }
+
+    /// Returns the value of those of `sources` that the row has for `period`.
+    fn compute_value(&self, row_index: usize, period: Period, sources: SourceSet) -> Value {
+        let sources = sources & self.headers[row_index].get_sources(period);
+        let get_digest = |source: usize| {
+            if sources >> source & 1 == 1 { self.get_digest(row_index, source) } else { Digest::ABSENT }
+        };
+        Value { period, frames: std::array::from_fn(get_digest) }
+    }
+
+    /// Returns the local value of `period`, without the frames that are not among `sources`.
+    pub fn compute_local_value(&self, index: usize, period: Period, sources: SourceSet) -> Value {
+        self.compute_value(self.get_row_index(get_local_column(period), index), period, sources)
+    }
+
+    /// Returns the value of [`Self::get_observed_row`].
+    pub fn compute_observed_value(&self, slot: usize) -> Value {
+        let row_index = self.get_row_index(get_observed_column(slot), slot % SHARD_SIZE_MAX);
+        self.compute_value(row_index, self.headers[row_index].period, SourceSet::MAX)
     }
 
     #[inline]
     pub fn is_local_value(&self, index: usize, value: &Value) -> bool {
-        self.get_local_value(index, value.period) == *value
+        self.compute_local_value(index, value.period, SourceSet::MAX) == *value
     }
 
     pub fn get_local_values(&self, index: usize) -> [Value; STORED_FRAME_PERIODS] {
-        std::array::from_fn(|column| self.values[self.get_row(column, index)])
+        let row_indexes = std::array::from_fn(|column| self.get_row_index(column, index));
+        row_indexes.map(|row_index| self.compute_value(row_index, self.headers[row_index].period, SourceSet::MAX))
     }
 
     /// Replaces the readings of the peer that is `peer_offset` (1 to 3) after this replica. `input` must fit the layout.
     #[inline]
     pub fn store_received_input(&mut self, index: usize, peer_offset: usize, input: &Input) {
-        let (row, size) = (self.get_row(RECEIVED_COLUMNS.start + peer_offset - 1, index), self.layout.get_total_size());
-        self.unhashed_sources[index][peer_offset - 1] =
-            self.layout.write_row(&input.frames, &mut self.bytes[row * size..][..size]);
-        self.values[row] = Value::create_empty(input.period);
+        let row_index = self.get_row_index(RECEIVED_COLUMNS.start + peer_offset - 1, index);
+        let size = self.layout.get_total_size();
+        let sources = self.layout.write_row(&input.frames, &mut self.bytes[row_index * size..][..size]);
+        self.headers[row_index] = RowHeader::new(input.period, sources);
         self.disputed_loops.add_member(index);
     }
 
     /// Returns the value of the readings that [`Self::store_received_input`] has stored.
-    pub fn compute_received_value(&mut self, index: usize, peer_offset: usize) -> Value {
-        let column = RECEIVED_COLUMNS.start + peer_offset - 1;
-        (0..SOURCE_COUNT_MAX).for_each(|source| _ = self.hash_received_frame(column, index, source));
-        self.values[self.get_row(column, index)]
-    }
-
-    fn hash_received_frame(&mut self, column: usize, index: usize, source: usize) -> Digest {
-        let row = self.get_row(column, index);
-        let (range, value) = (self.get_byte_range(row, source), &mut self.values[row]);
-        let unhashed_sources = &mut self.unhashed_sources[index][column - RECEIVED_COLUMNS.start];
-        if *unhashed_sources >> source & 1 == 1 {
-            *unhashed_sources ^= 1 << source;
-            value.frames[source] = Digest::compute_for_frame(value.period, source, &self.bytes[range]);
-        }
-        value.frames[source]
+    pub fn compute_received_value(&self, index: usize, peer_offset: usize) -> Value {
+        let row_index = self.get_row_index(RECEIVED_COLUMNS.start + peer_offset - 1, index);
+        self.compute_value(row_index, self.headers[row_index].period, SourceSet::MAX)
     }
 
     /// Frees the prepared and the received rows of `loops`, whose open slots have changed.
     pub fn clear_disputes(&mut self, loops: LoopSet) {
         for index in loops & self.disputed_loops {
             for column in PREPARED_COLUMNS.chain(RECEIVED_COLUMNS) {
-                self.values[column * self.loop_count + index].period = Period::MIN;
+                self.headers[column * self.loop_count + index].sources = 0;
             }
         }
         self.disputed_loops -= loops;
@@ -150,90 +204,91 @@ impl FrameStore {
 
     /// A faulty peer can pair a period with the digest of another period's frame, and no row has that value.
     #[inline(always)]
-    fn has_frame(&self, row: usize, value: &Value, source: usize) -> bool {
-        self.values[row].period == value.period && self.values[row].frames[source] == value.frames[source]
+    fn has_frame(&self, row_index: usize, value: &Value, source: usize) -> bool {
+        self.headers[row_index].get_sources(value.period) >> source & 1 == 1
+            && self.get_digest(row_index, source) == value.frames[source]
     }
 
     #[inline(always)]
-    fn find_row(&self, index: usize, value: &Value, source: usize) -> Option<usize> {
-        let local_row = self.get_row(get_local_column(value.period), index);
-        if self.has_frame(local_row, value, source) {
-            return Some(local_row);
-        }
+    fn find_row_index(&self, index: usize, value: &Value, source: usize) -> Option<usize> {
         let end = if self.disputed_loops.contains(index) { RECEIVED_COLUMNS.end } else { OBSERVED_COLUMNS.end };
-        let mut rows = (OBSERVED_COLUMNS.start..end).map(|column| self.get_row(column, index));
-        rows.find(|&row| self.has_frame(row, value, source))
-    }
-
-    /// As [`Self::find_row`], but hashes the received frames that could match.
-    #[inline(always)]
-    fn search_row(&mut self, index: usize, value: &Value, source: usize) -> Option<usize> {
-        self.find_row(index, value, source).or_else(|| {
-            let column = RECEIVED_COLUMNS.into_iter().find(|&column| {
-                self.disputed_loops.contains(index)
-                    && self.values[self.get_row(column, index)].period == value.period
-                    && self.hash_received_frame(column, index, source) == value.frames[source]
-            })?;
-            Some(self.get_row(column, index))
-        })
+        let columns = [get_local_column(value.period)].into_iter().chain(OBSERVED_COLUMNS.start..end);
+        columns.map(|column| self.get_row_index(column, index)).find(|&row| self.has_frame(row, value, source))
     }
 
     /// True if every frame of `value` is here.
     #[inline]
-    pub fn has_readings(&mut self, index: usize, value: &Value) -> bool {
-        get_present_sources(value).all(|source| self.search_row(index, value, source).is_some())
+    pub fn has_readings(&self, index: usize, value: &Value) -> bool {
+        get_present_sources(value).all(|source| self.find_row_index(index, value, source).is_some())
     }
 
-    /// Returns the frames of `value` that are here, and whether those are all. [`Self::has_readings`] may find more.
+    /// Returns the frames of `value` that are here, and whether those are all.
     #[inline]
     pub fn get_input(&self, index: usize, value: &Value) -> (Input<'_>, bool) {
         let (mut input, mut is_complete) = (Input { period: value.period, ..Input::default() }, true);
         for source in get_present_sources(value) {
-            match self.find_row(index, value, source) {
-                Some(row) => input.frames[source] = &self.bytes[self.get_byte_range(row, source)],
+            match self.find_row_index(index, value, source) {
+                Some(row_index) => input.frames[source] = &self.bytes[self.get_byte_range(row_index, source)],
                 None => is_complete = false,
             }
         }
         (input, is_complete)
     }
 
+    /// Copies a frame with its digest, and leaves the header of `to_row` to the caller.
     #[inline(always)]
     fn copy_frame(&mut self, from_row: usize, to_row: usize, source: usize) {
         let (range, destination) = (self.get_byte_range(from_row, source), self.get_byte_range(to_row, source));
         self.bytes.copy_within(range, destination.start);
+        self.digests[to_row][source].set(self.digests[from_row][source].get());
     }
 
     /// Keeps the readings of `value`, which must be here, for as long as `slot` is stored.
     #[inline]
     pub fn keep_observed_frames(&mut self, slot: usize, value: &Value) {
-        let index = slot % SHARD_SIZE_MAX;
-        let observed_row = self.get_row(get_observed_column(slot), index);
+        let (index, mut sources) = (slot % SHARD_SIZE_MAX, 0);
+        let observed_row = self.get_row_index(get_observed_column(slot), index);
         for source in get_present_sources(value) {
-            let row = self.find_row(index, value, source).expect("a replica observes only readings that it holds");
-            self.copy_frame(row, observed_row, source);
+            let row_index = self.find_row_index(index, value, source).expect("the readings are here");
+            self.copy_frame(row_index, observed_row, source);
+            sources |= 1 << source;
         }
-        self.values[observed_row] = *value;
+        self.headers[observed_row] = RowHeader { period: value.period, sources, hashed_sources: Cell::new(sources) };
+    }
+
+    /// Keeps the local frames of `period` and `sources`, which must be here, for as long as `slot` is stored.
+    pub fn keep_local_frames(&mut self, slot: usize, period: Period, sources: SourceSet) {
+        let [local_row, observed_row] = [get_local_column(period), get_observed_column(slot)]
+            .map(|column| self.get_row_index(column, slot % SHARD_SIZE_MAX));
+        let stored_sources = self.headers[local_row].get_sources(period);
+        assert!(sources & !stored_sources == 0, "sources={sources:#b}, stored_sources={stored_sources:#b}");
+        (0..SOURCE_COUNT_MAX)
+            .filter(|source| sources >> source & 1 == 1)
+            .for_each(|source| self.copy_frame(local_row, observed_row, source));
+        let hashed_sources = Cell::new(self.headers[local_row].hashed_sources.get() & sources);
+        self.headers[observed_row] = RowHeader { period, sources, hashed_sources };
     }
 
     /// Keeps the readings of `value` until the open `slot` is decided. Returns false if one is missing or has no room.
-    pub fn keep_prepared_frames(&mut self, slot: usize, value: &Value) -> bool {
+    /// `observation` is that of the slot, whose readings are kept in any case.
+    pub fn keep_prepared_frames(&mut self, slot: usize, value: &Value, observation: &Value) -> bool {
         let index = slot % SHARD_SIZE_MAX;
-        let observed_row = self.get_row(get_observed_column(slot), index);
-        let prepared_rows = [0, 1, 2].map(|offset| self.get_row(PREPARED_COLUMNS.start + offset, index));
+        let prepared_rows = [0, 1, 2].map(|offset| self.get_row_index(PREPARED_COLUMNS.start + offset, index));
         get_present_sources(value).all(|source| {
-            if [observed_row].iter().chain(&prepared_rows).any(|&row| self.has_frame(row, value, source)) {
+            let is_observed = (observation.period, observation.frames[source]) == (value.period, value.frames[source]);
+            if is_observed || prepared_rows.iter().any(|&row_index| self.has_frame(row_index, value, source)) {
                 return true;
             }
-            let has_room = |stored: &Value| {
-                stored.period <= 0 || stored.period == value.period && stored.frames[source].is_absent()
+            let has_room = |header: &RowHeader| {
+                header.sources == 0 || header.period == value.period && header.sources >> source & 1 == 0
             };
-            let free_row = prepared_rows.into_iter().find(|&row| has_room(&self.values[row]));
-            let Some((row, free_row)) = self.search_row(index, value, source).zip(free_row) else { return false };
-            if self.values[free_row].period != value.period {
-                self.values[free_row] = Value::create_empty(value.period);
-            }
-            self.copy_frame(row, free_row, source);
-            self.values[free_row].frames[source] = value.frames[source];
+            let free_row = prepared_rows.into_iter().find(|&row_index| has_room(&self.headers[row_index]));
+            let Some((row_index, free_row)) = self.find_row_index(index, value, source).zip(free_row) else {
+                return false;
+            };
+            self.copy_frame(row_index, free_row, source);
+            let sources = self.headers[free_row].sources | 1 << source;
+            self.headers[free_row] = RowHeader { period: value.period, sources, hashed_sources: Cell::new(sources) };
             self.disputed_loops.add_member(index);
             true
         })

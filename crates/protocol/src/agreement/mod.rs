@@ -15,15 +15,17 @@ mod statuses;
 mod storage;
 mod tally;
 
-pub use candidates::Priority;
+pub use candidates::{CandidateValue, Priority};
 pub use carry::CarryContext;
 
 use crate::effects::ShardEvidence;
+use crate::frame_layout::Row;
 use crate::memory::Column;
 use crate::{FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
 use frames::FrameStore;
 use quorumloop_wire::{Ballot, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest};
 use statuses::StatusStore;
+use std::cell::OnceCell;
 use std::ops::Range;
 use tally::{DECIDED_BALLOT, OBSERVED_ID, PAIRS, ReplicaSlots, Tally, ValueId, Vote, unite_slots};
 
@@ -101,6 +103,8 @@ struct Masks {
     sent_readings: ReplicaSlots,
     /// By sender: its observation has arrived only as a digest, for which this replica has found no value.
     unresolved: ReplicaSlots,
+    /// By sender: the part of `unresolved` that the local frames may yet resolve.
+    untried: ReplicaSlots,
     /// A digest or a frame has arrived since the local frames were last tried on the digests.
     resolvable: SlotSet,
 }
@@ -125,7 +129,9 @@ impl Masks {
         ] {
             *mask -= slots;
         }
-        self.sent_readings.iter_mut().chain(&mut self.unresolved).for_each(|mask| *mask -= slots);
+        for masks in [&mut self.sent_readings, &mut self.unresolved, &mut self.untried] {
+            masks.iter_mut().for_each(|mask| *mask -= slots);
+        }
     }
 }
 
@@ -140,8 +146,10 @@ pub struct Agreement {
     ids: Column<SlotId>,
     slots: Column<Slot>,
     masks: Masks,
-    /// By value id. Each distinct value of a slot is stored once, so votes compare as bytes.
-    values: [Column<Value>; VALUE_COUNT_MAX],
+    /// By value id, from 1. Each distinct value of a slot is stored once, so votes compare as bytes.
+    values: [Column<Value>; VALUE_COUNT_MAX - 1],
+    /// The value of [`OBSERVED_ID`], once a rule has needed the digests of its frames.
+    observed_values: Column<OnceCell<Value>>,
     /// By replica: the digest of this one's observation, and the unresolved ones of the peers.
     digests: [Column<ValueDigest>; REPLICA_COUNT],
     observations: Tally,
@@ -188,6 +196,7 @@ impl Agreement {
             slots: Column::new(loop_count),
             masks: Masks::default(),
             values: std::array::from_fn(|_| Column::new(loop_count)),
+            observed_values: Column::new(loop_count),
             digests: std::array::from_fn(|_| Column::new(loop_count)),
             observations: Tally::new(loop_count),
             prepares: Tally::new(loop_count),
@@ -221,7 +230,8 @@ impl Agreement {
         let is_next_period = period == self.period + 1;
         let recent = self.masks.observed_now.keep_if(is_next_period);
         for slot in self.masks.has_local_frames - recent {
-            self.frames.keep_observed_frames(slot, &self.values[usize::from(OBSERVED_ID)][slot]);
+            let ValueDigest { period, sources, .. } = self.digests[self.replica_index][slot];
+            self.frames.keep_local_frames(slot, period, sources);
         }
         self.masks.has_local_frames &= recent;
     }
@@ -247,7 +257,7 @@ impl Agreement {
         let slots = loops.to_slots();
         self.remove_votes(self.get_peers(), slots);
         self.statuses.remove_peer_statuses(slots);
-        self.masks.unresolved.iter_mut().for_each(|unresolved| *unresolved -= slots);
+        self.masks.unresolved.iter_mut().chain(&mut self.masks.untried).for_each(|mask| *mask -= slots);
         self.masks.settled -= slots & self.masks.open;
     }
 
@@ -315,7 +325,32 @@ impl Agreement {
 
     #[inline(always)]
     fn get_value(&self, slot: usize, id: ValueId) -> &Value {
-        &self.values[usize::from(id)][slot]
+        if id != OBSERVED_ID {
+            return &self.values[usize::from(id) - 1][slot];
+        }
+        self.observed_values[slot].get_or_init(|| {
+            let ValueDigest { period, sources, .. } = self.digests[self.replica_index][slot];
+            match self.masks.has_local_frames.contains(slot) {
+                true => self.frames.compute_local_value(get_loop_index(slot), period, sources),
+                false => self.frames.compute_observed_value(slot),
+            }
+        })
+    }
+
+    /// Returns the period of a value without hashing a frame.
+    #[inline(always)]
+    fn get_value_period(&self, slot: usize, id: ValueId) -> Period {
+        if id == OBSERVED_ID { self.digests[self.replica_index][slot].period } else { self.get_value(slot, id).period }
+    }
+
+    /// Returns the readings of this replica's observation, which must exist.
+    #[inline(always)]
+    pub(crate) fn get_observed_row(&self, slot: usize) -> Row<'_> {
+        let ValueDigest { period, sources, .. } = self.digests[self.replica_index][slot];
+        match self.masks.has_local_frames.contains(slot) {
+            true => Row { sources, ..self.frames.get_local_row(get_loop_index(slot), period) },
+            false => self.frames.get_observed_row(slot),
+        }
     }
 
     #[inline(always)]
@@ -334,11 +369,17 @@ impl Agreement {
         self.masks.decided.contains(slot).then(|| self.get_value(slot, self.slots[slot].decided_id))
     }
 
-    /// The value that this replica committed in ballot 0, unless it has committed in a later one.
+    /// `slot` must be decided.
     #[inline]
-    pub fn find_initial_commit(&self, slot: usize) -> Option<&Value> {
-        let commit = self.commits.find_vote(self.replica_index, slot).filter(|vote| vote.ballot == 0)?;
-        Some(self.get_value(slot, commit.value_id))
+    pub(crate) fn get_decided_value(&self, slot: usize) -> CandidateValue {
+        self.get_candidate_value(slot, self.slots[slot].decided_id)
+    }
+
+    /// The value that this replica committed in ballot 0 and its period, unless it has committed in a later one.
+    #[inline]
+    pub fn find_initial_commit(&self, slot: usize) -> Option<(CandidateValue, Period)> {
+        let Vote { value_id, .. } = self.commits.find_vote(self.replica_index, slot).filter(|vote| vote.ballot == 0)?;
+        Some((self.get_candidate_value(slot, value_id), self.get_value_period(slot, value_id)))
     }
 
     /// The loops in whose open slot this replica has committed.

@@ -2,7 +2,7 @@
 
 use super::choice::choose_value;
 use super::statuses::VersionId;
-use super::tally::{ReplicaSlots, Vote, unite_slots};
+use super::tally::{OBSERVED_ID, ReplicaSlots, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink};
 use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
 use quorumloop_wire::{Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins};
@@ -81,7 +81,7 @@ impl Agreement {
         }
         let started = (pending - self.get_waiting_slots(pending, now)).select_members(|slot| {
             let ballot = self.statuses.get_due_ballot(slot);
-            let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_observation(slot).period;
+            let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_value_period(slot, OBSERVED_ID);
             if is_enabled {
                 self.statuses.store_own_status(slot, &self.get_history(slot));
                 self.slots[slot].ballot = ballot;
@@ -206,7 +206,11 @@ impl Agreement {
             let vote = Vote { ballot: self.slots[slot].ballot, value_id };
             let has_readings = match self.masks.decided.contains(slot) {
                 true => vote.value_id == self.slots[slot].decided_id,
-                false => self.frames.keep_prepared_frames(slot, &self.values[usize::from(vote.value_id)][slot]),
+                false if value_id == OBSERVED_ID => true,
+                false => {
+                    let [value, observation] = [value_id, OBSERVED_ID].map(|id| *self.get_value(slot, id));
+                    self.frames.keep_prepared_frames(slot, &value, &observation)
+                }
             };
             if has_readings {
                 assert!(

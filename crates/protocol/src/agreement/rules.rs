@@ -1,6 +1,5 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
-use super::digests::{HashedValue, compute_digest};
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LoopSet, SlotSet};
@@ -60,12 +59,11 @@ impl Agreement {
         let matching = committed & self.commits.find_matching_quorums();
         let decided = (committed - matching).select_members(|slot| {
             let Some(id) = self.find_committed_id(slot) else { return false };
-            let (value, observation_id) = (&self.values[usize::from(id)][slot], self.find_observation_id(slot));
             // Only two liars can commit an earlier period. The next slot would then have the name of an old one.
-            let is_decided = value.period > self.ids[slot].previous_period
-                && (observation_id == Some(id) || self.frames.has_readings(get_loop_index(slot), value));
-            if is_decided && observation_id.is_none() {
-                self.frames.keep_observed_frames(slot, value);
+            let is_decided = self.get_value_period(slot, id) > self.ids[slot].previous_period
+                && (id == OBSERVED_ID || self.frames.has_readings(get_loop_index(slot), self.get_value(slot, id)));
+            if is_decided && self.find_observation_id(slot).is_none() {
+                self.frames.keep_observed_frames(slot, &{ *self.get_value(slot, id) });
             }
             self.slots[slot].decided_id = if is_decided { id } else { OBSERVED_ID };
             self.masks.decided_observed.set_member(slot, is_decided && id == OBSERVED_ID);
@@ -103,7 +101,7 @@ impl Agreement {
 
     /// The slots in which this replica may vote and has observed.
     #[inline]
-    pub(super) fn get_observed_slots(&self) -> SlotSet {
+    pub(crate) fn get_observed_slots(&self) -> SlotSet {
         self.observations.present[self.replica_index] - self.masks.fenced
     }
 
@@ -132,7 +130,7 @@ impl Agreement {
     #[inline]
     fn select_outdated_slots(&self) -> SlotSet {
         let earlier = (self.masks.open & self.get_observed_slots()) - self.masks.observed_now;
-        earlier.select_members(|slot| self.period - self.get_observation(slot).period >= FRAME_PERIODS)
+        earlier.select_members(|slot| self.period - self.get_value_period(slot, OBSERVED_ID) >= FRAME_PERIODS)
     }
 
     /// Sends the whole observation and its readings to each peer that has observed something else.
@@ -161,7 +159,7 @@ impl Agreement {
     }
 
     #[inline]
-    pub(super) fn get_observation(&self, slot: usize) -> &Value {
+    pub(crate) fn get_observation(&self, slot: usize) -> &Value {
         self.find_observation(self.replica_index, slot).expect("the replica has observed in this slot")
     }
 
@@ -185,55 +183,56 @@ impl Agreement {
         let incomplete = (context.reset_loops - self.frames.get_complete_loops(period)).to_slots() & pending;
         let is_first = |id: SlotId| id.previous_period == id.epoch && period - id.epoch <= FRAME_PERIODS;
         let may_propose = may_propose - incomplete.select_members(|slot| is_first(self.ids[slot]));
-        let has_peer_observation = unite_slots(self.get_peers().iter(), |peer| self.get_observing_slots(peer));
-        let observed = (pending & (self.masks.decided | has_peer_observation | may_propose)).select_members(|slot| {
-            let hashed = &mut None;
-            let value = if self.masks.decided.contains(slot) {
-                self.find_decision(slot).copied().filter(|value| value.period <= period)
-            } else {
-                let local =
-                    may_propose.contains(slot).then(|| self.frames.get_local_value(get_loop_index(slot), period));
-                let may_adopt = has_peer_observation.contains(slot)
-                    && !local.as_ref().is_some_and(|local| self.is_confirmed(slot, local, hashed));
-                may_adopt
-                    .then(|| self.find_adoption(slot, context, hashed))
-                    .flatten()
-                    .map(|id| *self.get_value(slot, id))
-                    .or(local)
+        let peers = self.get_peers().iter();
+        let has_peer_value = unite_slots(peers.clone(), |peer| self.observations.present[peer]);
+        let has_peer_observation = unite_slots(peers, |peer| self.get_observing_slots(peer));
+        let (decided, may_propose) = (pending & self.masks.decided, (pending & may_propose) - self.masks.decided);
+        let adopting = (may_propose & has_peer_observation).select_members(|slot| self.may_adopt_other_value(slot))
+            | ((pending - may_propose) & (has_peer_value | self.get_resolvable_slots()));
+        let adopted = (decided | adopting).select_members(|slot| {
+            let id = match decided.contains(slot) {
+                true => Some(self.slots[slot].decided_id).filter(|&id| self.get_value_period(slot, id) <= period),
+                false => self.find_adoption(slot, context),
             };
-            value.map(|value| self.store_own_observation(slot, &value, now, hashed)).is_some()
+            let Some(&value) = id.map(|id| self.get_value(slot, id)) else { return false };
+            self.frames.keep_observed_frames(slot, &value);
+            self.masks.observed_now.set_member(slot, value.period == period);
+            self.masks.observed_late.set_member(slot, self.timing.is_observation_late(value.period, now));
+            true
         });
+        let (local, observed) = (may_propose - adopted, may_propose | adopted);
+        if observed.is_empty() {
+            return observed;
+        }
+        self.masks.has_local_frames |= local;
+        self.masks.observed_now |= local;
+        self.masks.observed_late |= local.keep_if(self.timing.is_observation_late(period, now));
+        for slot in observed {
+            let row = match local.contains(slot) {
+                true => self.frames.get_local_row(get_loop_index(slot), period),
+                false => self.frames.get_observed_row(slot),
+            };
+            assert!((self.ids[slot].previous_period + 1..=period).contains(&row.period), "period={}", row.period);
+            (self.digests[own][slot], self.slots[slot].observed_at) = (self.frames.layout.compute_digest(row), now);
+            self.intern_observation(slot);
+        }
         self.observations.store_matching_votes(own, observed, 0);
+        self.resolve_equal_digests(observed);
         self.send_messages(self.get_peers(), observed, send, |slot| Body::Observed(self.digests[own][slot]));
         self.masks.changed |= observed;
         self.masks.decided_observed |= observed & self.masks.decided;
         observed
     }
 
-    #[inline(always)]
-    fn store_own_observation(&mut self, slot: usize, value: &Value, now: Time, hashed: &mut HashedValue) {
-        assert!(value.period > self.ids[slot].previous_period && value.period <= self.period, "value={value:?}");
-        if value.period == self.period && self.frames.is_local_value(get_loop_index(slot), value) {
-            self.masks.has_local_frames.add_member(slot);
-        } else {
-            self.frames.keep_observed_frames(slot, value);
-        }
-        self.masks.observed_now.set_member(slot, value.period == self.period);
-        self.masks.observed_late.set_member(slot, self.timing.is_observation_late(value.period, now));
-        self.intern_observation(slot, value);
-        self.resolve_equal_digests(slot, compute_digest(value, hashed));
-        self.slots[slot].observed_at = now;
-    }
-
     /// Rules O.2 and O.3. Only a value whose readings are here can be adopted.
     #[inline]
-    fn find_adoption(&mut self, slot: usize, context: &Context, hashed: &mut HashedValue) -> Option<ValueId> {
+    fn find_adoption(&mut self, slot: usize, context: &Context) -> Option<ValueId> {
         let (index, periods) = (get_loop_index(slot), self.slots[slot].earliest_period..=self.period);
         if self.masks.resolvable.contains(slot) {
-            self.resolve_local_digests(slot, hashed);
+            self.resolve_local_digests(slot);
         }
         if let Some(Vote { value_id, .. }) = self.observations.find_repeated_vote(slot, WEAK_QUORUM_SIZE, 0)
-            && let value = &self.values[usize::from(value_id)][slot]
+            && let value = self.get_value(slot, value_id)
             && periods.contains(&value.period)
             && self.frames.has_readings(index, value)
         {
@@ -305,10 +304,9 @@ impl Agreement {
     /// True if `peer`, which stores `stored_votes`, has observed the decision of `slot` and knows that this replica has. A
     /// `DECIDED` without a row then tells it as much as a `LOGGED`.
     pub fn is_decision_shared(&self, peer: usize, slot: usize, stored_votes: StoredVotes) -> bool {
-        let (own, decision) = (self.replica_index, self.find_decision(slot));
         let has_observed =
-            |replica| stored_votes.observations.contains(replica) && self.find_observation(replica, slot) == decision;
-        decision.is_some() && has_observed(own) && has_observed(peer)
+            |replica| stored_votes.observations.contains(replica) && self.observations.matching[replica].contains(slot);
+        self.masks.decided_observed.contains(slot) && has_observed(self.replica_index) && has_observed(peer)
     }
 
     /// Repeats this replica's votes in `slots`, other than `DECIDED` and those that the request for the slot lists as stored.
@@ -335,7 +333,7 @@ impl Agreement {
             missing_value.is_some()
                 || !stored_votes.observations.contains(recipient)
                 || self.ids[slot].previous_period + 1 < self.period
-                    && self.find_observation(recipient, slot) != Some(self.get_observation(slot))
+                    && !self.observations.matching[recipient].contains(slot)
         });
         self.send_messages(recipients, lacking, send, |slot| {
             let is_here = |value: &Value| self.frames.get_input(get_loop_index(slot), value).1;

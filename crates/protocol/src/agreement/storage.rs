@@ -81,6 +81,7 @@ impl Agreement {
             self.masks.changed.add_member(slot);
             if ballot == 0 {
                 self.masks.unresolved[sender].set_member(slot, false);
+                self.masks.untried[sender].set_member(slot, false);
             }
         }
     }
@@ -121,10 +122,12 @@ impl Agreement {
         (first_id..self.slots[slot].last_value_id + 1).find(|&id| self.get_value(slot, id) == value)
     }
 
-    /// Stores `value` under [`OBSERVED_ID`], and renames whatever names it by another id. The caller then stores its vote.
+    /// Gives [`OBSERVED_ID`] to whatever names the new observation of `slot` by another id. The caller then stores its vote.
     #[inline(always)]
-    pub(super) fn intern_observation(&mut self, slot: usize, value: &Value) {
-        if let Some(id) = self.find_value_id(slot, value) {
+    pub(super) fn intern_observation(&mut self, slot: usize) {
+        self.observed_values[slot].take();
+        let is_observation = |&id: &ValueId| self.get_value(slot, id) == self.get_value(slot, OBSERVED_ID);
+        if let Some(id) = (OBSERVED_ID + 1..self.slots[slot].last_value_id + 1).find(is_observation) {
             [&mut self.observations, &mut self.prepares, &mut self.commits]
                 .into_iter()
                 .for_each(|tally| tally.rename_value(slot, id));
@@ -135,7 +138,6 @@ impl Agreement {
                 *stored_id = OBSERVED_ID;
             }
         }
-        self.values[usize::from(OBSERVED_ID)][slot] = *value;
     }
 
     /// The id stays valid only if a vote, the choice or the decision takes it before the next call.
@@ -147,7 +149,7 @@ impl Agreement {
         let next_id = self.slots[slot].last_value_id + 1;
         let id = if usize::from(next_id) < VALUE_COUNT_MAX { next_id } else { self.find_unused_id(slot) };
         self.slots[slot].last_value_id = id.max(next_id - 1);
-        self.values[usize::from(id)][slot] = *value;
+        self.values[usize::from(id) - 1][slot] = *value;
         id
     }
 

@@ -1,7 +1,7 @@
 //! Appends each decision to the log, and opens the next slot.
 
 use super::Replica;
-use crate::agreement::{get_loop_index, get_other_slot};
+use crate::agreement::{CandidateValue, get_loop_index, get_other_slot};
 use crate::{ALARM_PERIODS, LOG_LENGTH, LoopSet, SlotSet};
 use quorumloop_wire::{Period, SlotIndex};
 
@@ -41,13 +41,21 @@ impl Replica {
 
     #[inline]
     fn log_decision(&mut self, slot: usize) {
-        let (index, value) = (get_loop_index(slot), self.agreement.find_decision(slot).expect("the slot is decided"));
-        let (input, is_complete) = self.agreement.frames.get_input(index, value);
-        assert!(is_complete, "a slot is decided only with its readings: value={value:?}");
+        let (index, milestones) = (get_loop_index(slot), self.agreement.get_milestones(slot, self.clock.now));
         let is_voted = self.log.heads[index].period >= self.progress[index].fence;
-        self.log.push_entry(index, &input, is_voted, self.agreement.get_milestones(slot, self.clock.now));
+        let value = self.agreement.get_decided_value(slot);
+        match &value {
+            CandidateValue::Observation => {
+                self.log.push_entry(index, &self.agreement.get_observed_row(slot), is_voted, milestones)
+            }
+            CandidateValue::Other(value) => {
+                let (input, is_complete) = self.agreement.frames.get_input(index, value);
+                assert!(is_complete, "a slot is decided only with its readings: value={value:?}");
+                self.log.push_entry(index, &input, is_voted, milestones);
+            }
+        }
         if !self.unexecuted_loops.contains(index) {
-            self.executor.store_decision(index, value);
+            self.executor.store_decision(index, &value);
         }
         self.mispredicted_loops.set_member(index, self.agreement.was_observation_discarded(slot));
     }

@@ -224,17 +224,18 @@ impl Replica {
 
     /// Returns the state after `value`, or schedules its step once its readings are here.
     fn execute_carried_value(&mut self, index: usize, value: &Value, effects: &mut impl Effects) -> Option<&[u8]> {
-        let has_result = self.executor.loops[index].find_eager_result(value).is_some();
+        let candidate = &self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
+        let has_result = self.executor.loops[index].find_eager_result(candidate).is_some();
         if value.period > self.period || !(has_result || self.agreement.frames.has_readings(index, value)) {
             return None;
         }
         // The candidates that this replaces need not be selected again.
         self.agreement.discard_candidates(self.agreement.get_open_slot(index));
-        self.executor.promote_value(index, value, Priority::Carried, true);
-        if self.executor.loops[index].find_eager_result(value)?.1.is_err_and(|failure| failure.is_abort()) {
+        self.executor.promote_value(index, candidate, Priority::Carried, true);
+        if self.executor.loops[index].find_eager_result(candidate)?.1.is_err_and(|failure| failure.is_abort()) {
             self.restart_loop(index, RestartCause::StepFailed, effects);
         }
-        self.executor.loops[index].find_eager_result(value).map(|(state, _)| state)
+        self.executor.loops[index].find_eager_result(candidate).map(|(state, _)| state)
     }
 
     /// Only a restarted replica takes a certificate on the word of one peer, because no second replica may hold it.
@@ -323,7 +324,8 @@ impl Replica {
         let is_signed = |state: &&[u8]| Digest::compute(&[state]) == state_digest;
         let carried_value = recovery.epoch_change.find_carried_value(head);
         let carried = carried_value.as_ref().and_then(|value| {
-            let (state, result) = execution.find_eager_result(value).filter(|(state, _)| is_signed(state))?;
+            let candidate = self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
+            let (state, result) = execution.find_eager_result(&candidate).filter(|(state, _)| is_signed(state))?;
             Some(Execution {
                 evidence: None,
                 loop_id,

@@ -1,10 +1,10 @@
 //! Connects agreement to the executor: candidates before the decision, the kept result after it.
 
 use super::Replica;
-use crate::agreement::get_loop_index;
-use crate::executor::Speculation;
-use crate::{Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, StepFailure, StepJob};
-use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex, Value};
+use crate::agreement::{CandidateValue, get_loop_index};
+use crate::executor::{LoopExecution, Speculation};
+use crate::{Effects, Execution, ExecutionMode, LoopSet, Priority, RestartCause, SlotSet, StepFailure, StepJob};
+use quorumloop_wire::{Epoch, LoopId, OutputStatement, Period, SOURCE_COUNT_MAX, SlotIndex};
 
 /// Setpoints that the replica vouches for.
 #[derive(Clone, Copy, Debug)]
@@ -42,9 +42,18 @@ impl Replica {
     pub fn claim_step(&mut self, index: usize, job: &mut StepJob) -> bool {
         job.loop_id = self.get_loop_id(index);
         let slot = self.executor.loops[index].position.slot + 1;
-        self.executor.claim_step(index, job, |value| match self.unexecuted_loops.contains(index) {
-            true => Some(self.log.get_input(index, slot)),
-            false => Some(self.agreement.frames.get_input(index, value)).filter(|found| found.1).map(|found| found.0),
+        self.executor.claim_step(index, job, |value, job| {
+            match value {
+                _ if self.unexecuted_loops.contains(index) => job.set_input(&self.log.get_readings(index, slot)),
+                CandidateValue::Observation => {
+                    job.set_input(&self.agreement.get_observed_row(self.agreement.get_open_slot(index)))
+                }
+                CandidateValue::Other(value) => {
+                    let (input, true) = self.agreement.frames.get_input(index, value) else { return false };
+                    job.set_input(&input);
+                }
+            }
+            true
         })
     }
 
@@ -107,28 +116,28 @@ impl Replica {
     }
 
     fn find_early_output(&self, index: usize) -> Option<Output<'_>> {
-        let (head, value) =
+        let (head, (value, period)) =
             (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);
         // While execution lags, the candidates are those of an earlier slot.
-        if !self.is_voting(index) || self.unexecuted_loops.contains(index) || !self.is_timely(value.period) {
+        if !self.is_voting(index) || self.unexecuted_loops.contains(index) || !self.is_timely(period) {
             return None;
         }
         let (loop_id, setpoints) =
-            (self.get_loop_id(index), self.executor.loops[index].find_eager_result(value)?.1.ok()?);
-        Some(Output { loop_id, epoch: head.epoch, period: value.period, early_slot: Some(head.slot + 1), setpoints })
+            (self.get_loop_id(index), self.executor.loops[index].find_eager_result(&value)?.1.ok()?);
+        Some(Output { loop_id, epoch: head.epoch, period, early_slot: Some(head.slot + 1), setpoints })
     }
 
     /// Applies the results of the decided steps that have finished.
     pub(super) fn execute_decisions(&mut self, effects: &mut impl Effects) {
         for index in std::mem::take(&mut self.executable_loops) & self.unexecuted_loops {
-            let previous_period = self.executor.loops[index].period;
-            match self.executor.apply_decision(index) {
+            let LoopExecution { position, period: previous_period, .. } = self.executor.loops[index];
+            match self.executor.apply_decision(index, self.log.get_readings(index, position.slot + 1).period) {
                 None => {}
-                Some((_, _, Some(failure))) if failure.is_abort() => {
+                Some((_, Some(failure))) if failure.is_abort() => {
                     self.restart_loop(index, RestartCause::StepFailed, effects)
                 }
-                Some((value, speculation, failure)) => {
-                    self.finish_slot(index, previous_period, &value, speculation, failure, effects);
+                Some((speculation, failure)) => {
+                    self.finish_slot(index, previous_period, speculation, failure, effects);
                     self.start_next_decision(index);
                 }
             }
@@ -142,7 +151,8 @@ impl Replica {
         let is_decided = slot <= self.log.heads[index].position.slot;
         self.unexecuted_loops.set_member(index, is_decided);
         if is_decided {
-            self.executor.store_decision(index, &self.log.get_input(index, slot).compute_value());
+            // The loop has no candidate that the decision could match, and its step reads the log.
+            self.executor.store_decision(index, &CandidateValue::Observation);
             // Agreement waits while execution lags.
             self.needs_agreement = true;
         }
@@ -154,12 +164,11 @@ impl Replica {
         &mut self,
         index: usize,
         previous_period: Period,
-        value: &Value,
         Speculation { was_candidate, execution_count }: Speculation,
         failure: Option<StepFailure>,
         effects: &mut impl Effects,
     ) {
-        let (position, period) = (self.executor.loops[index].position, value.period);
+        let LoopExecution { position, period, .. } = self.executor.loops[index];
         let entry = self.log.find_entry(index, position.slot).expect("the log holds every slot that is not executed");
         let is_voted = entry.is_voted && self.is_voting(index);
         self.executor.loops[index].has_output = is_voted && failure.is_none();
@@ -169,11 +178,11 @@ impl Replica {
             evidence.faulty = evidence.faulty.add_replicas(self.recoveries[index].checkpoints.find_false_signers());
             evidence
         });
-        let result = &self.executor.loops[index].current;
+        let (result, input) = (&self.executor.loops[index].current, self.log.get_input(index, position.slot));
         effects.report_execution(&Execution {
             loop_id: self.get_loop_id(index),
             position,
-            input: self.log.get_input(index, position.slot),
+            input,
             setpoints: if failure.is_none() { &result.setpoints } else { &[] },
             failure,
             state: &result.state,
@@ -184,9 +193,18 @@ impl Replica {
             evidence,
         });
         // The last source is the operator's command, which is confirmed only once a checkpoint with it is saved.
-        if is_new_interval || !value.frames[SOURCE_COUNT_MAX - 1].is_absent() {
+        if is_new_interval || !input.frames[SOURCE_COUNT_MAX - 1].is_empty() {
             self.recoveries[index].checkpoints.store_snapshot(position, period, &result.state, is_voted, self.clock);
             self.note_checkpoint_change(index);
+        }
+    }
+
+    /// Call with the slots in which the replica has just observed.
+    #[inline]
+    pub(super) fn rename_candidates(&mut self, slots: SlotSet) {
+        for index in self.agreement.select_open_loops(slots) - self.unexecuted_loops {
+            self.executor
+                .rename_candidate(index, || self.agreement.get_observation(self.agreement.get_open_slot(index)));
         }
     }
 
@@ -196,8 +214,7 @@ impl Replica {
         // What made a recovery ballot discard one observation usually persists.
         let pessimistic_loops = self.mispredicted_loops - self.speculating_loops;
         for slot in undisputed - pessimistic_loops.to_slots() {
-            let observation = self.agreement.find_observation(self.replica_index, slot).expect("the slot is observed");
-            self.executor.schedule_candidate(get_loop_index(slot), observation, Priority::Likely);
+            self.executor.schedule_candidate(get_loop_index(slot), &CandidateValue::Observation, Priority::Likely);
         }
         for (slot, index) in disputed.into_iter().map(|slot| (slot, get_loop_index(slot))) {
             let priority_min = match (self.speculating_loops.contains(index), pessimistic_loops.contains(index)) {
@@ -206,7 +223,7 @@ impl Replica {
                 (false, true) => Priority::Decided,
             };
             self.executor.drop_queued_candidates(index);
-            let schedule = |value: &Value, priority| self.executor.schedule_candidate(index, value, priority);
+            let schedule = |value: &CandidateValue, priority| self.executor.schedule_candidate(index, value, priority);
             self.agreement.select_candidates(slot, priority_min, schedule);
         }
     }

@@ -256,7 +256,9 @@ impl Replica {
                 catching_up_loops: self.backlog.catching_up_loops,
                 reset_loops: self.reset_loops,
             };
+            let observed = self.agreement.get_observed_slots();
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));
+            self.rename_candidates(self.agreement.get_observed_slots() - observed);
             self.postpone_fetches(self.agreement.select_open_loops(voted));
             self.needs_agreement |= !voted.is_empty();
         }

@@ -1,10 +1,10 @@
 //! An observation that arrives as a digest counts only for the value that has this digest.
 
 use crate::fixture::{EPOCH, Node, create_input, create_value};
-use quorumloop_wire::{Body, MessageType, Value, ValueDigest};
+use quorumloop_wire::{Body, Input, MessageType, Value, ValueDigest};
 
 fn create_digest(readings: &[u8; 4]) -> ValueDigest {
-    create_value(EPOCH + 1, readings).compute_digest()
+    create_input(EPOCH + 1, readings).compute_digest()
 }
 
 fn get_decided_values(node: &Node) -> Vec<Value> {
@@ -72,7 +72,7 @@ fn a_frame_that_arrives_after_the_observation_resolves_the_digests() {
 
 #[test]
 fn a_replica_adopts_the_value_without_a_frame_that_two_peers_have_observed() {
-    let (mut node, digest) = (Node::start_voting(0), Value::create_empty(EPOCH + 1).compute_digest());
+    let (mut node, digest) = (Node::start_voting(0), Input { period: EPOCH + 1, ..Input::default() }.compute_digest());
     node.receive_message(&[1, 2], 1, Body::Observed(digest));
     node.observe_slot(1);
     assert!(node.has_sent(1, |body| body == Body::Observed(digest)));

@@ -23,7 +23,7 @@ fn the_documented_contested_period() {
 
         node.receive_frame(PERIOD, frame);
         node.advance_time(PERIOD, 1);
-        assert!(node.has_sent(1, |body| body == Body::Observed(observation.compute_digest())));
+        assert!(node.has_sent(1, |body| body == Body::Observed(create_input(PERIOD, frame).compute_digest())));
         assert_eq!(node.step_count, 1);
 
         for &peer in &peers {

@@ -43,7 +43,7 @@ fn an_uncontested_slot_is_decided_without_readings() {
     let mut node = Node::start_voting(0);
     node.observe_slot(1);
     decide_slot(&mut node, 1);
-    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"true").compute_digest())));
+    assert!(node.has_sent(1, |body| body == Body::Observed(create_input(EPOCH + 1, b"true").compute_digest())));
     assert_eq!(get_readings_recipients(&node, 1), []);
 }
 
@@ -150,7 +150,7 @@ fn only_the_first_frame_of_a_source_and_period_is_stored() {
     let mut node = Node::start_voting(0);
     node.receive_frame(EPOCH + 1, b"else");
     node.observe_slot(1);
-    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"else").compute_digest())));
+    assert!(node.has_sent(1, |body| body == Body::Observed(create_input(EPOCH + 1, b"else").compute_digest())));
 }
 
 /// The replica is stopped between storing a peer's digests and applying its rules, until the frames are replaced.
@@ -279,5 +279,5 @@ fn the_digest_of_another_period_is_not_adopted() {
     node.receive_message(&[3], 1, Body::Prepare(0, Value { period: EPOCH + 1, ..get_value(0, b"true") }));
     node.receive_observation(&[3], 1, create_input(EPOCH, b"true"));
     node.observe_slot(1);
-    assert!(node.has_sent(1, |body| body == Body::Observed(get_value(1, b"true").compute_digest())));
+    assert!(node.has_sent(1, |body| body == Body::Observed(create_input(EPOCH + 1, b"true").compute_digest())));
 }

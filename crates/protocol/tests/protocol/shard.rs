@@ -27,7 +27,7 @@ const SCRIPTS: [Script; 7] = [
     },
     // The observations arrive as digests, and that of the dissenter is never resolved.
     |node, slot, hop_count| {
-        let create_body = |readings| Body::Observed(create_value(EPOCH + slot, readings).compute_digest());
+        let create_body = |readings| Body::Observed(create_input(EPOCH + slot, readings).compute_digest());
         match hop_count {
             1 => node.receive_message(&[1], slot, create_body(b"else")),
             2 => node.receive_message(&[2, 3], slot, create_body(b"true")),

@@ -13,7 +13,7 @@ use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
     DATAGRAM_SIZE_MAX, Digest, FRAME_SIZE_MAX, History, Input, Kind, LoopId, Message, NodeId, Period, Proof, Report,
-    Request, ShardId, SlotId, Status, Time, Value, ValueDigest, parse_datagram,
+    Request, ShardId, SlotId, Status, Time, Value, parse_datagram,
 };
 use std::collections::HashMap;
 use std::ops::Range;
@@ -40,11 +40,11 @@ pub struct BudgetFlooder {
     certificate: Vec<u8>,
 }
 
-fn decode_observations(datagrams: &[u8]) -> impl Iterator<Item = (Message<'_>, ValueDigest)> {
+fn decode_observations(datagrams: &[u8]) -> impl Iterator<Item = (Message<'_>, Period)> {
     let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
     let messages =
         datagrams.filter(|&(_, kind, _)| kind == Kind::Messages).flat_map(|(.., bytes)| decode_messages(bytes));
-    messages.filter_map(|message| Some((message, message.body.find_observation()?)))
+    messages.filter_map(|message| Some((message, message.body.find_observed_period()?)))
 }
 
 fn create_value(period: Period, number: u64) -> Value {
@@ -80,7 +80,7 @@ impl BudgetFlooder {
             _ => None,
         };
         let Some((input, interval_periods)) = route.active.0.iter().find_map(find_flood) else { return };
-        let Some((Message { slot, .. }, ValueDigest { period, .. })) = decode_observations(datagrams).next() else {
+        let Some((Message { slot, .. }, period)) = decode_observations(datagrams).next() else {
             return;
         };
         let (node, shard) = (&route.injector.node, route.header.shard);

@@ -152,7 +152,7 @@ impl Colluder {
         let messages = datagrams.filter(|&(_, kind, _)| kind == Kind::Messages);
         let (mut loops, mut signed) = (self.lock_loops(), Vec::new());
         for vote in messages.flat_map(|(_, _, payload)| decode_messages(payload)) {
-            let Some(period) = vote.body.find_observation().map(|digest| digest.period) else { continue };
+            let Some(period) = vote.body.find_observed_period() else { continue };
             let (lies, SlotId { epoch, previous_period }) = (loops.entry(vote.loop_id).or_default(), vote.slot);
             // The record of the last decision may follow this vote.
             let (head_id, head_period) =

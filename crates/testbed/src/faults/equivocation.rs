@@ -186,7 +186,7 @@ impl Equivocator {
             Body::Commit(..) | Body::CommitObserved if lie.withholds_commits => return,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
             Body::Observed(digest) => store.store_observation(loop_index, slot, digest.period, digest.sources),
-            Body::Prepare(0, value) => store.store_observation(loop_index, slot, value.period, get_sources(&value)),
+            Body::Prepare(0, value) => store.store_observation(loop_index, slot, value.period, value.get_sources()),
             _ => {}
         }
         let (period, is_focus) = (store.get_observed_period(loop_index, slot), lie.focus_loops.contains(loop_index));
@@ -197,7 +197,10 @@ impl Equivocator {
                 let is_whole = is_focus && (!lie.withholds_commits || lie.focus_loops == LoopSet::ALL);
                 self.observed_slots.extend(is_whole.then_some((message.loop_id, slot)));
                 match plan.find_echo_masks(loop_index, period) {
-                    Some(_) => Body::Observed(compute_claim().compute_digest()),
+                    Some(_) => {
+                        let input = store.get_observed_input(loop_index, slot);
+                        Body::Observed(alter_input(input, masks, &mut self.readings).compute_digest())
+                    }
                     None => Body::Observed(falsify_digest(digest, lie)),
                 }
             }
@@ -258,10 +261,6 @@ impl Equivocator {
         // A peer keeps the first observation, but the last readings.
         push_pass(0, true, 1);
     }
-}
-
-fn get_sources(value: &Value) -> u8 {
-    value.frames.iter().rev().fold(0, |sources, frame| sources << 1 | u8::from(!frame.is_absent()))
 }
 
 /// Until it gets the frames, a peer cannot tell the result from the digest of false ones. In odd periods a liar that commits

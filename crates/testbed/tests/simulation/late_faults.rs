@@ -93,7 +93,7 @@ fn votes_are_replayed_unchanged_and_relabelled() {
     let run = simulate_late_fault("replay");
     let mut periods_by_digest: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     for message in get_messages(&run, 0, LATE_PERIODS) {
-        if let Some(value) = message.body.find_observation() {
+        if let Body::Observed(value) = message.body {
             periods_by_digest.entry(value.digest).or_default().insert(value.period);
         }
     }

@@ -78,8 +78,8 @@ fn a_liar_echoes_the_divergent_frames_of_each_peer_in_every_other_period() {
         let get_observations = |sender, recipient| -> BTreeSet<_> {
             let messages = run.get_messages(sender);
             let messages = messages.filter(|(delivery, _)| delivery.recipient == get_replica_node(recipient));
-            let observations = messages.filter_map(|(_, message)| match message.body.find_observation() {
-                Some(value) if value.period - run.first_period < 100 => Some((message.loop_id, value)),
+            let observations = messages.filter_map(|(_, message)| match message.body {
+                Body::Observed(value) if value.period - run.first_period < 100 => Some((message.loop_id, value)),
                 _ => None,
             });
             observations.collect()

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::{LoopId, NodeId, SlotId, ValueDigest};
+use quorumloop_wire::{Body, LoopId, NodeId, SlotId, ValueDigest};
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEYS: &str = "loop_count = 4; shard_count = 1";
@@ -11,7 +11,7 @@ const KEYS: &str = "loop_count = 4; shard_count = 1";
 fn collect_observations(run: &Run, replica: usize) -> BTreeMap<(NodeId, LoopId, SlotId), ValueDigest> {
     let mut observations = BTreeMap::new();
     for (delivery, message) in run.get_messages(replica) {
-        if let Some(value) = message.body.find_observation() {
+        if let Body::Observed(value) = message.body {
             observations.entry((delivery.recipient, message.loop_id, message.slot)).or_insert(value);
         }
     }

@@ -34,7 +34,7 @@ fn find_choices(
     values: &[Proposal],
     ballot: Ballot,
 ) -> Choices {
-    let true_histories = state.each_ref().map(|participant| participant.agreement.get_history(SLOT));
+    let true_histories = state.each_ref().map(|participant| participant.lock_agreement().get_history(SLOT));
     let (lies, local_values) = (list_false_histories(values, ballot), [signer.votes.observation.to_value()]);
     let mut choices = Choices::new();
     for false_decision in values.iter().map(Some).chain([None]) {
@@ -46,7 +46,7 @@ fn find_choices(
             let heard = heard.remove_replicas(restarted);
             let find_history =
                 |i| if i == BYZANTINE { lie.clone() } else { heard.contains(i).then(|| true_histories[i].clone()) };
-            let choice = signer.agreement.choose_carried_value(
+            let choice = signer.lock_agreement().choose_carried_value(
                 SLOT,
                 &CarryContext {
                     histories: std::array::from_fn(find_history),

@@ -2,9 +2,9 @@
 
 use super::rounds::BYZANTINE;
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
-use quorumloop_protocol::{Agreement, Context, FrameLayout, LoopSet, Timing};
+use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, Timing};
 use quorumloop_wire::{Ballot, Body, Message, MessageGroup, Period, ReplicaSet, SlotId, Time};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 pub const TIMING: Timing = Timing::new(8, 1);
 /// The period of the slot before the one under test.
@@ -46,12 +46,18 @@ pub struct Votes {
     pub early_vote: Option<Proposal>,
 }
 
-#[derive(Clone)]
 pub struct Participant {
     pub index: usize,
-    pub agreement: Agreement,
+    /// It caches digests even while it is only read, and the threads of a search share it.
+    agreement: Mutex<Agreement>,
     now: Time,
     pub votes: Votes,
+}
+
+impl Clone for Participant {
+    fn clone(&self) -> Self {
+        Self { agreement: self.lock_agreement().clone().into(), votes: self.votes.clone(), ..*self }
+    }
 }
 
 impl Participant {
@@ -61,24 +67,28 @@ impl Participant {
         agreement.open_slot(SLOT, SLOT_ID, 0, 0);
         agreement.store_frame(0, input.period, 0, get_readings(input.variants[0])).expect("the frame fits the layout");
         let now = TIMING.get_hop_time(input.period, 1);
-        let mut participant = Self { index, agreement, now, votes: Votes::default() };
+        let mut participant = Self { index, agreement: agreement.into(), now, votes: Votes::default() };
         participant.apply_rules();
         assert_eq!(participant.votes.observation, input, "a replica observes its local value");
         participant
+    }
+
+    pub fn lock_agreement(&self) -> MutexGuard<'_, Agreement> {
+        self.agreement.lock().expect("no thread has panicked")
     }
 
     /// Returns a copy whose clock has reached `now`, and which has then stored `envelopes`.
     pub fn receive_messages<'a>(&self, now: Time, envelopes: impl IntoIterator<Item = &'a Envelope>) -> Self {
         let mut successor = Self { now: now.max(self.now), ..self.clone() };
         if TIMING.get_period(now) > TIMING.get_period(self.now) {
-            successor.agreement.enter_period(TIMING.get_period(now));
+            successor.lock_agreement().enter_period(TIMING.get_period(now));
         }
         envelopes.into_iter().for_each(|envelope| successor.store_message(envelope.sender, &envelope.decode_body()));
         successor
     }
 
     fn store_message(&mut self, sender: usize, body: &Body) {
-        self.agreement.store_message(sender, SLOT, body).expect("the message fits the layout");
+        self.lock_agreement().store_message(sender, SLOT, body).expect("the message fits the layout");
     }
 
     /// Applies every rule but D, and returns what the replica sent. The Byzantine replica supplies any readings that a
@@ -86,7 +96,8 @@ impl Participant {
     pub fn apply_rules(&mut self) -> Vec<Envelope> {
         let mut sent = Vec::new();
         self.apply_enabled_rules(&mut sent);
-        if let Some(value) = self.agreement.find_missing_value(SLOT, None) {
+        let missing_value = self.lock_agreement().find_missing_value(SLOT, None);
+        if let Some(value) = missing_value {
             self.store_message(BYZANTINE, &Body::Readings(Proposal::from_value(&value).to_input()));
             self.apply_enabled_rules(&mut sent);
         }
@@ -95,6 +106,7 @@ impl Participant {
 
     fn apply_enabled_rules(&mut self, sent: &mut Vec<Envelope>) {
         let (index, votes) = (self.index, &mut self.votes);
+        let agreement = self.agreement.get_mut().expect("no thread has panicked");
         let awaited_peers = ReplicaSet::ALL.remove_replica(index);
         let context = Context {
             now: self.now,
@@ -104,7 +116,7 @@ impl Participant {
             reset_loops: LoopSet::EMPTY,
         };
         loop {
-            let voted = self.agreement.apply_rules(&context, &mut |recipients, message: &Message| {
+            let voted = agreement.apply_rules(&context, &mut |recipients, message: &Message| {
                 match &message.body {
                     Body::Observed(digest) => {
                         votes.observation = Proposal::find_by_digest(digest).expect("the replica holds its frames")
@@ -122,14 +134,18 @@ impl Participant {
             if voted.is_empty() {
                 return;
             }
-            let initial_commit = self.agreement.find_initial_commit(SLOT);
-            votes.early_vote = votes.early_vote.or_else(|| initial_commit.map(Proposal::from_value));
+            let initial_commit = agreement.find_initial_commit(SLOT).map(|(value, _)| match value {
+                CandidateValue::Observation => votes.observation,
+                CandidateValue::Other(value) => Proposal::from_value(&value),
+            });
+            votes.early_vote = votes.early_vote.or(initial_commit);
         }
     }
 
     /// Rule D.
     pub fn decide_value(&mut self) -> Option<Proposal> {
-        self.agreement.decide_values(LoopSet::EMPTY);
-        self.agreement.find_decision(SLOT).map(Proposal::from_value)
+        let mut agreement = self.lock_agreement();
+        agreement.decide_values(LoopSet::EMPTY);
+        agreement.find_decision(SLOT).map(Proposal::from_value)
     }
 }

@@ -40,7 +40,9 @@ impl Forger<'_> {
             (Body::Prepare(0, _), Some(proposal)) if self.random.draw_chance(self.strategy.readings_percent) => {
                 return vec![self.create_packet(body), self.create_packet(Body::Readings(proposal.to_input()))];
             }
-            (Body::Prepare(0, value), _) if keeps_form => Body::Observed(value.compute_digest()),
+            (Body::Prepare(0, value), _) if keeps_form => {
+                Body::Observed(Proposal::from_value(&value).to_input().compute_digest())
+            }
             (Body::CommitObserved, Some(proposal)) if !keeps_form => Body::Commit(0, proposal.to_value()),
             (Body::DecidedObserved, Some(proposal)) if !keeps_form => Body::Decided(proposal.to_value()),
             _ => body,
@@ -119,7 +121,9 @@ impl Forger<'_> {
             8 => pushed = self.draw_proposal(),
             _ => {}
         }
-        let mut digest = self.random.draw_item(&[value, value, pushed.to_value()]).compute_digest();
+        let mut digest = self.random.draw_item(&[proposal, proposal, pushed]).to_input().compute_digest();
+        // No readings have the digest of a value that names an unknown frame.
+        digest.digest.0[0] ^= u8::from(value != proposal.to_value() && digest.period == proposal.period);
         digest.sources ^= self.random.draw_item(&[0, 0, 0, 0, 1, 16]);
         let forms = [Body::Observed(digest), Body::Prepare(0, value)];
         let mut bodies = self.random.draw_item(&[&forms[..1], &forms[1..], &forms[1..], &forms[..]]).to_vec();
