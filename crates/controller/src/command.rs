@@ -7,7 +7,7 @@ use zerocopy::little_endian::{F32, I64, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::channel_merge::clear_zero_sign;
-use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, Program, SOURCE_COUNT_MAX};
+use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
 
 /// The index of the command's frame in a step's input, after those of the sensors.
 pub const COMMAND_SOURCE: usize = SOURCE_COUNT_MAX;
@@ -97,19 +97,8 @@ impl Command {
         self.activation_period..self.expiry_period.min(self.activation_period.saturating_add(ENTRY_PERIOD_COUNT))
     }
 
-    /// Returns the key by which the commands of a loop are ordered.
-    pub fn get_order(&self, program: &Program) -> CommandOrder {
-        let is_latching = program.is_latching_command(&self.values);
+    pub(crate) fn create_order(&self, is_latching: bool) -> CommandOrder {
         CommandOrder { activation_period: self.activation_period, is_latching, sequence: self.sequence }
-    }
-
-    /// Removes the expiry and the fallback if the values are latching, such as a trip. Returns true if there was one.
-    pub fn remove_latch_expiry(&mut self, program: &Program) -> bool {
-        let has_expiry = self.expiry_period != i64::MAX && program.is_latching_command(&self.values);
-        if has_expiry {
-            (self.expiry_period, self.fallback) = (i64::MAX, None);
-        }
-        has_expiry
     }
 
     /// Returns the values that the command gives in `period`, which must not precede its activation.

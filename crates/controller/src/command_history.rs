@@ -8,7 +8,7 @@ use zerocopy::little_endian::I64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::command::{Header, get_frame_size};
-use crate::{Command, CommandError, CommandField, CommandOrder, CommandValues, Program};
+use crate::{Command, CommandError, CommandField, CommandValues};
 
 /// The commands that a loop keeps. Each one adds to the state that every step copies and hashes.
 pub const COMMAND_HISTORY_LENGTH: usize = 4;
@@ -27,7 +27,7 @@ pub struct AcceptedCommand {
 pub struct CommandHistory(pub ArrayVec<AcceptedCommand, COMMAND_HISTORY_LENGTH>);
 
 impl CommandHistory {
-    pub(crate) fn decode(state: &[u8], fields: &[CommandField]) -> Self {
+    pub(crate) fn decode_state(state: &[u8], fields: &[CommandField]) -> Self {
         Self(split_records(state, fields).filter_map(decode_record).collect())
     }
 
@@ -46,11 +46,10 @@ impl CommandHistory {
         self.0.iter().find(|accepted| accepted.command.find_values(period).is_some())
     }
 
-    /// Returns the order that a command must exceed to take effect in `period`.
-    pub fn find_last_order(&self, program: &Program, period: i64) -> Option<CommandOrder> {
+    /// Returns the command that a new one must follow to take effect in `period`.
+    pub(crate) fn find_last_command(&self, period: i64) -> Option<&Command> {
         // An activation in the future is from an earlier time base, and must not block new commands.
-        let newest = self.find_newest().filter(|newest| newest.command.activation_period <= period);
-        newest.map(|newest| newest.command.get_order(program))
+        self.find_newest().map(|newest| &newest.command).filter(|command| command.activation_period <= period)
     }
 
     /// True if `command` can take effect in `period` without evicting a command to which the loop would return.
@@ -124,14 +123,20 @@ fn decode_record(record: &[u8]) -> Option<AcceptedCommand> {
 /// Adds the command in `frame` to `state`, if it is valid, due in `period`, ordered after the newest one, and evicts no
 /// command that can be in force again.
 #[cold]
-pub(crate) fn accept_command(frame: &[u8], period: i64, program: &Program, state: &mut [u8]) {
-    let fields = &program.get_description().command_fields;
-    let history = CommandHistory::decode(state, fields);
+pub(crate) fn accept_command(
+    frame: &[u8],
+    period: i64,
+    fields: &[CommandField],
+    is_latching: impl Fn(&[f32]) -> bool,
+    state: &mut [u8],
+) {
+    let get_order = |command: &Command| command.create_order(is_latching(&command.values));
+    let history = CommandHistory::decode_state(state, fields);
     if let Some(command) = Command::decode(frame)
         && command.sequence != 0
         && command.get_entry_periods().contains(&period)
         && command.validate(fields).is_ok()
-        && Some(command.get_order(program)) > history.find_last_order(program, period)
+        && Some(get_order(&command)) > history.find_last_command(period).map(get_order)
         && let Some(free_index) = history.find_free_index(&command, period)
     {
         let record_size = get_record_size(fields.len());
@@ -168,5 +173,5 @@ pub(crate) fn convert_periods(state: &mut [u8], convert: impl Fn(i64) -> i64) {
 
 /// Checks every command in `state` against the declared `fields`.
 pub(crate) fn validate_state(state: &[u8], fields: &[CommandField]) -> Result<(), CommandError> {
-    CommandHistory::decode(state, fields).0.iter().try_for_each(|accepted| accepted.command.validate(fields))
+    CommandHistory::decode_state(state, fields).0.iter().try_for_each(|accepted| accepted.command.validate(fields))
 }

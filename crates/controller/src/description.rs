@@ -126,7 +126,7 @@ pub struct DescriptionError {
 
 impl Description {
     /// Checks the description, and the total `state_size` and the ranges that go with it, against the limits.
-    pub(crate) fn validate(
+    pub(crate) fn check_limits(
         &self,
         state_size: usize,
         plausible_ranges: &[RangeInclusive<f32>],

@@ -1,6 +1,58 @@
 //! One step of a batch, and how it continues if it outlasts its time slice. Times are in nanoseconds.
 
-use crate::{COMMAND_SOURCE, StepContext, StepError};
+use crate::COMMAND_SOURCE;
+
+/// Identifies the step to execute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StepContext {
+    /// The loop's number.
+    pub loop_id: u32,
+    /// The step's period.
+    pub period: i64,
+    /// The period of the step that produced the state; ignored if `is_state_lost` is set.
+    pub previous_period: i64,
+    /// The length of a period.
+    pub period_ns: i64,
+    /// Set in the first step of an epoch, which starts from the initial state or from an old checkpoint.
+    pub is_state_lost: bool,
+}
+
+impl StepContext {
+    pub(crate) fn get_elapsed_periods(&self) -> u32 {
+        if self.is_state_lost {
+            return 1;
+        }
+        self.period.saturating_sub(self.previous_period).clamp(1, u32::MAX.into()) as u32
+    }
+}
+
+/// Why a step has no setpoints.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum StepError {
+    /// The Rust code of the step panicked.
+    #[error("the controller panicked: {message}")]
+    Panic {
+        /// The panic's message, after its location if a node executed the step.
+        message: String,
+    },
+    /// The step wrote NaN or an infinity.
+    #[error("setpoint {index} is {value}, expected a finite number")]
+    NonFiniteSetpoint {
+        /// The index of the first such setpoint.
+        index: usize,
+        /// The value that the step wrote.
+        value: f32,
+    },
+    /// The step caused a fault, or called `abort` or `exit`.
+    #[error("the controller crashed with {signal}")]
+    Crash {
+        /// The signal's name and meaning.
+        signal: &'static str,
+    },
+    /// The step was ended because it ran for too long.
+    #[error("the step did not return within its timeout")]
+    Timeout,
+}
 
 /// The arguments of [`Program::execute_step`](crate::Program::execute_step), and what became of them.
 pub struct Step<'a> {

@@ -109,7 +109,7 @@ fn generate_problems() -> Vec<Problem> {
 }
 
 fn time_problems<'a>(solver: &Solver, problems: impl Iterator<Item = &'a Problem> + Clone) -> f64 {
-    time_cases(problems, |problem| _ = black_box(solver.solve(black_box(problem))))
+    time_cases(problems, |problem| _ = black_box(solver.solve_problem(black_box(problem))))
 }
 
 fn time_solver_mean() -> f64 {

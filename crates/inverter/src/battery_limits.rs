@@ -2,11 +2,11 @@
 
 use quorumloop_controller::{Input, math};
 
-use crate::conditions::Cause;
+use crate::cause::Cause;
 use crate::observation::find_reading;
 use crate::power::Power;
 use crate::settings::{BatterySettings, Derating};
-use crate::signal::{Limits, interpolate, read_channel, read_extremes};
+use crate::signal::{Limits, interpolate_curve, read_channel, read_extremes};
 use crate::site::{RATED_POWER_KW, channel};
 
 impl Derating {
@@ -48,7 +48,7 @@ impl BatterySettings {
     }
 
     pub(crate) fn compute_cooling_percent(&self, input: &Input) -> f64 {
-        interpolate(&self.cooling_curve, read_extremes(input, channel::CELL_TEMPERATURES).upper)
+        interpolate_curve(&self.cooling_curve, read_extremes(input, channel::CELL_TEMPERATURES).upper)
     }
 
     /// Returns whether the battery reports a condition that requires a trip.

@@ -3,35 +3,22 @@
 use std::ops::RangeInclusive;
 
 use quorumloop_controller::{Condition, Controller, Description, Input, StoredState, math};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::conditions::{Cause, list_conditions};
+use crate::cause::Cause;
+use crate::conditions::list_conditions;
 use crate::conversion;
-use crate::grid_support::GridSupport;
 use crate::mpc::SolverCache;
 use crate::observation::{Interval, are_inputs_recent};
-use crate::power::Power;
-use crate::protection::{Permission, Protection};
+use crate::protection::Permission;
 use crate::settings::Settings;
 use crate::site::{self, Mode, channel, setpoint};
-use crate::tracking::Tracker;
+use crate::state::InverterState;
 
 /// The site controller.
 pub struct InverterController {
     name: String,
     settings: Settings,
     solvers: SolverCache,
-}
-
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct InverterState {
-    pub(crate) protection: Protection,
-    pub(crate) grid_support: GridSupport,
-    tracker: Tracker,
-    last_step_ns: i64,
-    /// The active power of a scenario's loop until its first command; otherwise 0.
-    demonstration_pu: f64,
 }
 
 impl InverterController {
@@ -45,29 +32,6 @@ impl InverterController {
 pub fn get_demonstration_dispatch_kw(loop_id: u32) -> f32 {
     let magnitude_kw = (250 + (u64::from(loop_id) * 387 + 500) % 1000) as f32;
     if loop_id.is_multiple_of(2) { magnitude_kw } else { -magnitude_kw }
-}
-
-impl InverterState {
-    pub(crate) fn new(demonstration_kw: f32) -> Self {
-        let dispatch = Power::from_kilo_units([demonstration_kw, 0.0]);
-        Self {
-            protection: Protection::new(),
-            grid_support: GridSupport::new(dispatch),
-            tracker: Tracker::default(),
-            last_step_ns: 0,
-            demonstration_pu: dispatch.active_pu,
-        }
-    }
-
-    /// Returns the requested power and mode. The first command ends the demonstration.
-    fn take_command(&mut self, input: &Input) -> (Power, Option<Mode>) {
-        if let Some(&[active_kw, reactive_kvar, mode]) = input.command {
-            self.demonstration_pu = 0.0;
-            return (Power::from_kilo_units([active_kw, reactive_kvar]), Some(Mode::from_value(mode)));
-        }
-        let power = Power { active_pu: self.demonstration_pu, reactive_pu: 0.0 };
-        (power, (self.demonstration_pu != 0.0).then_some(Mode::Run))
-    }
 }
 
 impl Controller for InverterController {
@@ -112,14 +76,16 @@ impl Controller for InverterController {
         let interval = Interval::new(settings, input, state.last_step_ns);
         state.last_step_ns = interval.end_ns;
         let are_inputs_recent = are_inputs_recent(settings, input);
-        let (mode, permission) = state.protection.step(settings, input, interval, are_inputs_recent, requested_mode);
+        let (mode, permission) =
+            state.protection.update_mode(settings, input, interval, are_inputs_recent, requested_mode);
         let delivery = state.tracker.observe_delivery(input, interval);
         state.grid_support.follow_delivery(settings, interval, permission, delivery, command);
         let mut power = [0.0; 2];
         if are_inputs_recent {
             let is_granted = permission == Permission::Granted;
             let is_delivering = is_granted && delivery.is_running;
-            let reference = state.grid_support.step(settings, input, command, interval.observed_s, is_delivering);
+            let reference =
+                state.grid_support.update_reference(settings, input, command, interval.observed_s, is_delivering);
             if is_granted {
                 if reference.is_command_deferred {
                     state.protection.reported_cause = Cause::DROOP;

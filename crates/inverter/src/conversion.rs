@@ -3,9 +3,9 @@
 use quorumloop_controller::StoredState;
 use zerocopy::FromBytes;
 
-use crate::controller::InverterState;
 use crate::protection::Protection;
 use crate::site::VERSION;
+use crate::state::InverterState;
 
 /// The state of version 2, whose files name no version.
 #[derive(FromBytes)]

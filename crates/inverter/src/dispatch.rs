@@ -67,7 +67,7 @@ impl Dispatch {
         };
         if self.power != command {
             let active = Limits::new_between(actual.active_pu, command.active_pu);
-            skip(&mut self.power.active_pu, active.include(actual.active_pu - response_pu));
+            skip(&mut self.power.active_pu, active.include_value(actual.active_pu - response_pu));
             skip(&mut self.power.reactive_pu, Limits::new_between(actual.reactive_pu, command.reactive_pu));
         }
     }

@@ -5,12 +5,11 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::dispatch::Dispatch;
 use crate::observation::Interval;
-use crate::power::Power;
+use crate::power::{Delivery, Power};
 use crate::protection::Permission;
 use crate::settings::{Settings, VoltageResponse};
-use crate::signal::{Limits, apply_response_time, interpolate, read_channel};
+use crate::signal::{Limits, apply_response_time, interpolate_curve, read_channel};
 use crate::site::{RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel};
-use crate::tracking::Delivery;
 
 /// Above what the MPC's lead and a correction can put between a ramping reference and its setpoint.
 const TRACKING_ERROR_MAX_PU: f64 = 0.01;
@@ -65,7 +64,7 @@ impl GridSupport {
 
     /// Advances the filters by `elapsed_s`, and the dispatch too if the site `is_delivering`. Battery limits take
     /// priority over voltage support, that over frequency response, and that over dispatch.
-    pub fn step(
+    pub fn update_reference(
         &mut self,
         settings: &Settings,
         input: &Input,
@@ -76,7 +75,7 @@ impl GridSupport {
         let voltage_pu = read_channel(input, channel::GRID_VOLTAGE);
         let deviation_hz = read_channel(input, channel::FREQUENCY) - settings.nominal_frequency_hz;
         let response = &settings.frequency_response;
-        let response_target_pu = interpolate(&response.curve, deviation_hz);
+        let response_target_pu = interpolate_curve(&response.curve, deviation_hz);
         let is_frozen = response.is_dispatch_frozen && response_target_pu != 0.0;
         if is_delivering {
             self.dispatch.advance_ramps(settings, command, elapsed_s, is_frozen);
@@ -87,7 +86,7 @@ impl GridSupport {
             Some(volt_var) => volt_var.advance_filter(&mut self.volt_var_pu, voltage_pu, elapsed_s),
             None => self.dispatch.power.reactive_pu,
         });
-        let mut active_limits = battery_limits.intersect(compute_current_limits(voltage_pu, reactive_pu));
+        let mut active_limits = battery_limits.intersect_limits(compute_current_limits(voltage_pu, reactive_pu));
         if let Some(volt_watt) = &settings.volt_watt {
             let limit_pu = volt_watt.advance_filter(&mut self.volt_watt_limit_pu, voltage_pu, elapsed_s);
             active_limits.upper = active_limits.clamp(limit_pu);
@@ -106,8 +105,12 @@ impl GridSupport {
 
 impl VoltageResponse {
     fn advance_filter(&self, output_pu: &mut f64, voltage_pu: f64, elapsed_s: f64) -> f64 {
-        *output_pu =
-            apply_response_time(*output_pu, interpolate(&self.curve, voltage_pu), elapsed_s, self.response_time_s);
+        *output_pu = apply_response_time(
+            *output_pu,
+            interpolate_curve(&self.curve, voltage_pu),
+            elapsed_s,
+            self.response_time_s,
+        );
         *output_pu
     }
 }

@@ -4,6 +4,7 @@
 //! discharging; reactive power is in per unit of 2750 kVA and positive when injecting.
 
 mod battery_limits;
+mod cause;
 mod conditions;
 mod controller;
 mod conversion;
@@ -17,6 +18,7 @@ mod protection;
 pub mod settings;
 mod signal;
 pub mod site;
+mod state;
 mod tracking;
 
 pub use controller::{InverterController, get_demonstration_dispatch_kw};

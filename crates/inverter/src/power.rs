@@ -30,3 +30,12 @@ impl Power {
         [(self.active_pu * RATED_POWER_KW) as f32, (self.reactive_pu * RATED_APPARENT_POWER_KVA) as f32]
     }
 }
+
+/// What the actuator did with the previous setpoints.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery {
+    /// The value from which the output ramp continues.
+    pub setpoints: Power,
+    /// Whether the actuator is in run mode.
+    pub is_running: bool,
+}

@@ -3,7 +3,7 @@
 use quorumloop_controller::{AGE_UNKNOWN, Input};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::conditions::Cause;
+use crate::cause::Cause;
 use crate::observation::{Interval, find_reading};
 use crate::settings::{Settings, TRIP_LIMIT_COUNT, TripCondition};
 use crate::signal::{Limits, Timer, read_extremes};
@@ -66,7 +66,7 @@ impl Protection {
     }
 
     /// Advances the timers and the phase. `requested_mode` is that of the operator's command, if one is in force.
-    pub fn step(
+    pub fn update_mode(
         &mut self,
         settings: &Settings,
         input: &Input,
@@ -137,7 +137,7 @@ impl Protection {
             if let Some(limit) = limit {
                 let observation = readings.evaluate_condition(limit.condition);
                 let is_met = observation.unwrap_or(timer.is_running());
-                let has_expired = timer.advance(is_met, interval.period_count, input.period_ns, limit.duration_ms);
+                let has_expired = timer.advance_time(is_met, interval.period_count, input.period_ns, limit.duration_ms);
                 if has_expired && observation.is_some() {
                     expired_limit = Some(Cause::from_trip_limit(index));
                 }
@@ -162,7 +162,7 @@ impl Protection {
         let is_grid_normal = readings.are_recent
             && readings.is_voltage_within(criteria.voltage_pu)
             && readings.frequency_hz.is_some_and(|frequency_hz| criteria.frequency_hz.contains(frequency_hz));
-        self.enter_service_timer.advance(is_grid_normal, interval.period_count, input.period_ns, criteria.delay_ms)
+        self.enter_service_timer.advance_time(is_grid_normal, interval.period_count, input.period_ns, criteria.delay_ms)
     }
 
     fn select_mode(&self, settings: &Settings, readings: &Readings, requested_mode: Mode) -> (Mode, Permission) {

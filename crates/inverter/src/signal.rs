@@ -34,7 +34,7 @@ impl Limits {
         Self { lower: math::min(first, second), upper: math::max(first, second) }
     }
 
-    pub(crate) fn include(self, value: f64) -> Self {
+    pub(crate) fn include_value(self, value: f64) -> Self {
         Self { lower: math::min(self.lower, value), upper: math::max(self.upper, value) }
     }
 
@@ -46,14 +46,14 @@ impl Limits {
         self.lower <= value && value <= self.upper
     }
 
-    pub(crate) fn intersect(self, other: Self) -> Self {
+    pub(crate) fn intersect_limits(self, other: Self) -> Self {
         Self { lower: math::max(self.lower, other.lower), upper: math::min(self.upper, other.upper) }
     }
 }
 
 /// Evaluates the piecewise linear curve through `points`, which are in increasing order of x. It is flat beyond them.
 #[inline]
-pub(crate) fn interpolate(points: &[(f64, f64)], x: f64) -> f64 {
+pub(crate) fn interpolate_curve(points: &[(f64, f64)], x: f64) -> f64 {
     let Some(&(first_x, first_y)) = points.first() else { return 0.0 };
     if x <= first_x {
         return first_y;
@@ -100,7 +100,13 @@ pub(crate) struct Timer {
 impl Timer {
     /// Returns whether the condition has now held for `duration_ms`. Periods that were skipped before the condition was
     /// first seen do not count.
-    pub fn advance(&mut self, is_condition_met: bool, elapsed_periods: u32, period_ns: i64, duration_ms: u32) -> bool {
+    pub fn advance_time(
+        &mut self,
+        is_condition_met: bool,
+        elapsed_periods: u32,
+        period_ns: i64,
+        duration_ms: u32,
+    ) -> bool {
         if !is_condition_met {
             self.period_count = 0;
             return false;

@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::grid_support::Reference;
 use crate::mpc::{Problem, SolverCache};
 use crate::observation::Interval;
-use crate::power::Power;
+use crate::power::{Delivery, Power};
 use crate::settings::{Settings, Tracking};
 use crate::signal::{Limits, apply_lag, apply_ramp, read_channel};
 use crate::site::{INVERTER_TIME_CONSTANT_S, Mode, RATED_APPARENT_POWER_KVA, RATED_POWER_KW, channel, setpoint};
@@ -21,15 +21,6 @@ const CORRECTION_LIMITS: Limits = Limits::new_symmetric(0.004);
 /// The most that a setpoint may be beyond its reference to make up for the inverter's lag: 20 kW. An inverter that is
 /// faster than the model delivers all of it.
 const LEAD_LIMITS: Limits = Limits::new_symmetric(0.008);
-
-/// What the actuator did with the previous setpoints.
-#[derive(Clone, Copy)]
-pub(crate) struct Delivery {
-    /// The value from which the output ramp continues.
-    pub setpoints: Power,
-    /// Whether the actuator is in run mode.
-    pub is_running: bool,
-}
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

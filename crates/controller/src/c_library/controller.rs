@@ -9,10 +9,9 @@ use super::abi::{
     InitializeState, OptionalFunctions, RawController, RawInput, RawStoredState, Step, WriteSafeSetpoints,
 };
 use super::guarded_buffer::call_with_guarded_copies;
-use crate::controller::DEFAULT_AGE_LIMIT_MS;
+use crate::controller::{DEFAULT_AGE_LIMIT_MS, DEFAULT_TRIAL_STEP_COUNT};
 use crate::description::CHANNEL_COUNT_MAX;
-use crate::program::{ErasedController, are_finite};
-use crate::trial::{DEFAULT_TRIAL_STEP_COUNT, TrialSettings};
+use crate::erased_controller::{ErasedController, TrialSettings, are_finite};
 use crate::{Condition, Input, StoredState, UNLIMITED_RANGE, math};
 
 /// Only `Program` calls this type, with slices of the lengths that the library declared.

@@ -10,6 +10,7 @@ use object::{NativeEndian, U16, U64};
 
 use super::pinned_math::{find_pinned_function, is_exact_function};
 
+pub const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
 const ENDIAN: NativeEndian = NativeEndian;
 /// The C and C++ run-time libraries. Any other dependency would be neither hashed, sealed nor bound to the pinned math.
 const SYSTEM_LIBRARIES: [&str; 9] =
@@ -31,7 +32,7 @@ pub fn bind_imports(image: &mut [u8]) -> Result<(), String> {
     let symbols = sections.symbols(ENDIAN, &*original, elf::SHT_DYNSYM).map_err(describe_format_error)?;
     let table = sections.section(symbols.section()).map_err(|_| "it has no section with dynamic symbols")?;
     let entries = image[table.sh_offset(ENDIAN) as usize..].chunks_exact_mut(size_of::<Sym64<NativeEndian>>());
-    let system_math = SystemMath::open()?;
+    let system_math = SystemMath::open_libraries()?;
     for (symbol, entry) in symbols.iter().zip(entries) {
         let name = String::from_utf8_lossy(symbols.symbol_name(ENDIAN, symbol).map_err(describe_format_error)?);
         entry.copy_from_slice(object::bytes_of(&bind_symbol(*symbol, &name, &system_math)?));
@@ -44,7 +45,7 @@ pub fn bind_imports(image: &mut [u8]) -> Result<(), String> {
 pub fn find_global_variables(image: &[u8], entry_address: usize) -> Option<Vec<Range<usize>>> {
     let sections: Sections = FileHeader64::parse(image).ok()?.sections(ENDIAN, image).ok()?;
     let symbols = sections.symbols(ENDIAN, image, elf::SHT_DYNSYM).ok()?;
-    let entry = symbols.iter().find(|symbol| symbols.symbol_name(ENDIAN, symbol) == Ok(super::ENTRY_NAME))?;
+    let entry = symbols.iter().find(|symbol| symbols.symbol_name(ENDIAN, symbol) == Ok(ENTRY_NAME))?;
     let load_offset = entry_address.wrapping_sub(entry.st_value(ENDIAN) as usize);
     let is_variable = |flags| {
         flags & u64::from(elf::SHF_ALLOC | elf::SHF_WRITE | elf::SHF_TLS) == u64::from(elf::SHF_ALLOC | elf::SHF_WRITE)
@@ -114,7 +115,7 @@ struct SystemMath {
 }
 
 impl SystemMath {
-    fn open() -> Result<Self, String> {
+    fn open_libraries() -> Result<Self, String> {
         // SAFETY: these are the system's libraries, whose initializers have no precondition.
         let open_library =
             |name| unsafe { Library::open(Some(name), RTLD_NOW | RTLD_GLOBAL) }.map_err(|error| error.to_string());

@@ -19,12 +19,11 @@ use std::sync::Arc;
 
 use abi::{ABI_VERSION, OptionalFunctions, RawController};
 use controller::LibraryController;
+use elf::ENTRY_NAME;
 use libloading::os::unix::{Library, RTLD_LOCAL, RTLD_NOW};
 use plant::{LibraryPlant, PlantModel};
 
 use crate::{NoisePlant, Program, Registration, math};
-
-const ENTRY_NAME: &[u8] = b"quorumloop_get_controller";
 
 /// A shared library that cannot be used as a controller.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -14,17 +14,10 @@ use rustix::process::{Pid, Resource, Signal, getpid, getppid, getrlimit, set_par
 use zerocopy::TryFromBytes;
 
 use super::exchange::{Control, Exchange, execute_slot};
-use super::{Function, read_monotonic_time};
-use crate::Program;
+use super::function::Function;
+use super::system::{FAULT_SIGNALS, read_monotonic_time};
+use crate::control_law::ControlLaw;
 
-pub const FAULT_SIGNALS: [(c_int, &str); 6] = [
-    (libc::SIGSEGV, "SIGSEGV (invalid memory access or stack overflow)"),
-    (libc::SIGBUS, "SIGBUS (invalid memory access)"),
-    (libc::SIGILL, "SIGILL (invalid instruction)"),
-    (libc::SIGTRAP, "SIGTRAP (trap instruction)"),
-    (libc::SIGFPE, "SIGFPE (invalid integer division)"),
-    (libc::SIGABRT, "SIGABRT (abort, a failed assertion or a failed allocation)"),
-];
 pub const FINISHED: u8 = 0;
 pub const PAUSED: u8 = TIMER_SIGNAL as u8;
 const TIMER_SIGNAL: c_int = libc::SIGALRM;
@@ -35,7 +28,7 @@ static CONTROL: AtomicPtr<Control> = AtomicPtr::new(null_mut());
 static TIMER: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
 static TIMER_EXPIRES_AT: AtomicI64 = AtomicI64::new(0);
 
-pub fn run_step_process(program: &Program, zygote_pid: Pid, socket: OwnedFd, file: OwnedFd) -> io::Result<()> {
+pub fn run_step_process(law: &ControlLaw, zygote_pid: Pid, socket: OwnedFd, file: OwnedFd) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     if getppid() != Some(zygote_pid) {
         return Ok(());
@@ -54,21 +47,21 @@ pub fn run_step_process(program: &Program, zygote_pid: Pid, socket: OwnedFd, fil
     while retry_on_intr(|| recv(&socket, &mut [0], RecvFlags::empty()))?.1 > 0 {
         start_timer();
         mask_timer_signal(libc::SIG_UNBLOCK);
-        execute_batch(program, &mut exchange);
+        execute_batch(law, &mut exchange);
         mask_timer_signal(libc::SIG_BLOCK);
         send(&socket, &[FINISHED], SendFlags::NOSIGNAL)?;
     }
     Ok(())
 }
 
-fn execute_batch(program: &Program, exchange: &mut Exchange) {
+fn execute_batch(law: &ControlLaw, exchange: &mut Exchange) {
     let function = [exchange.get_control().function.load(Relaxed)];
     let function = Function::try_read_from_bytes(&function).expect("the caller has stored a function");
     let (mut index, mut offset, mut started_at) = (0, 0, read_monotonic_time());
     while index < exchange.get_control().step_count.load(Relaxed) {
         // SAFETY: the caller does not access the slots until this process has answered.
         offset += execute_slot(&mut unsafe { exchange.get_slots() }[offset..], |step| {
-            function.call_directly(program, step);
+            function.call_directly(law, step);
             let ended_at = read_monotonic_time();
             step.duration = Some(ended_at - std::mem::replace(&mut started_at, ended_at));
         });

@@ -11,11 +11,12 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use super::Function;
-use super::child::{FAULT_SIGNALS, FINISHED, PAUSED};
+use super::child::{FINISHED, PAUSED};
 use super::exchange::{Exchange, read_results, write_arguments};
-use super::zygote::{count_threads, create_socket_pair};
-use crate::{Program, Step, StepError};
+use super::function::Function;
+use super::system::FAULT_SIGNALS;
+use super::zygote::{ProcessFactory, count_threads, create_socket_pair};
+use crate::{Step, StepError};
 
 /// A process that has been requested, and may not exist yet.
 pub struct Spare {
@@ -41,9 +42,9 @@ fn wait_for_message(socket: &OwnedFd, timeout: i64) -> bool {
 }
 
 impl Spare {
-    pub fn request(program: &Program) -> io::Result<Self> {
+    pub fn request_from(factory: &ProcessFactory) -> io::Result<Self> {
         let ((socket, child_socket), file) = (create_socket_pair()?, Exchange::create_file()?);
-        program.request_process(child_socket.as_fd(), file.as_fd())?;
+        factory.request_process(child_socket.as_fd(), file.as_fd())?;
         Ok(Self { socket, file })
     }
 

@@ -4,8 +4,9 @@
 use std::cell::Cell;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::null_mut;
+use std::sync::{Arc, Mutex};
 
 use rustix::io::retry_on_intr;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
@@ -15,10 +16,13 @@ use rustix::net::{
 };
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, setrlimit, waitpid};
 
-use super::{INITIALIZATION_TIMEOUT, child, lock_mutex, read_monotonic_time};
-use crate::Program;
-use crate::panics::{silence_panics, wrap_panic_hook};
+use super::child;
+use super::system::{detach_from_parent, lock_mutex, read_monotonic_time};
+use crate::control_law::ControlLaw;
+use crate::panics::silence_panics;
 
+/// The processor time that code may take which runs once per process, such as the computation of a table on first use.
+pub const INITIALIZATION_TIMEOUT: i64 = 5_000_000_000;
 const STACK_SIZE: usize = 2 << 20;
 /// C code can skip a guard page with one large array, so this much on both sides of the stack is inaccessible.
 const STACK_GUARD_SIZE: usize = 1 << 30;
@@ -27,7 +31,7 @@ const ALLOCATION_SIZE_MAX: u64 = 512 << 20;
 /// The warm-up starts no further step after this time, because a restarting replica waits for it.
 const WARM_UP_DURATION: i64 = 2_000_000;
 
-pub struct Zygote {
+struct Zygote {
     pid: Pid,
     /// The zygote exits when this is closed, and its step processes are killed when it exits.
     socket: OwnedFd,
@@ -42,25 +46,31 @@ pub fn count_threads(pid: Pid) -> usize {
     std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).map_or(1, Iterator::count)
 }
 
-impl Program {
-    /// Forks the process from which step processes are made, unless it exists or the controller is not isolated. The
-    /// first use does that too, but a lock that another thread holds at that moment stays held in every step process.
+/// Creates the step processes of one controller.
+pub struct ProcessFactory {
+    law: Arc<ControlLaw>,
+    zygote: Mutex<Option<Zygote>>,
+}
+
+impl ProcessFactory {
+    pub fn new(law: Arc<ControlLaw>) -> Self {
+        Self { law, zygote: Mutex::default() }
+    }
+
     pub fn start_zygote(&self) -> io::Result<()> {
-        // A node may have set its own hook since the program was created.
-        wrap_panic_hook();
-        let mut zygote = lock_mutex(&self.get_isolation().zygote);
-        if self.is_isolated() && zygote.is_none() {
-            *zygote = Some(Zygote::start(self)?);
+        let mut zygote = lock_mutex(&self.zygote);
+        if zygote.is_none() {
+            *zygote = Some(Zygote::start_process(&self.law)?);
         }
         Ok(())
     }
 
     /// Asks for a step process with these descriptors, without waiting for it. Replaces a zygote that was killed.
-    pub(super) fn request_process(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
-        let mut zygote = lock_mutex(&self.get_isolation().zygote);
+    pub fn request_process(&self, socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
+        let mut zygote = lock_mutex(&self.zygote);
         match zygote.as_ref().map(|zygote| zygote.send_request([socket, file])) {
             None | Some(Err(rustix::io::Errno::PIPE | rustix::io::Errno::CONNRESET)) => {
-                Ok(zygote.insert(Zygote::start(self)?).send_request([socket, file])?)
+                Ok(zygote.insert(Zygote::start_process(&self.law)?).send_request([socket, file])?)
             }
             Some(result) => Ok(result?),
         }
@@ -69,18 +79,18 @@ impl Program {
 
 impl Zygote {
     /// The warm-up's inputs are synthetic, so it may crash or hang. The second attempt omits it.
-    fn start(program: &Program) -> io::Result<Self> {
-        Self::fork_process(program, true).or_else(|_| Self::fork_process(program, false))
+    fn start_process(law: &Arc<ControlLaw>) -> io::Result<Self> {
+        Self::fork_process(law, true).or_else(|_| Self::fork_process(law, false))
     }
 
-    fn fork_process(program: &Program, warms_up: bool) -> io::Result<Self> {
+    fn fork_process(law: &Arc<ControlLaw>, warms_up: bool) -> io::Result<Self> {
         let (socket, child_socket) = create_socket_pair()?;
         // SAFETY: the child never returns to the caller, and the C library keeps its allocator usable there.
         let pid = match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error()),
             0 => {
-                let program = program.clone();
-                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&program, child_socket, warms_up))))
+                let law = law.clone();
+                run_on_new_stack(Box::new(move || silence_panics(|| run_zygote(&law, child_socket, warms_up))))
             }
             pid => Pid::from_raw(pid).expect("the id is positive"),
         };
@@ -104,25 +114,6 @@ impl Drop for Zygote {
     fn drop(&mut self) {
         _ = kill_process(self.pid, Signal::KILL);
         _ = retry_on_intr(|| waitpid(Some(self.pid), WaitOptions::empty()));
-    }
-}
-
-/// Makes a forked process independent of its parent's signal handlers, and closes the descriptors from `first_closed`
-/// on but `kept`, so that no lock or socket outlives its owner.
-pub(crate) fn detach_from_parent(first_closed: i32, kept: Option<BorrowedFd>) {
-    // SAFETY: these calls change only the child, which uses none of the closed descriptors and replaced handlers.
-    unsafe {
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigprocmask(libc::SIG_SETMASK, &signals, null_mut());
-        for signal in child::FAULT_SIGNALS.map(|(signal, _)| signal).into_iter().chain([libc::SIGPROF, libc::SIGALRM]) {
-            libc::signal(signal, libc::SIG_DFL);
-        }
-        // A core dump would take many periods.
-        libc::prctl(libc::PR_SET_DUMPABLE, 0);
-        let kept = kept.map_or(first_closed - 1, |kept| kept.as_raw_fd());
-        (first_closed..kept).for_each(|descriptor| _ = libc::close(descriptor));
-        libc::syscall(libc::SYS_close_range, kept + 1, libc::c_uint::MAX, 0);
     }
 }
 
@@ -152,7 +143,7 @@ fn run_on_new_stack(function: Box<dyn FnOnce() -> io::Result<()>>) -> ! {
     }
 }
 
-fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<()> {
+fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<()> {
     detach_from_parent(libc::STDERR_FILENO + 1, Some(socket.as_fd()));
     // A terminal's or a service manager's signals are for the node, which needs its steps until it has stopped.
     _ = rustix::process::setpgid(None, None);
@@ -161,7 +152,7 @@ fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
     _ = rustix::thread::set_name(c"step-zygote");
-    let has_quick_step = warms_up && warm_up_controller(program)?;
+    let has_quick_step = warms_up && warm_up_controller(law)?;
     limit_allocations();
     send(&socket, &[0], SendFlags::NOSIGNAL)?;
     let zygote_pid = getpid();
@@ -171,9 +162,9 @@ fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<
             drop(socket);
             if has_quick_step {
                 // A fork copies no page table of the code, so the first batch would wait for those faults.
-                program.iterate_trial_steps().next();
+                law.iterate_trial_steps().next();
             }
-            return child::run_step_process(program, zygote_pid, step_socket, file);
+            return child::run_step_process(law, zygote_pid, step_socket, file);
         }
     }
     Ok(())
@@ -181,7 +172,7 @@ fn run_zygote(program: &Program, socket: OwnedFd, warms_up: bool) -> io::Result<
 
 /// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
 /// step then takes a small part of [`WARM_UP_DURATION`].
-fn warm_up_controller(program: &Program) -> io::Result<bool> {
+fn warm_up_controller(law: &ControlLaw) -> io::Result<bool> {
     let set_timers = |timeout_s| {
         // A step that blocks uses no processor time.
         for (timer, tv_sec) in [(libc::ITIMER_PROF, timeout_s), (libc::ITIMER_REAL, 2 * timeout_s)] {
@@ -192,9 +183,9 @@ fn warm_up_controller(program: &Program) -> io::Result<bool> {
     };
     set_timers(INITIALIZATION_TIMEOUT / 1_000_000_000);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    program.iterate_trial_steps().take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    law.iterate_trial_steps().take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
     let started_at = read_monotonic_time();
-    program.iterate_trial_steps().next();
+    law.iterate_trial_steps().next();
     let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;
     set_timers(0);
     match count_threads(getpid()) {

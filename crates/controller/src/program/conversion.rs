@@ -1,13 +1,13 @@
 //! Converts a loop's state that was stored under another controller, period or state format.
 
-use super::{BINDING_SIZE, Program};
+use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::command_history::{self, convert_periods, import_version_1_state, validate_state};
+use crate::control_law::BINDING_SIZE;
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::trial::compute_digest_of_loops;
 use crate::{
-    COMMAND_HISTORY_LENGTH, ControllerIdentity, ControllerRevision, Conversion, ConversionError, Description,
-    Retention, StoredState, math,
+    COMMAND_HISTORY_LENGTH, ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention, StoredState,
 };
 
 /// The parts of a stored state that are carried over.
@@ -29,30 +29,17 @@ fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_versi
     Some(StoredParts { channels, controller, commands: &rest[failed_steps_size..][..command_size] })
 }
 
-pub(super) fn describe_revision(description: &Description, fingerprint: u64) -> ControllerRevision {
-    let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
-    let Description { version, channels, command_fields, .. } = description;
-    ControllerRevision {
-        version: *version,
-        fingerprint,
-        channel_count: channels.len() as u16,
-        channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
-        command_field_count: command_fields.len() as u8,
-        command_field_hash: hash_texts(command_fields.iter().map(|field| &*field.name).collect()),
-    }
-}
-
 impl Program {
     /// Returns the name and the revision that stored files record.
     pub fn get_identity(&self) -> ControllerIdentity {
-        ControllerIdentity { name: self.parts.description.name.clone(), revision: Some(*self.get_revision()) }
+        ControllerIdentity { name: self.law.description.name.clone(), revision: Some(*self.get_revision()) }
     }
 
     /// True if a trial run gives other results with the first of each pair of `loop_ids` than with the second.
     pub fn depends_on_loop_numbers(&self, loop_ids: &[[u32; 2]]) -> bool {
         let compute_digest = |side: usize| {
             let loop_ids = loop_ids.iter().map(|pair| pair[side]);
-            compute_digest_of_loops(&*self.parts.controller, &self.parts.description, &self.parts.safe_values, loop_ids)
+            compute_digest_of_loops(&*self.law.controller, &self.law.description, &self.law.safe_values, loop_ids)
         };
         !loop_ids.is_empty() && compute_digest(0) != compute_digest(1)
     }
@@ -72,7 +59,7 @@ impl Program {
             return Ok(());
         }
         if conversion.retention != Some(Retention::Commands) {
-            self.convert_controller_state(conversion, parts.controller, self.split_state(state).1)?;
+            self.convert_controller_state(conversion, parts.controller, self.law.split_state(state).1)?;
             if shape.channel_hash == revision.channel_hash {
                 state[..parts.channels.len()].copy_from_slice(parts.channels);
             }
@@ -83,13 +70,13 @@ impl Program {
         if shape.command_field_hash != revision.command_field_hash {
             return Err(ConversionError::CommandFields);
         }
-        let commands = &mut state[self.parts.get_command_range()];
+        let commands = &mut state[self.law.get_command_range()];
         match stored_revision {
             Some(_) => commands.copy_from_slice(parts.commands),
             None => import_version_1_state(parts.commands, commands),
         }
         convert_periods(commands, |period| conversion.convert_period(period));
-        Ok(validate_state(commands, &self.parts.description.command_fields)?)
+        Ok(validate_state(commands, &self.law.description.command_fields)?)
     }
 
     fn convert_controller_state(
@@ -99,7 +86,7 @@ impl Program {
         state: &mut [u8],
     ) -> Result<(), ConversionError> {
         let Conversion { loop_id, stored_controller, stored_period_ns, period_ns, retention } = *conversion;
-        let has_same_name = stored_controller.name == self.parts.description.name;
+        let has_same_name = stored_controller.name == self.law.description.name;
         let is_unchanged =
             |revision| has_same_name && stored_period_ns == period_ns && revision == *self.get_revision();
         if has_same_name && !stored_controller.revision.is_some_and(is_unchanged) {

@@ -12,10 +12,9 @@ use zerocopy::little_endian::{F32, U16};
 
 use child_process::compute_last_item;
 
-use crate::program::ErasedController;
+use crate::erased_controller::ErasedController;
 use crate::{CommandField, Description, Input};
 
-pub(crate) const DEFAULT_TRIAL_STEP_COUNT: u32 = 1024;
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
 /// Covers episodes with and without a command.
@@ -24,13 +23,6 @@ const PERIOD_NS: i64 = 2_000_000;
 const READING_SCALES: [f32; 8] = [1.0, 10.0, 100.0, 1000.0, 3.0, 30.0, 0.1, 10_000.0];
 /// The bits that are set in a quiet `f32` NaN, and in the upper half of a quiet `f64` NaN.
 const NAN_BITS: u32 = 0x7fc0_0000;
-
-/// What a controller contributes to its trial run.
-pub(crate) struct TrialSettings {
-    pub step_count: u32,
-    /// By channel, or empty.
-    pub typical_readings: Vec<f32>,
-}
 
 /// A generator whose sequence depends on no library's version.
 struct Random(u64);

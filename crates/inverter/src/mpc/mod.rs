@@ -4,30 +4,15 @@
 //! `sum (p[k] - r)^2 + 0.1 sum (u[k] - u[k-1])^2`, with each input `u[k]` and each move `u[k] - u[k-1]` within limits.
 
 mod model;
+mod problem;
 mod ramp_start;
 mod solver;
 mod tableau;
 
 use std::sync::OnceLock;
 
+pub use problem::{HORIZON, Problem};
 pub use solver::Solver;
-
-use crate::signal::Limits;
-
-/// The number of future inputs that the solver optimises.
-pub const HORIZON: usize = 10;
-
-/// One instance of the optimisation, in per unit.
-#[derive(Clone, Copy, Debug)]
-pub struct Problem {
-    pub power: f64,
-    pub previous_input: f64,
-    pub reference: f64,
-    /// If `previous_input` is more than one move outside these limits, they are widened to what one move can reach.
-    pub input_limits: Limits,
-    /// The largest magnitude of a move.
-    pub step_max: f64,
-}
 
 /// Memoises the solver of the first period length that it sees; a controller learns that length only from its input.
 /// The results do not depend on the cache.
@@ -37,7 +22,7 @@ pub(crate) struct SolverCache(OnceLock<(i64, Solver)>);
 impl SolverCache {
     pub fn solve_first_input(&self, period_ns: i64, problem: &Problem) -> f64 {
         match self.0.get_or_init(|| (period_ns, Solver::new(period_ns))) {
-            (cached_period_ns, solver) if *cached_period_ns == period_ns => solver.solve(problem)[0],
+            (cached_period_ns, solver) if *cached_period_ns == period_ns => solver.solve_problem(problem)[0],
             _ => solve_uncached(period_ns, problem),
         }
     }
@@ -46,5 +31,5 @@ impl SolverCache {
 #[cold]
 #[inline(never)]
 fn solve_uncached(period_ns: i64, problem: &Problem) -> f64 {
-    Solver::new(period_ns).solve(problem)[0]
+    Solver::new(period_ns).solve_problem(problem)[0]
 }

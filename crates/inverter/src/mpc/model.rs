@@ -6,7 +6,7 @@ use std::array;
 
 use quorumloop_controller::math;
 
-use super::HORIZON;
+use super::problem::HORIZON;
 use crate::site::INVERTER_TIME_CONSTANT_S;
 
 const MOVE_WEIGHT: f64 = 0.1;
@@ -41,7 +41,7 @@ impl Cost {
                         + MOVE_WEIGHT * compute_dot_product(&input_moves[row], &input_moves[column])
                 })
             }),
-            power_gradient: multiply(&input_responses, &free_response),
+            power_gradient: multiply_matrix(&input_responses, &free_response),
             previous_input_gradient: create_unit_vector(0).map(|entry| -MOVE_WEIGHT * entry),
         }
     }
@@ -60,12 +60,12 @@ pub(super) fn compute_dot_product(left: &Vector, right: &Vector) -> f64 {
     left.iter().zip(right).map(|(left, right)| left * right).sum()
 }
 
-pub(super) fn multiply(matrix: &Matrix, vector: &Vector) -> Vector {
+pub(super) fn multiply_matrix(matrix: &Matrix, vector: &Vector) -> Vector {
     array::from_fn(|row| compute_dot_product(&matrix[row], vector))
 }
 
 /// Inverts a positive definite matrix by Gauss-Jordan elimination, which needs no pivot search for such a matrix.
-pub(super) fn invert(mut matrix: Matrix) -> Matrix {
+pub(super) fn invert_matrix(mut matrix: Matrix) -> Matrix {
     for pivot in 0..HORIZON {
         let reciprocal = 1.0 / matrix[pivot][pivot];
         matrix[pivot][pivot] = 1.0;

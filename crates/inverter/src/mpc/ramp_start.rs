@@ -6,8 +6,8 @@
 
 use std::array;
 
-use super::HORIZON;
-use super::model::{Cost, Vector, compute_dot_product, create_unit_vector, invert, multiply};
+use super::model::{Cost, Vector, compute_dot_product, create_unit_vector, invert_matrix, multiply_matrix};
+use super::problem::HORIZON;
 use super::tableau::{CONSTRAINT_COUNT, Column, Tableau, Updates};
 use crate::signal::Limits;
 
@@ -44,7 +44,7 @@ impl RampStarts {
     /// Selects the longest ramp that stays within `input_limits` and whose multipliers all have the sign of its moves.
     /// `power`, `previous_input` and `input_limits` are relative to the reference.
     #[inline]
-    pub fn select(&self, power: f64, previous_input: f64, step_max: f64, input_limits: Limits) -> Start<'_> {
+    pub fn select_start(&self, power: f64, previous_input: f64, step_max: f64, input_limits: Limits) -> Start<'_> {
         let unconstrained_move = self.0[0].compute_value(0, [power, previous_input, 0.0]);
         let sign = 1f64.copysign(unconstrained_move);
         let data = [power, previous_input, sign * step_max];
@@ -66,10 +66,10 @@ impl RampStarts {
 impl Ramp {
     /// The columns are `A H^-1 A'` for the constraint matrix `A`.
     fn new_unconstrained(cost: &Cost) -> Self {
-        let inverse = invert(cost.hessian);
+        let inverse = invert_matrix(cost.hessian);
         let normals: [Vector; CONSTRAINT_COUNT] = array::from_fn(create_constraint_normal);
         let compute_response = |force: &Vector| -> Column {
-            let inputs = multiply(&inverse, force);
+            let inputs = multiply_matrix(&inverse, force);
             array::from_fn(|row| compute_dot_product(&normals[row], &inputs))
         };
         let gradients = [cost.power_gradient, cost.previous_input_gradient, [0.0; HORIZON]];
@@ -84,7 +84,7 @@ impl Ramp {
         let column = self.columns[index];
         let mut updates = Updates::new();
         let mut tableau = Tableau::new(&self.columns, index, &mut updates);
-        tableau.pivot(index, column);
+        tableau.apply_pivot(index, column);
         let move_gains = [0.0, 0.0, 1.0];
         let gains = array::from_fn(|datum| {
             let gains = &self.gains[datum];

@@ -9,9 +9,9 @@ use std::array;
 use quorumloop_controller::math;
 
 use super::model::Cost;
+use super::problem::{HORIZON, Problem};
 use super::ramp_start::RampStarts;
 use super::tableau::{Column, PIVOT_COUNT_MAX, Tableau, Updates};
-use super::{HORIZON, Problem};
 use crate::signal::Limits;
 
 /// A constraint that is violated by less than this holds.
@@ -30,7 +30,7 @@ impl Solver {
     }
 
     /// Returns the optimal inputs. The work is bounded by a fixed number of pivots.
-    pub fn solve(&self, problem: &Problem) -> [f64; HORIZON] {
+    pub fn solve_problem(&self, problem: &Problem) -> [f64; HORIZON] {
         let mut updates = Updates::new();
         let mut search = Search::new(self, problem, &mut updates);
         while let Some(index) = search.find_most_violated() {
@@ -61,7 +61,7 @@ impl<'a> Search<'a> {
         let lower = math::min(input_limits.lower, previous_input + step_max) - reference;
         let upper = math::max(input_limits.upper, previous_input - step_max) - reference;
         let input_limits = Limits { lower, upper };
-        let start = solver.starts.select(power - reference, previous_input - reference, step_max, input_limits);
+        let start = solver.starts.select_start(power - reference, previous_input - reference, step_max, input_limits);
         let mut lower_bounds = array::from_fn(|index| if index < HORIZON { -step_max } else { lower });
         let mut upper_bounds = array::from_fn(|index| if index < HORIZON { step_max } else { upper });
         let multiplier_bounds = get_multiplier_bounds(start.sign);
@@ -135,11 +135,11 @@ impl<'a> Search<'a> {
             self.values = array::from_fn(|row| self.values[row] - sign * step * column[row]);
             let Some(released_index) = released_index else {
                 self.set_variable(index, multiplier, get_multiplier_bounds(sign));
-                self.tableau.pivot(index, column);
+                self.tableau.apply_pivot(index, column);
                 return Some(());
             };
             self.set_variable(released_index, self.get_quantity(released_index), self.get_limits(released_index));
-            self.tableau.pivot(released_index, self.tableau.compute_column(released_index));
+            self.tableau.apply_pivot(released_index, self.tableau.compute_column(released_index));
         }
         None
     }

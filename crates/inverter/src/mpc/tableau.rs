@@ -4,7 +4,7 @@ use std::array;
 
 use arrayvec::ArrayVec;
 
-use super::HORIZON;
+use super::problem::HORIZON;
 
 /// Constraint `k` limits move `k`, and constraint `HORIZON + k` limits input `k`.
 pub(super) const CONSTRAINT_COUNT: usize = 2 * HORIZON;
@@ -69,7 +69,7 @@ impl<'a> Tableau<'a> {
     }
 
     /// Activates or releases constraint `index`, whose current column is `column`.
-    pub fn pivot(&mut self, index: usize, mut column: Column) {
+    pub fn apply_pivot(&mut self, index: usize, mut column: Column) {
         let weight = 1.0 / column[index];
         column[index] += if self.is_active(index) { 1.0 } else { -1.0 };
         self.updates.push(Update { vector: column, weight });

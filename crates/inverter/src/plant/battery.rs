@@ -36,7 +36,7 @@ impl Battery {
     }
 
     /// `cooling` is from 0 to 1.
-    pub fn advance(&mut self, elapsed_s: f64, ac_power_w: f64, cooling: f64) {
+    pub fn advance_time(&mut self, elapsed_s: f64, ac_power_w: f64, cooling: f64) {
         let dc_power_w = ac_power_w * if ac_power_w > 0.0 { 1.0 / INVERTER_EFFICIENCY } else { INVERTER_EFFICIENCY };
         // The resistive drop is at most 3 % of the voltage, so the previous step's voltage is accurate enough here.
         self.current_a = dc_power_w / self.voltage_v;

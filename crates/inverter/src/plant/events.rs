@@ -1,7 +1,7 @@
 //! The disturbances that a scenario can start. Each is a function of the time since its start, so the length of the
 //! plant's steps does not matter.
 
-use crate::signal::interpolate;
+use crate::signal::interpolate_curve;
 
 /// The kinds that the plant's `start_event` accepts.
 pub const EVENT_KINDS: [&str; 4] = ["frequency_drop", "voltage_sag", "oscillation", "overheat"];
@@ -33,7 +33,7 @@ pub(super) struct Events {
 
 impl Events {
     /// Starts or restarts an event. The testbed has checked `kind`, so an unknown one is ignored.
-    pub fn start(&mut self, kind: &str, time_s: f64) {
+    pub fn start_event(&mut self, kind: &str, time_s: f64) {
         if let Some(index) = EVENT_KINDS.iter().position(|&known_kind| known_kind == kind) {
             self.start_times_s[index] = Some(time_s);
         }
@@ -49,7 +49,7 @@ impl Events {
             is_generation_lost: drop_age_s < GENERATION_LOSS_DURATION_S,
             frequency_offset_hz: OSCILLATION_AMPLITUDE_HZ * wave,
             voltage_offset_pu: OSCILLATION_AMPLITUDE_PU * wave - sag_pu,
-            hot_spot_k: interpolate(&OVERHEAT_PROFILE, overheat_age_s),
+            hot_spot_k: interpolate_curve(&OVERHEAT_PROFILE, overheat_age_s),
         }
     }
 }

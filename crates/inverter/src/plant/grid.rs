@@ -60,7 +60,7 @@ impl Grid {
     }
 
     /// Takes one backward Euler step, which is stable for any `elapsed_s`. `surplus_mw` is generation minus load.
-    pub fn advance(&mut self, elapsed_s: f64, surplus_mw: f64) {
+    pub fn advance_time(&mut self, elapsed_s: f64, surplus_mw: f64) {
         let retained_share = GOVERNOR_TIME_CONSTANT_S / (GOVERNOR_TIME_CONSTANT_S + elapsed_s);
         let retained_mw = retained_share * self.governor_mw;
         let response_mw_per_hz = (1.0 - retained_share) * self.governor_mw_per_hz;

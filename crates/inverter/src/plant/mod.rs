@@ -86,7 +86,7 @@ impl InverterPlant {
     fn advance_grid(&mut self, elapsed_s: f64) {
         let site_surplus_mw = (self.power.active_pu - self.scheduled_power_pu) * (RATED_POWER_KW / 1000.0);
         let loss_mw = if self.disturbance.is_generation_lost { self.model.generation_loss_mw } else { 0.0 };
-        self.grid.advance(elapsed_s, site_surplus_mw - loss_mw);
+        self.grid.advance_time(elapsed_s, site_surplus_mw - loss_mw);
 
         let (traced_frequency_hz, traced_voltages_pu) = self.trace.as_ref().map_or((None, None), |(trace, start_s)| {
             (
@@ -159,7 +159,7 @@ impl Plant for InverterPlant {
         self.advance_inverter(elapsed_s, applied);
         self.advance_grid(elapsed_s);
         let cooling = math::clamp(f64::from(applied[setpoint::COOLING]) * 0.01, 0.0, 1.0);
-        self.battery.advance(elapsed_s, self.power.active_pu * (RATED_POWER_KW * 1000.0), cooling);
+        self.battery.advance_time(elapsed_s, self.power.active_pu * (RATED_POWER_KW * 1000.0), cooling);
     }
 
     fn sample(&mut self, channels: &mut [f32]) {
@@ -172,7 +172,7 @@ impl Plant for InverterPlant {
     }
 
     fn start_event(&mut self, kind: &str) {
-        self.events.start(kind, self.time_s);
+        self.events.start_event(kind, self.time_s);
     }
 
     fn follow_trace(&mut self, trace: Arc<Trace>) {

@@ -88,7 +88,7 @@ fn mpc_matches_osqp() {
     for row in parse_table::<{ 7 + HORIZON }>(include_str!("../oracles/osqp.csv")) {
         let [period_us, power, previous_input, reference, lower, upper, step_max, expected_inputs @ ..] = row;
         let problem = Problem { power, previous_input, reference, input_limits: Limits { lower, upper }, step_max };
-        let inputs = Solver::new(period_us as i64 * 1000).solve(&problem);
+        let inputs = Solver::new(period_us as i64 * 1000).solve_problem(&problem);
         println!("{problem:?}: {inputs:?}, expected {expected_inputs:?}");
         for (input, expected_input) in inputs.into_iter().zip(expected_inputs) {
             assert_near(input, expected_input, MPC_TOLERANCE_PU);
@@ -116,7 +116,7 @@ fn mpc_reaches_a_feasible_plan_within_its_pivot_limit() {
             let lower = math::min(input_limits.lower, previous_input + step_max);
             let upper = math::max(input_limits.upper, previous_input - step_max);
             let mut previous = previous_input;
-            for input in solver.solve(&problem) {
+            for input in solver.solve_problem(&problem) {
                 let violation = math::max((input - previous).abs() - step_max, math::max(lower - input, input - upper));
                 assert!(violation < 1e-9, "violation of {violation} for {problem:?}");
                 previous = input;

@@ -8,10 +8,11 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use super::exchange::get_slot_size;
+use super::function::Function;
 use super::process::{Process, Spare};
-use super::{Function, INITIALIZATION_TIMEOUT, lock_mutex, read_monotonic_time};
-use crate::panics::silence_panics;
-use crate::{Program, Step, StepError, StepLimits, Suspension};
+use super::system::lock_mutex;
+use super::zygote::{INITIALIZATION_TIMEOUT, ProcessFactory};
+use crate::{Step, StepError, StepLimits, Suspension};
 
 /// Unused processes per pool. Up to this many failures at once wait for no fork.
 const SPARE_COUNT: usize = 3;
@@ -38,24 +39,42 @@ pub struct Pool {
     /// The oldest first.
     spares: VecDeque<Spare>,
     /// A step that has timed out, and goes on in case it computes a table for later steps.
-    initializing: Option<Execution>,
+    pub initializing: Option<Execution>,
 }
 
 impl Pool {
-    fn request_spares(&mut self, program: &Program) -> io::Result<()> {
+    /// Starts the step processes, and fails if that is impossible.
+    pub fn start_processes(&mut self, factory: &ProcessFactory) -> io::Result<()> {
+        let process = self.take_spare(factory, INITIALIZATION_TIMEOUT)?;
+        self.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
+        self.request_spares(factory)
+    }
+
+    /// See [`StepRunner::continue_initialization`](crate::StepRunner::continue_initialization).
+    pub fn continue_initialization(&mut self, time_slice: i64) -> bool {
+        let Some(mut execution) = self.initializing.take() else { return false };
+        match execution.run_slice(time_slice) {
+            Some(Ok(())) => self.return_process(execution.process),
+            None if !execution.has_timed_out(INITIALIZATION_TIMEOUT) => self.initializing = Some(execution),
+            Some(Err(_)) | None => {}
+        }
+        true
+    }
+
+    fn request_spares(&mut self, factory: &ProcessFactory) -> io::Result<()> {
         while self.spares.len() < SPARE_COUNT {
-            self.spares.push_back(Spare::request(program)?);
+            self.spares.push_back(Spare::request_from(factory)?);
         }
         Ok(())
     }
 
     /// Returns a process that has executed nothing, or `None` if none has started within `timeout`.
     #[cold]
-    fn take_spare(&mut self, program: &Program, timeout: i64) -> io::Result<Option<Process>> {
+    fn take_spare(&mut self, factory: &ProcessFactory, timeout: i64) -> io::Result<Option<Process>> {
         let mut result = Ok(None);
         // The spares may have been killed, so the last attempt is a new one.
         for _ in 0..=SPARE_COUNT {
-            let spare = self.spares.pop_front().map_or_else(|| Spare::request(program), Ok)?;
+            let spare = self.spares.pop_front().map_or_else(|| Spare::request_from(factory), Ok)?;
             if !spare.wait_for_start(timeout) {
                 self.spares.push_front(spare);
                 return Ok(None);
@@ -77,7 +96,7 @@ impl Pool {
 }
 
 /// A step in a stopped process.
-struct Execution {
+pub struct Execution {
     process: Process,
     /// Of its slot.
     index: usize,
@@ -126,7 +145,7 @@ impl Execution {
 }
 
 struct SuspendedStep {
-    program: Program,
+    factory: Arc<ProcessFactory>,
     pool: SharedPool,
     function: Function,
     timeout: i64,
@@ -141,11 +160,11 @@ impl SuspendedStep {
     fn run_slice(&mut self, step: &mut Step, time_slice: i64) -> Result<bool, StepError> {
         // A fork may take this core for a while, so it waits for idle time too. After an error, spares come on demand.
         // The pool's worker holds the lock throughout a batch, and may have left this step to another.
-        _ = self.pool.try_lock().map(|mut pool| pool.request_spares(&self.program));
+        _ = self.pool.try_lock().map(|mut pool| pool.request_spares(&self.factory));
         let mut execution = match self.execution.take() {
             Some(execution) => execution,
             None => {
-                let spare = lock_mutex(&self.pool).take_spare(&self.program, time_slice).map_err(|_| START_ERROR)?;
+                let spare = lock_mutex(&self.pool).take_spare(&self.factory, time_slice).map_err(|_| START_ERROR)?;
                 let Some(mut process) = spare else { return Ok(false) };
                 process.write_batch(self.function, std::slice::from_ref(step));
                 self.is_alone = true;
@@ -214,7 +233,7 @@ fn run_steps(
 }
 
 pub fn execute_batch(
-    program: &Program,
+    factory: &Arc<ProcessFactory>,
     pool: &SharedPool,
     function: Function,
     limits: &StepLimits,
@@ -231,7 +250,7 @@ pub fn execute_batch(
         }
         let batch = &mut steps[start..end];
         let process = locked_pool.idle.pop();
-        let Some(mut process) = process.or_else(|| locked_pool.take_spare(program, INITIALIZATION_TIMEOUT).ok()?)
+        let Some(mut process) = process.or_else(|| locked_pool.take_spare(factory, INITIALIZATION_TIMEOUT).ok()?)
         else {
             batch.iter_mut().for_each(|step| step.result = Err(START_ERROR));
             start = end;
@@ -251,73 +270,9 @@ pub fn execute_batch(
         process.truncate_batch(index);
         let offset = batch[..index].iter().map(get_slot_size).sum();
         let execution = result.is_none().then(|| Execution::new(process, index, offset, limits.time_slice));
-        let (program, pool, timeout) = (program.clone(), pool.clone(), limits.timeout);
+        let (factory, pool, timeout) = (factory.clone(), pool.clone(), limits.timeout);
         batch[index].suspension =
-            Some(Box::new(SuspendedStep { program, pool, function, timeout, execution, is_alone: false }));
+            Some(Box::new(SuspendedStep { factory, pool, function, timeout, execution, is_alone: false }));
         end = start + index;
     }
-}
-
-/// Executes the steps of one worker: in step processes if the program is [isolated](Program::is_isolated), and
-/// otherwise on the calling thread. Clones share the processes.
-#[derive(Clone)]
-pub struct StepRunner {
-    program: Program,
-    pool: SharedPool,
-}
-
-impl StepRunner {
-    /// Starts the step processes, and fails if that is impossible.
-    pub fn new(program: &Program) -> io::Result<Self> {
-        let mut pool = Pool::default();
-        if program.is_isolated() {
-            let process = pool.take_spare(program, INITIALIZATION_TIMEOUT)?;
-            pool.return_process(process.ok_or_else(|| io::Error::other("no step process has started"))?);
-            pool.request_spares(program)?;
-        }
-        Ok(Self { program: program.clone(), pool: Arc::new(pool.into()) })
-    }
-
-    /// Finishes or suspends each of `steps`.
-    #[inline]
-    pub fn execute_steps(&self, limits: &StepLimits, steps: &mut [Step]) {
-        if self.program.is_isolated() {
-            return execute_batch(&self.program, &self.pool, Function::Step, limits, steps);
-        }
-        silence_panics(|| {
-            for step in steps {
-                let started_at = limits.needs_durations.then(read_monotonic_time);
-                Function::Step.call_directly(&self.program, step);
-                step.duration = started_at.map(|started_at| read_monotonic_time() - started_at);
-            }
-        });
-    }
-
-    /// Gives `time_slice` to a step that has timed out, because it may be computing a table on first use. If it returns,
-    /// its process executes the later steps. Returns false if there is no such step. Call it in idle time.
-    pub fn continue_initialization(&self, time_slice: i64) -> bool {
-        let mut pool = lock_mutex(&self.pool);
-        let Some(mut execution) = pool.initializing.take() else { return false };
-        match execution.run_slice(time_slice) {
-            Some(Ok(())) => pool.return_process(execution.process),
-            None if !execution.has_timed_out(INITIALIZATION_TIMEOUT) => pool.initializing = Some(execution),
-            Some(Err(_)) | None => {}
-        }
-        true
-    }
-}
-
-/// Like [`execute_batch`], but returns only when each step has finished or has used `timeout`.
-pub fn finish_batch(program: &Program, function: Function, timeout: i64, steps: &mut [Step]) {
-    let pools = &program.get_isolation().pools;
-    let pool = lock_mutex(pools).pop().unwrap_or_default();
-    let limits = StepLimits { time_slice: timeout / 16, timeout, needs_durations: true };
-    execute_batch(program, &pool, function, &limits, steps);
-    for step in steps {
-        while let Some(suspension) = step.suspension.take() {
-            suspension.resume_step(step, limits.time_slice);
-        }
-    }
-    lock_mutex(&pool).initializing = None;
-    lock_mutex(pools).push(pool);
 }

@@ -1,0 +1,189 @@
+//! A validated controller and the layout of its loops' states. It executes on the calling thread.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
+
+use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
+use crate::command::validate_values;
+use crate::command_history::{self, accept_command, find_values_in_force};
+use crate::erased_controller::ErasedController;
+use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
+use crate::panics::{catch_panic, silence_panics};
+use crate::trial::{compute_trial_digest, iterate_first_steps};
+use crate::{
+    AGE_UNKNOWN, COMMAND_SOURCE, CommandValues, Conditions, ControllerRevision, Description, DescriptionError, Input,
+    StepContext, StepError, math,
+};
+
+/// The bytes at the end of a state that hold the loop's binding. No step touches them.
+pub const BINDING_SIZE: usize = size_of::<u64>();
+
+/// What a [`Program`](crate::Program) and its step processes share. Its methods are documented there.
+pub struct ControlLaw {
+    pub controller: Box<dyn ErasedController>,
+    pub description: Description,
+    pub plausible_ranges: Vec<RangeInclusive<f32>>,
+    pub conditions: Conditions,
+    merge_plan: MergePlan,
+    pub safe_values: Vec<f32>,
+    /// By channel: whether it is used, and its age limit. A running node so calls no controller code for them.
+    pub channel_uses: Vec<(bool, u32)>,
+    /// Where the command's part of the state starts.
+    command_offset: usize,
+    pub state_size: usize,
+    /// Computed on first use, because it takes a trial run.
+    revision: OnceLock<ControllerRevision>,
+}
+
+impl ControlLaw {
+    pub fn new(description: Description, controller: Box<dyn ErasedController>) -> Result<Self, DescriptionError> {
+        let command_offset = (controller.get_state_size())
+            .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
+        let state_size = command_offset
+            .saturating_add(command_history::get_state_size(description.command_fields.len()) + BINDING_SIZE);
+        let plausible_ranges: Vec<_> =
+            (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
+        description.check_limits(state_size, &plausible_ranges)?;
+        Ok(Self {
+            conditions: Conditions::new(controller.get_conditions(), &description, controller.get_state_size())?,
+            merge_plan: MergePlan::new(&description, &plausible_ranges),
+            safe_values: description.setpoints.iter().map(|setpoint| clear_zero_sign(setpoint.safe_value)).collect(),
+            channel_uses: (0..description.channels.len())
+                .map(|index| (controller.is_channel_used(index), controller.get_age_limit_ms(index)))
+                .collect(),
+            revision: OnceLock::new(),
+            controller,
+            description,
+            plausible_ranges,
+            command_offset,
+            state_size,
+        })
+    }
+
+    #[inline]
+    pub fn get_command_range(&self) -> Range<usize> {
+        self.command_offset..self.state_size - BINDING_SIZE
+    }
+
+    pub fn get_revision(&self) -> &ControllerRevision {
+        let Self { controller, description, plausible_ranges, safe_values, revision, .. } = self;
+        revision.get_or_init(|| {
+            let identity = [
+                description.compute_hash(plausible_ranges),
+                controller.get_state_size() as u64,
+                controller.get_parameter_hash(),
+                compute_trial_digest(&**controller, description, safe_values),
+            ];
+            describe_revision(description, math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()))
+        })
+    }
+
+    /// Executes one of the first steps of the trial run for each item.
+    pub fn iterate_trial_steps(&self) -> impl Iterator {
+        iterate_first_steps(&*self.controller, &self.description, &self.safe_values)
+    }
+
+    pub fn execute_step(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        state: &mut [u8],
+        setpoints: &mut [f32],
+    ) -> Result<(), StepError> {
+        let command = self.update_command(context, frames, state);
+        self.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
+    }
+
+    /// Stores the command among `frames` in `state`, and returns the values in force.
+    #[inline]
+    pub fn update_command(&self, context: &StepContext, frames: &[&[u8]], state: &mut [u8]) -> Option<CommandValues> {
+        let command_state = &mut state[self.get_command_range()];
+        if let Some(frame) = frames.get(COMMAND_SOURCE).filter(|frame| !frame.is_empty()) {
+            let is_latching = |values: &[f32]| {
+                silence_panics(|| catch_panic(|| self.controller.is_latching_command(values))) == Ok(true)
+            };
+            accept_command(frame, context.period, &self.description.command_fields, is_latching, command_state);
+        }
+        find_values_in_force(command_state, &self.description.command_fields, context.period)
+    }
+
+    pub fn execute_step_with_command(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        command: Option<&[f32]>,
+        state: &mut [u8],
+        setpoints: &mut [f32],
+    ) -> Result<(), StepError> {
+        self.advance_state(context, frames, command, state, |controller_state, input| {
+            setpoints.copy_from_slice(&self.safe_values);
+            catch_panic(|| self.controller.step(controller_state, input, setpoints))?;
+            canonicalize_setpoints(setpoints)
+        })
+    }
+
+    /// Merges `frames` into `state`, passes the controller's part and its input to `step`, and notes a failure.
+    #[inline]
+    pub fn advance_state(
+        &self,
+        context: &StepContext,
+        frames: &[&[u8]],
+        command: Option<&[f32]>,
+        state: &mut [u8],
+        step: impl FnOnce(&mut [u8], &Input) -> Result<(), StepError>,
+    ) -> Result<(), StepError> {
+        let StepContext { loop_id, period, period_ns, is_state_lost, .. } = *context;
+        let elapsed_periods = context.get_elapsed_periods();
+        let (mut held, controller_state, failed_steps) = self.split_state(state);
+        held.increase_ages(if is_state_lost { AGE_UNKNOWN } else { elapsed_periods.try_into().unwrap_or(AGE_UNKNOWN) });
+        self.merge_plan.merge_frames(frames, &mut held);
+
+        let (values, ages) = (&*held.values, &*held.ages);
+        let command = command.filter(|command| validate_values(command, &self.description.command_fields).is_ok());
+        let interval = StepInterval { elapsed_periods, is_state_lost }.include_failed_steps(*failed_steps);
+        let StepInterval { elapsed_periods, is_state_lost } = interval;
+        let input = Input { loop_id, period, elapsed_periods, period_ns, is_state_lost, command, values, ages };
+        let result = step(controller_state, &input);
+        *failed_steps = if result.is_ok() { [0; _] } else { interval.encode_failure() };
+        result
+    }
+
+    pub fn compute_safe_setpoints(&self, held: &mut [f32]) -> Result<(), StepError> {
+        catch_panic(|| self.controller.write_safe_setpoints(&self.safe_values, held))?;
+        canonicalize_setpoints(held)
+    }
+
+    pub fn split_state<'a>(
+        &self,
+        state: &'a mut [u8],
+    ) -> (HeldChannels<'a>, &'a mut [u8], &'a mut [u8; FAILED_STEPS_SIZE]) {
+        assert_eq!(state.len(), self.state_size, "state length differs from Program::get_state_size");
+        let (rest, failed_steps) = state[..self.command_offset].split_last_chunk_mut().expect("the size is checked");
+        let (held, controller_state) = HeldChannels::split_state(rest, self.description.channels.len());
+        (held, controller_state, failed_steps)
+    }
+}
+
+fn describe_revision(description: &Description, fingerprint: u64) -> ControllerRevision {
+    let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
+    let Description { version, channels, command_fields, .. } = description;
+    ControllerRevision {
+        version: *version,
+        fingerprint,
+        channel_count: channels.len() as u16,
+        channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
+        command_field_count: command_fields.len() as u8,
+        command_field_hash: hash_texts(command_fields.iter().map(|field| &*field.name).collect()),
+    }
+}
+
+/// Makes equal setpoints equal byte by byte, because actuators count votes for identical bytes.
+fn canonicalize_setpoints(setpoints: &mut [f32]) -> Result<(), StepError> {
+    for (index, value) in setpoints.iter_mut().enumerate() {
+        if !value.is_finite() {
+            return Err(StepError::NonFiniteSetpoint { index, value: *value });
+        }
+        *value = clear_zero_sign(*value);
+    }
+    Ok(())
+}

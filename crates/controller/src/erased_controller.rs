@@ -1,0 +1,102 @@
+//! The interface that Rust and C controllers share.
+
+use std::ops::RangeInclusive;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::{Condition, Controller, Input, StoredState};
+
+/// What a controller contributes to its trial run.
+pub(crate) struct TrialSettings {
+    pub step_count: u32,
+    /// By channel, or empty.
+    pub typical_readings: Vec<f32>,
+}
+
+/// [`Controller`] with unaligned bytes in place of the associated state type, which makes it object-safe.
+pub(crate) trait ErasedController: Send + Sync {
+    fn get_state_size(&self) -> usize;
+    fn get_parameter_hash(&self) -> u64;
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32>;
+    fn is_channel_used(&self, channel_index: usize) -> bool;
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32;
+    fn is_latching_command(&self, values: &[f32]) -> bool;
+    fn get_conditions(&self) -> Vec<Condition>;
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]);
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]);
+    /// Leaves `state` unchanged unless it returns with finite `setpoints`.
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]);
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]);
+    /// `None` unless the controller is a library of its own.
+    fn hash_global_variables(&self) -> Option<u64> {
+        None
+    }
+    fn get_trial_settings(&self) -> TrialSettings;
+    /// Leaves `state` unchanged unless it returns true.
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool;
+}
+
+pub(crate) struct NativeController<C>(pub C);
+
+impl<C: Controller> ErasedController for NativeController<C> {
+    fn get_state_size(&self) -> usize {
+        size_of::<C::State>()
+    }
+
+    fn get_parameter_hash(&self) -> u64 {
+        self.0.get_parameter_hash()
+    }
+
+    fn get_plausible_range(&self, channel_index: usize) -> RangeInclusive<f32> {
+        self.0.get_plausible_range(channel_index)
+    }
+
+    fn is_channel_used(&self, channel_index: usize) -> bool {
+        self.0.is_channel_used(channel_index)
+    }
+
+    fn get_age_limit_ms(&self, channel_index: usize) -> u32 {
+        self.0.get_age_limit_ms(channel_index)
+    }
+
+    fn is_latching_command(&self, values: &[f32]) -> bool {
+        self.0.is_latching_command(values)
+    }
+
+    fn get_conditions(&self) -> Vec<Condition> {
+        self.0.get_conditions()
+    }
+
+    fn write_initial_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.copy_from_slice(self.0.get_initial_state(loop_id).as_bytes());
+    }
+
+    fn write_demonstration_state(&self, loop_id: u32, state: &mut [u8]) {
+        state.copy_from_slice(self.0.get_demonstration_state(loop_id).as_bytes());
+    }
+
+    fn step(&self, state: &mut [u8], input: &Input, setpoints: &mut [f32]) {
+        let mut aligned_state = C::State::read_from_bytes(state).expect("Program checks the state size");
+        self.0.step(&mut aligned_state, input, setpoints);
+        if are_finite(setpoints) {
+            state.copy_from_slice(aligned_state.as_bytes());
+        }
+    }
+
+    fn write_safe_setpoints(&self, declared: &[f32], held: &mut [f32]) {
+        self.0.write_safe_setpoints(declared, held);
+    }
+
+    fn get_trial_settings(&self) -> TrialSettings {
+        TrialSettings { step_count: C::TRIAL_STEP_COUNT, typical_readings: self.0.get_typical_readings() }
+    }
+
+    fn convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        self.0.convert_state(stored).map(|converted| state.copy_from_slice(converted.as_bytes())).is_some()
+    }
+}
+
+#[inline]
+pub(crate) fn are_finite(setpoints: &[f32]) -> bool {
+    setpoints.iter().fold(true, |are_finite, value| are_finite & value.is_finite())
+}

@@ -1,0 +1,56 @@
+//! The controller's functions that a step process can call.
+
+use arrayvec::ArrayVec;
+use zerocopy::{IntoBytes, TryFromBytes};
+
+use crate::control_law::ControlLaw;
+use crate::panics::catch_panic;
+use crate::{COMMAND_SOURCE, SETPOINT_COUNT_MAX, Step, StepContext, StoredState};
+
+/// Each takes its arguments and leaves its results in a [`Step`].
+#[derive(Clone, Copy, PartialEq, Eq, TryFromBytes)]
+#[repr(u8)]
+pub(crate) enum Function {
+    Step,
+    /// The last frame holds the values of the command in force, as `f32`.
+    StepWithCommand,
+    /// Replaces the setpoints.
+    SafeSetpoints,
+    /// The setpoints hold a command's values. The first is replaced with 1 or 0.
+    IsLatchingCommand,
+    /// Writes the hash to the state.
+    HashGlobalVariables,
+    /// The first frame is the stored state. The context has its version, or -1, as the period, and its period's length as
+    /// the previous period. The only setpoint becomes 1 if the state was converted.
+    ConvertState,
+}
+
+impl Function {
+    #[inline]
+    pub fn call_directly(self, law: &ControlLaw, step: &mut Step) {
+        let (Step { context, frames, state, setpoints, .. }, controller) = (&mut *step, &law.controller);
+        step.result = match self {
+            Self::Step => law.execute_step(context, frames, state, setpoints),
+            Self::StepWithCommand => {
+                let values = frames[COMMAND_SOURCE].as_chunks().0.iter().map(|&bytes| f32::from_ne_bytes(bytes));
+                let command = Some(Values::from_iter(values)).filter(|values| !values.is_empty());
+                law.execute_step_with_command(context, frames, command.as_deref(), state, setpoints)
+            }
+            Self::SafeSetpoints => law.compute_safe_setpoints(setpoints),
+            Self::IsLatchingCommand => {
+                catch_panic(|| setpoints[0] = u8::from(controller.is_latching_command(setpoints)).into())
+            }
+            Self::ConvertState => {
+                let StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, .. } = *context;
+                let (version, bytes) = (period.try_into().ok(), frames[0]);
+                let stored = StoredState { loop_id, version, stored_period_ns, period_ns, bytes };
+                catch_panic(|| setpoints[0] = u8::from(controller.convert_state(&stored, state)).into())
+            }
+            Self::HashGlobalVariables => {
+                catch_panic(|| state.copy_from_slice(controller.hash_global_variables().unwrap_or(0).as_bytes()))
+            }
+        };
+    }
+}
+
+pub type Values = ArrayVec<f32, SETPOINT_COUNT_MAX>;

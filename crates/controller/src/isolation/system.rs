@@ -1,0 +1,43 @@
+//! The locks, the clock and the signals that callers and forked processes both use.
+
+use std::ffi::c_int;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::ptr::null_mut;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub const FAULT_SIGNALS: [(c_int, &str); 6] = [
+    (libc::SIGSEGV, "SIGSEGV (invalid memory access or stack overflow)"),
+    (libc::SIGBUS, "SIGBUS (invalid memory access)"),
+    (libc::SIGILL, "SIGILL (invalid instruction)"),
+    (libc::SIGTRAP, "SIGTRAP (trap instruction)"),
+    (libc::SIGFPE, "SIGFPE (invalid integer division)"),
+    (libc::SIGABRT, "SIGABRT (abort, a failed assertion or a failed allocation)"),
+];
+
+pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn read_monotonic_time() -> i64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
+/// Makes a forked process independent of its parent's signal handlers, and closes the descriptors from `first_closed`
+/// on but `kept`, so that no lock or socket outlives its owner.
+pub fn detach_from_parent(first_closed: i32, kept: Option<BorrowedFd>) {
+    // SAFETY: these calls change only the child, which uses none of the closed descriptors and replaced handlers.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigprocmask(libc::SIG_SETMASK, &signals, null_mut());
+        for signal in FAULT_SIGNALS.map(|(signal, _)| signal).into_iter().chain([libc::SIGPROF, libc::SIGALRM]) {
+            libc::signal(signal, libc::SIG_DFL);
+        }
+        // A core dump would take many periods.
+        libc::prctl(libc::PR_SET_DUMPABLE, 0);
+        let kept = kept.map_or(first_closed - 1, |kept| kept.as_raw_fd());
+        (first_closed..kept).for_each(|descriptor| _ = libc::close(descriptor));
+        libc::syscall(libc::SYS_close_range, kept + 1, libc::c_uint::MAX, 0);
+    }
+}

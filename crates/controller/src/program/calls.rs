@@ -1,0 +1,74 @@
+//! The calls of a controller that wait for their result, in a step process if the program is isolated.
+
+use std::io;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::isolation::{Function, INITIALIZATION_TIMEOUT};
+use crate::panics::{silence_panics, wrap_panic_hook};
+use crate::{COMMAND_SOURCE, Program, Step, StepContext, StepError, StoredState};
+
+impl Program {
+    /// Forks the process from which step processes are made, unless it exists or the controller is not isolated. The
+    /// first use does that too, but a lock that another thread holds at that moment stays held in every step process.
+    pub fn start_zygote(&self) -> io::Result<()> {
+        // A node may have set its own hook since the program was created.
+        wrap_panic_hook();
+        if self.is_isolated() { self.isolation.factory.start_zygote() } else { Ok(()) }
+    }
+
+    /// Executes `steps` as a replica does, but returns only when each has finished or has used `timeout` nanoseconds of
+    /// processor time. Until a step has hung, the timeout is at least 2 s, which lets one compute a table on first use.
+    pub fn finish_steps(&self, timeout: i64, steps: &mut [Step]) {
+        self.finish_calls(Function::Step, timeout, steps);
+    }
+
+    /// Like [`finish_steps`](Self::finish_steps) for one step, with `command` in place of the one in its state. Returns
+    /// its result and its duration in a step process.
+    pub fn finish_step_with_command(
+        &self,
+        timeout: i64,
+        step: Step,
+        command: Option<&[f32]>,
+    ) -> (Result<(), StepError>, i64) {
+        let mut steps = [step];
+        steps[0].frames[COMMAND_SOURCE] = command.unwrap_or_default().as_bytes();
+        self.finish_calls(Function::StepWithCommand, timeout, &mut steps);
+        let [Step { result, duration, .. }] = steps;
+        (result, duration.unwrap_or(0))
+    }
+
+    fn finish_calls(&self, function: Function, timeout: i64, steps: &mut [Step]) {
+        if !self.is_isolated() {
+            return silence_panics(|| steps.iter_mut().for_each(|step| function.call_directly(&self.law, step)));
+        }
+        self.isolation.finish_calls(function, timeout, steps);
+    }
+
+    /// Returns a hash of a library's writable memory in the step process that the last blocking call has used.
+    pub fn hash_global_variables(&self) -> u64 {
+        let mut hash = [0; size_of::<u64>()];
+        let step = Step::new(StepContext::default(), Default::default(), &mut hash, &mut []);
+        self.finish_calls(Function::HashGlobalVariables, INITIALIZATION_TIMEOUT, &mut [step]);
+        u64::read_from_bytes(&hash).expect("the size matches")
+    }
+
+    /// Leaves `state` unchanged unless it returns true.
+    pub(crate) fn call_convert_state(&self, stored: &StoredState, state: &mut [u8]) -> bool {
+        let StoredState { loop_id, version, stored_period_ns, period_ns, bytes } = *stored;
+        let (period, mut is_converted) = (version.map_or(-1, i64::from), [0.0]);
+        let context =
+            StepContext { loop_id, period, previous_period: stored_period_ns, period_ns, is_state_lost: false };
+        let step = Step::new(context, [bytes, &[], &[], &[], &[]], state, &mut is_converted);
+        self.finish_calls(Function::ConvertState, INITIALIZATION_TIMEOUT, &mut [step]);
+        is_converted == [1.0]
+    }
+
+    /// Makes [`write_safe_setpoints`](Self::write_safe_setpoints) quick for each of `arguments`, with one hand-over to a
+    /// step process for 64 of them.
+    pub fn prepare_safe_setpoints<'a>(&self, arguments: impl Iterator<Item = &'a [f32]>) {
+        if self.is_isolated() {
+            self.isolation.prepare_queries(Function::SafeSetpoints, arguments);
+        }
+    }
+}

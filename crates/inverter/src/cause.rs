@@ -1,0 +1,31 @@
+//! Why the site has tripped, or defers the command.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// Stored states contain these values.
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub(crate) struct Cause(pub u8);
+
+impl Cause {
+    pub const NONE: Self = Self(0);
+    pub const DROOP: Self = Self(1);
+    pub const OPERATOR: Self = Self(2);
+    pub const BATTERY_ALARM: Self = Self(3);
+    pub const INSULATION: Self = Self(4);
+    pub const HYDROGEN: Self = Self(5);
+    pub const EMERGENCY_STOP: Self = Self(6);
+    pub const OPEN_SWITCH: Self = Self(7);
+    pub const LOST_STATE: Self = Self(8);
+    pub const UNRECORDED: Self = Self(9);
+
+    /// `index` is that of the limit in [`Settings::trip_limits`](crate::Settings::trip_limits).
+    pub fn from_trip_limit(index: usize) -> Self {
+        Self(16 + index as u8)
+    }
+
+    /// Other settings have other trip limits, so a converted state does not name one.
+    pub fn forget_trip_limit(self) -> Self {
+        Self(self.0.min(Self::UNRECORDED.0))
+    }
+}

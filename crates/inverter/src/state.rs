@@ -1,0 +1,44 @@
+//! What one loop carries from step to step.
+
+use quorumloop_controller::Input;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::grid_support::GridSupport;
+use crate::power::Power;
+use crate::protection::Protection;
+use crate::site::Mode;
+use crate::tracking::Tracker;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct InverterState {
+    pub(crate) protection: Protection,
+    pub(crate) grid_support: GridSupport,
+    pub(crate) tracker: Tracker,
+    pub(crate) last_step_ns: i64,
+    /// The active power of a scenario's loop until its first command; otherwise 0.
+    demonstration_pu: f64,
+}
+
+impl InverterState {
+    pub(crate) fn new(demonstration_kw: f32) -> Self {
+        let dispatch = Power::from_kilo_units([demonstration_kw, 0.0]);
+        Self {
+            protection: Protection::new(),
+            grid_support: GridSupport::new(dispatch),
+            tracker: Tracker::default(),
+            last_step_ns: 0,
+            demonstration_pu: dispatch.active_pu,
+        }
+    }
+
+    /// Returns the requested power and mode. The first command ends the demonstration.
+    pub(crate) fn take_command(&mut self, input: &Input) -> (Power, Option<Mode>) {
+        if let Some(&[active_kw, reactive_kvar, mode]) = input.command {
+            self.demonstration_pu = 0.0;
+            return (Power::from_kilo_units([active_kw, reactive_kvar]), Some(Mode::from_value(mode)));
+        }
+        let power = Power { active_pu: self.demonstration_pu, reactive_pu: 0.0 };
+        (power, (self.demonstration_pu != 0.0).then_some(Mode::Run))
+    }
+}
