@@ -6,3 +6,4 @@ mod commands;
 mod faults;
 mod fixture;
 mod lifecycle;
+mod stalls;

@@ -54,6 +54,8 @@ pub enum Work {
     Verify,
     /// A suspended step has run for this much virtual time.
     TimeSlice(Time),
+    /// Has reached a point at which a simulator may stall the worker.
+    PreemptionPoint,
 }
 
 /// One worker's clock, network and storage. No method may block.

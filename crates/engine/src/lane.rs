@@ -1,10 +1,10 @@
 //! A lane is one shard within one node: its links, its lock and what workers need to know about it without the lock.
 
 use crate::budget::Budget;
-use crate::constants::LOCK_TIMEOUT;
+use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT};
 use crate::fair_queue::FairQueue;
 use crate::timeline::PublishedTimeline;
-use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard};
+use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, Shard, Work};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Clock, LOG_LENGTH, Rejection};
 use quorumloop_wire::{Certificate, NodeId, PAYLOAD_SIZE_MAX, Sample, Time};
@@ -169,6 +169,7 @@ impl<State> Lane<State> {
                 self.needs_repeat.store(true, Relaxed);
                 return None;
             }
+            host.note_work(Work::TimeSlice(LOCK_RETRY_DELAY));
             std::hint::spin_loop();
         }
     }

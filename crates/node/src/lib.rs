@@ -30,3 +30,4 @@ pub use system::clock_status::read_clock_error_bound;
 pub use system::mapping::Mapping;
 pub use system::memory_lock::lock_memory;
 pub use system::scheduler::{check_cores, pin_thread, set_fifo_policy};
+pub use system::thread_stall::StallTimer;

@@ -5,13 +5,13 @@ use quorumloop_verification::campaign::{Case, Family, run_cases, run_generated_c
 use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 20;
-/// A case of these families has 50 to 200 times the loops.
+/// A case of these families has 50 to 200 times the loops, or starts a thread for each poll before a stall.
 const LARGE_SHARD_SEED_COUNT: u64 = 3;
 
 #[test]
 fn every_family_passes_its_first_seeds() {
     Family::value_variants().par_iter().for_each(|&family| {
-        let seed_count = if matches!(family, Family::LargeShard | Family::LargestShard) {
+        let seed_count = if matches!(family, Family::LargeShard | Family::LargestShard | Family::Stalls) {
             LARGE_SHARD_SEED_COUNT
         } else {
             SEED_COUNT

@@ -5,4 +5,5 @@ pub mod heap;
 pub mod mapping;
 pub mod memory_lock;
 pub mod scheduler;
+pub mod thread_stall;
 pub mod udp;

@@ -173,6 +173,7 @@ pub fn create_cases(duration_ms: f64, registry: &Registry) -> Vec<Case> {
         create_liar_case("machine/4-cores", "").with_machine(Machine::Cores(4)),
         create_liar_case("machine/2-cores", "loop_count = 50").with_machine(Machine::Cores(2)),
         create_liar_case("machine/interference", "").with_machine(Machine::Interference(0.01)),
+        Case::new("machine/stalls", "", &["[[fault]]\nkind = 'stall'\n", QUIET_LIAR]),
         create_liar_case("network/offload", "").with_machine(Machine::Namespaces),
         create_liar_case("network/no-offload", "receive_offload = false").with_machine(Machine::Namespaces),
     ]);

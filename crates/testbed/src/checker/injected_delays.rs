@@ -132,6 +132,12 @@ impl InjectedDelays {
         if faults.clone().any(is_flooding) {
             self.loops.iter_mut().for_each(|evidence| evidence.add_delay(Delay::Overload, ReplicaSet::EMPTY));
         }
+        for &node in shard.replicas.iter().chain(&shard.devices[0].sources).chain([&actuator]) {
+            if faults.clone().any(|fault| fault.kind.stalls_node(node)) {
+                let involved = select_replicas(find_role(shard, node));
+                self.loops.iter_mut().for_each(|evidence| evidence.add_delay(Delay::NodeStall, involved));
+            }
+        }
         let is_relevant = |fault: &&Fault| matches!(fault.kind, FaultKind::Link(_));
         let faults: Vec<_> = faults.filter(is_relevant).collect();
         for &sender in &shard.replicas {

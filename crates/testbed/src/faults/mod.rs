@@ -13,6 +13,7 @@ mod forgery;
 mod links;
 mod random_lies;
 mod replay;
+pub(crate) mod stall;
 pub(crate) mod step_failure;
 mod timing;
 mod transport;
@@ -32,6 +33,7 @@ use quorumloop_controller::{Program, Step, StepLimits};
 use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Work, Worker};
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
 use replay::Replayer;
+use stall::StallSchedule;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use transport::Transport;
@@ -66,6 +68,7 @@ impl Injector {
         let is_injected = |fault: &&Fault| match &fault.kind {
             FaultKind::Link(link) => link.senders.contains(&node.get_id()),
             FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
+            FaultKind::Stall { nodes, .. } => nodes.contains(&node.get_id()),
             FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
             // An equivocating replica knows what the sources told its peers.
             FaultKind::DivergentSensor { .. } if is_replica => fault.node == Some(SENSOR_NODE),
@@ -152,6 +155,7 @@ impl Injector {
             transport,
             extra_traffic: ExtraTraffic::new(&self.node, self.scenario.seed, worker_index),
             vote_flooder: VoteFlooder::default(),
+            stalls: StallSchedule::new(&self.scenario, self.node.get_id(), worker_index).filter(|_| !self.is_simulated),
             budget_flooder: (self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::BudgetFlood { .. })))
                 .then(|| BudgetFlooder::new(&self.node, self.scenario.seed, worker_index)),
         }
@@ -189,6 +193,8 @@ struct WorkerState {
     transport: Transport,
     extra_traffic: ExtraTraffic,
     vote_flooder: VoteFlooder,
+    /// A simulator stalls its workers itself.
+    stalls: Option<StallSchedule>,
     budget_flooder: Option<BudgetFlooder>,
 }
 
@@ -228,6 +234,9 @@ impl Worker for FaultyWorker {
         let state = &mut self.state;
         let now = host.read_clock().monotonic;
         state.update_active_faults(now);
+        if let Some(stalls) = state.stalls.as_mut().filter(|_| state.changes_at != Time::MIN) {
+            stalls.arm_timer(state.origin, now);
+        }
         if !state.injector.is_simulated {
             while let Some(Delayed { shard, peer, datagrams, .. }) = state.injector.delay_queue.pop_due(now) {
                 host.send_datagrams(shard, peer, &datagrams);
@@ -253,8 +262,10 @@ struct FaultyHost<'a> {
     state: &'a mut WorkerState,
 }
 
+/// The preemption points are where no mutex of the [`Injector`] is locked, which a stalled worker would keep from the others.
 impl Host for FaultyHost<'_> {
     fn read_clock(&mut self) -> Clock {
+        self.host.note_work(Work::PreemptionPoint);
         let mut clock = self.host.read_clock();
         for fault in &self.state.active.0 {
             if let FaultKind::ClockOffset(offset) = fault.kind {
@@ -265,10 +276,12 @@ impl Host for FaultyHost<'_> {
     }
 
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
+        self.host.note_work(Work::PreemptionPoint);
         self.host.poll_links(shard)
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        self.host.note_work(Work::PreemptionPoint);
         let reception = self.host.receive_datagrams(shard, peer, buffer)?;
         let WorkerState { injector, active, active_by_peer, transport, .. } = self.state;
         let active = active_by_peer.get(&peer).unwrap_or(active);
@@ -289,6 +302,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        self.host.note_work(Work::PreemptionPoint);
         let WorkerState { injector, active, active_by_peer, transport, extra_traffic, budget_flooder, .. } = self.state;
         let active = active_by_peer.get(&peer).unwrap_or(active);
         transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
@@ -306,6 +320,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        self.host.note_work(Work::PreemptionPoint);
         if self.state.active.has_kind_anywhere(|kind| matches!(kind, FaultKind::CorruptState { .. })) {
             self.state.injector.corrupter.note_repairs(block);
         }
@@ -314,6 +329,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        self.host.note_work(Work::PreemptionPoint);
         if self.state.injector.forges_checkpoints {
             self.state.transport.forger.remember_certificate(loop_id, certificate);
         }
@@ -321,6 +337,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        self.host.note_work(Work::PreemptionPoint);
         self.state.execute_steps(program, limits, steps, self.host);
     }
 
@@ -333,6 +350,7 @@ impl Host for FaultyHost<'_> {
     }
 
     fn note_work(&mut self, work: Work) {
+        self.host.note_work(Work::PreemptionPoint);
         self.host.note_work(work);
     }
 }

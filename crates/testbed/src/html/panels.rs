@@ -91,6 +91,7 @@ fn get_fault_class(kind: &FaultKind) -> &'static str {
     match kind {
         FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => "stop",
         FaultKind::Link(_) | FaultKind::ClockOffset(_) | FaultKind::FullDisk | FaultKind::SlowDisk(_) => "environment",
+        FaultKind::Stall { .. } => "environment",
         _ => "byzantine",
     }
 }

@@ -14,6 +14,7 @@ enum KindName {
     Crash,
     Restart,
     Pause,
+    Stall,
     Link,
     Partition,
     ClockOffset,
@@ -67,6 +68,8 @@ pub struct FaultTable {
     delay_us: Option<f64>,
     jitter_us: Option<f64>,
     duplicate: Option<f64>,
+    share: Option<f64>,
+    longest_us: Option<f64>,
     offset_us: Option<f64>,
     interval_periods: Option<i64>,
     variant_count: Option<u32>,
@@ -106,7 +109,7 @@ impl Scenario {
         use KindName::*;
         let kinds = self.take_kinds(&mut table)?;
         let nodes = match table.kind {
-            Link | Partition => None,
+            Link | Partition | Stall => None,
             FailStep if table.node.is_none() => None,
             DivergentSensor => Some(self.select_nodes("sensors")),
             Crash | Restart | Pause | ClockOffset | Flood => Some(self.take_node(&mut table, false)?),
@@ -211,6 +214,11 @@ impl Scenario {
             KindName::Accomplice => FaultKind::Accomplice,
             KindName::Crash => FaultKind::Crash,
             KindName::Pause => FaultKind::Pause,
+            KindName::Stall => FaultKind::Stall {
+                nodes: self.convert_nodes("node", table.node.take().map(|name| vec![name]))?,
+                share: check_range("share", table.share.take().unwrap_or(0.01), 0.0001..=0.5)?,
+                duration_max: convert_time("longest_us", table.longest_us.take().unwrap_or(4000.0), 80.0..=10e6)?,
+            },
             KindName::PanicStep => FaultKind::PanicStep,
             KindName::FailStep => {
                 let name = table.failure.take().ok_or("the key failure is missing")?;

@@ -135,6 +135,12 @@ pub enum FaultKind {
     Crash,
     Restart(Disk),
     Pause,
+    /// Each thread of `nodes` stops for `share` of the time, in stalls of an eighth of `duration_max` up to all of it.
+    Stall {
+        nodes: Vec<NodeId>,
+        share: f64,
+        duration_max: Time,
+    },
     /// A partition is given as links with a loss of 1.
     Link(Link),
     ClockOffset(Time),
@@ -300,6 +306,10 @@ impl FaultKind {
         }
     }
 
+    pub fn stalls_node(&self, node_id: NodeId) -> bool {
+        matches!(self, Self::Stall { nodes, .. } if nodes.contains(&node_id))
+    }
+
     /// True if a replica with this fault sends other messages than a correct one.
     pub fn is_lie(&self) -> bool {
         use FaultKind::*;
@@ -310,7 +320,7 @@ impl FaultKind {
             Crash | Restart(_) | Pause | Link(_) | ClockOffset(_) | FullDisk | SlowDisk(_) | DivergentSensor { .. } => {
                 false
             }
-            CorruptState { .. } | PanicStep | FailStep(_) => false,
+            CorruptState { .. } | PanicStep | FailStep(_) | Stall { .. } => false,
         }
     }
 
@@ -319,6 +329,7 @@ impl FaultKind {
             Self::Crash => "crash",
             Self::Restart(_) => "restart",
             Self::Pause => "pause",
+            Self::Stall { .. } => "stall",
             Self::Link(_) => "link",
             Self::ClockOffset(_) => "clock_offset",
             Self::CorruptState { .. } => "corrupt_state",

@@ -1,12 +1,13 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
+use super::preemption::{Peripherals, Preemption};
 use super::{CLOCK_OFFSET, Delivery, Transmission};
 use crate::faults::step_failure::DelayedResult;
 use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
 use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::{Clock, Host, LinkSet, Reception, Work};
-use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
+use quorumloop_node::{SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -68,10 +69,15 @@ pub struct VirtualHost<'a> {
     /// The monotonic time of time 0, once it is set.
     pub origin: Option<Time>,
     pub scenario: &'a Scenario,
-    /// By shard id and link index.
-    pub sockets: &'a mut [Vec<Socket>],
-    pub checkpoints: &'a mut CheckpointFile,
+    pub peripherals: &'a mut Peripherals,
     pub effects: Effects,
+    pub preemption: Option<Preemption>,
+}
+
+impl<'a> VirtualHost<'a> {
+    pub fn new(now: Time, origin: Option<Time>, scenario: &'a Scenario, peripherals: &'a mut Peripherals) -> Self {
+        Self { now, origin, scenario, peripherals, effects: Effects::default(), preemption: None }
+    }
 }
 
 fn count_datagrams(size: usize) -> Time {
@@ -84,12 +90,12 @@ impl Host for VirtualHost<'_> {
     }
 
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
-        let sockets = self.sockets[usize::from(shard)].iter().enumerate();
+        let sockets = self.peripherals.sockets[usize::from(shard)].iter().enumerate();
         sockets.map(|(index, socket)| LinkSet::from(!socket.queue.is_empty()) << index).sum()
     }
 
     fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
-        let socket = self.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == peer)?;
+        let socket = self.peripherals.sockets[usize::from(shard)].iter_mut().find(|socket| socket.peer == peer)?;
         let datagrams = socket.queue.pop_front()?;
         socket.queued_size -= datagrams.len().max(DATAGRAM_SIZE_MAX);
         buffer[..datagrams.len()].copy_from_slice(&datagrams);
@@ -114,7 +120,7 @@ impl Host for VirtualHost<'_> {
     }
 
     fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
-        self.checkpoints.certificates.insert(loop_id, certificate.into());
+        self.peripherals.checkpoints.certificates.insert(loop_id, certificate.into());
         true
     }
 
@@ -148,6 +154,7 @@ impl Host for VirtualHost<'_> {
             Work::Sign => SIGN_COST,
             Work::Verify => VERIFY_COST,
             Work::TimeSlice(time) => time,
+            Work::PreemptionPoint => return self.stall_if_due(),
         };
     }
 }

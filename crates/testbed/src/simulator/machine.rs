@@ -2,12 +2,14 @@
 
 use super::disk::VirtualDisk;
 use super::host::{Effects, Socket, VirtualHost};
+use super::preemption::{Peripherals, PreemptiblePoll, Progress};
 use super::{Delivery, EventKey, Transmission};
+use crate::faults::stall::StallSchedule;
 use crate::faults::{Delayed, Injector};
 use crate::orchestration::get_scenario_time;
 use crate::scenario::Scenario;
 use quorumloop_engine::{CommandMailbox, Node, Poll, Worker};
-use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX};
+use quorumloop_node::SEGMENT_COUNT_MAX;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,13 +18,42 @@ use std::sync::Arc;
 const POLL_COST: Time = 200;
 
 struct SimulatedWorker {
-    worker: Box<dyn Worker>,
+    /// `None` while `stalled_poll` has it.
+    worker: Option<Box<dyn Worker>>,
+    stalled_poll: Option<PreemptiblePoll>,
+    stalls: Option<StallSchedule>,
     /// Until this time it is still doing its last poll.
     busy_until: Time,
     next_poll: Option<EventKey>,
 }
 
 impl SimulatedWorker {
+    /// Runs a poll, or the rest of a stalled one, until it ends or stalls.
+    fn run_poll(&mut self, now: Time, window: &Window, peripherals: &mut Peripherals) -> Progress {
+        if let Some((stalls, origin)) = self.stalls.as_mut().zip(window.origin)
+            && let stall = stalls.find_stall(origin, now)
+            // A poll that takes longer is not interrupted, and the stall begins with the next.
+            && stall.start < now + window.scenario.timing.delay_bound_ns
+            && let Some(worker) = self.worker.take()
+        {
+            if stall.start <= now {
+                let result = Some((worker, Poll::Busy));
+                return Progress { now: stall.end, effects: Effects::default(), result, is_stalled: true };
+            }
+            let call_count = stalls.random.usize(..4);
+            self.stalled_poll = Some(PreemptiblePoll::new(worker, stall, call_count, window));
+        }
+        if let Some(mut poll) = self.stalled_poll.take() {
+            let progress = poll.resume_poll(now, peripherals);
+            self.stalled_poll = progress.result.is_none().then_some(poll);
+            return progress;
+        }
+        let mut worker = self.worker.take().expect("no stalled poll has the worker");
+        let mut host = VirtualHost::new(now, window.origin, &window.scenario, peripherals);
+        let poll = worker.poll(&mut host);
+        Progress { now: host.now, effects: host.effects, result: Some((worker, poll)), is_stalled: false }
+    }
+
     /// Makes the worker poll at `at`, or as soon after as it is free, unless it will poll earlier.
     fn schedule_poll(&mut self, at: Time, event_count: &mut u64) {
         let at = at.max(self.busy_until);
@@ -36,11 +67,9 @@ impl SimulatedWorker {
 pub struct Process {
     injector: Arc<Injector>,
     workers: Vec<SimulatedWorker>,
-    /// By shard id and link index.
-    sockets: Vec<Vec<Socket>>,
     /// By shard id.
     usual_workers: Vec<usize>,
-    pub checkpoints: CheckpointFile,
+    pub peripherals: Peripherals,
     pub command_mailbox: Arc<CommandMailbox>,
     /// By shard id.
     pub timelines: Arc<[Arc<quorumloop_engine::PublishedTimeline>]>,
@@ -49,10 +78,11 @@ pub struct Process {
 impl Process {
     pub fn new(
         node: &Node,
+        scenario: &Scenario,
         injector: Arc<Injector>,
         workers: Vec<Box<dyn Worker>>,
         busy_until: Time,
-        checkpoints: CheckpointFile,
+        peripherals: Peripherals,
     ) -> Self {
         let shard_count = node.cluster.shards.len();
         let (mut sockets, mut usual_workers) = (vec![Vec::new(); shard_count], vec![0; shard_count]);
@@ -60,14 +90,19 @@ impl Process {
             sockets[usize::from(shard.id)] = shard.get_peers(node.get_id()).into_iter().map(Socket::new).collect();
             usual_workers[usize::from(shard.id)] = node.get_usual_worker(lane_index);
         }
-        let workers = workers.into_iter().map(|worker| SimulatedWorker { worker, busy_until, next_poll: None });
+        let workers = workers.into_iter().enumerate().map(|(index, worker)| SimulatedWorker {
+            worker: Some(worker),
+            stalled_poll: None,
+            stalls: StallSchedule::new(scenario, node.get_id(), index),
+            busy_until,
+            next_poll: None,
+        });
         let command_mailbox = node.command_mailbox.clone();
         Self {
             injector,
             workers: workers.collect(),
-            sockets,
+            peripherals: Peripherals { sockets, ..peripherals },
             usual_workers,
-            checkpoints,
             command_mailbox,
             timelines: node.timelines.clone(),
         }
@@ -79,7 +114,7 @@ impl Process {
 
     fn receive_transmission(&mut self, sender: NodeId, transmission: Transmission, now: Time, event_count: &mut u64) {
         let shard_index = usize::from(transmission.shard);
-        let socket = self.sockets[shard_index].iter_mut().find(|socket| socket.peer == sender);
+        let socket = self.peripherals.sockets[shard_index].iter_mut().find(|socket| socket.peer == sender);
         socket.expect("links are symmetric").push_datagrams(transmission.datagrams);
         match &mut self.workers[self.usual_workers[shard_index]] {
             worker if worker.busy_until <= now => worker.schedule_poll(now, event_count),
@@ -88,13 +123,13 @@ impl Process {
     }
 
     fn poll_worker(&mut self, worker_index: usize, now: Time, window: &Window, event_count: &mut u64) -> Effects {
-        let Self { injector, workers, sockets, checkpoints, .. } = self;
-        let (scenario, origin, worker) = (&window.scenario, window.origin, &mut workers[worker_index]);
-        let mut host = VirtualHost { now, origin, scenario, sockets, checkpoints, effects: Effects::default() };
-        let poll = worker.worker.poll(&mut host);
-        let mut effects = Effects { worker_index, ..host.effects };
-        worker.busy_until = host.now + POLL_COST;
-        if get_scenario_time(origin, now) >= 0 {
+        let Self { injector, workers, peripherals, .. } = self;
+        let worker = &mut workers[worker_index];
+        let progress = worker.run_poll(now, window, peripherals);
+        let (mut effects, poll) =
+            (Effects { worker_index, ..progress.effects }, progress.result.as_ref().map(|result| result.1));
+        (worker.worker, worker.busy_until) = (progress.result.map(|result| result.0), progress.now + POLL_COST);
+        if !progress.is_stalled && get_scenario_time(window.origin, now) >= 0 {
             effects.busy_time = worker.busy_until - now;
         }
         while let Some(Delayed { due_at, shard, peer, datagrams }) = injector.delay_queue.pop_due(Time::MAX - 1) {
@@ -102,7 +137,7 @@ impl Process {
             let transmissions = parts.map(|part| Transmission { sent_at: due_at, shard, peer, datagrams: part.into() });
             effects.delayed_transmissions.extend(transmissions);
         }
-        worker.schedule_poll(if let Poll::Idle { wake_at, .. } = poll { wake_at } else { now }, event_count);
+        worker.schedule_poll(if let Some(Poll::Idle { wake_at, .. }) = poll { wake_at } else { now }, event_count);
         if effects.wakes_workers {
             self.wake_workers(now, event_count);
         }

@@ -5,6 +5,7 @@ mod disk;
 mod host;
 mod machine;
 mod mode_selector;
+mod preemption;
 mod probe;
 mod threads;
 mod windows;
@@ -20,9 +21,10 @@ use crate::report::Report;
 use crate::scenario::{Disk, Scenario};
 use anyhow::Result;
 use fastrand::Rng;
-use host::{Effects, VirtualHost};
+use host::VirtualHost;
 use machine::{Machine, Process};
 use mode_selector::ModeSelector;
+use preemption::Peripherals;
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Cluster, Node};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
@@ -262,18 +264,11 @@ impl Simulator {
             .as_ref()
             .and_then(|bytes| CheckpointFile::decode(bytes, &setup.cluster.id).ok())
             .unwrap_or_default();
-        let mut checkpoints = saved.clone();
-        let host = &mut VirtualHost {
-            now: self.now,
-            origin: origin(),
-            scenario: &setup.scenario,
-            sockets: &mut [],
-            checkpoints: &mut checkpoints,
-            effects: Effects::default(),
-        };
+        let mut peripherals = Peripherals { sockets: Vec::new(), checkpoints: saved.clone() };
+        let host = &mut VirtualHost::new(self.now, origin(), &setup.scenario, &mut peripherals);
         let workers = assemble_workers(setup, &node, &origin, &injector, &saved, host);
         let busy_until = host.now;
-        machine.process = Some(Process::new(&node, injector, workers, busy_until, checkpoints));
+        machine.process = Some(Process::new(&node, &setup.scenario, injector, workers, busy_until, peripherals));
         self.wake_workers(node_id);
         Ok(())
     }
@@ -283,9 +278,9 @@ impl Simulator {
         let Machine { process, is_paused, disk, .. } = &mut self.machines[usize::from(node)];
         let had_alarm = disk.has_alarm;
         if let Some(process) =
-            process.as_ref().filter(|process| !*is_paused && !process.checkpoints.certificates.is_empty())
+            process.as_ref().filter(|process| !*is_paused && !process.peripherals.checkpoints.certificates.is_empty())
         {
-            disk.save_file(process.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
+            disk.save_file(process.peripherals.checkpoints.encode(&self.setup.cluster.id), fault, self.now);
             disk.save_timelines(if fault.is_none() { &process.timelines } else { &[] });
             let decode_file = |bytes| CheckpointFile::decode(bytes, &self.setup.cluster.id).ok();
             let saved = LazyCell::new(|| disk.contents.as_deref().and_then(decode_file).unwrap_or_default());

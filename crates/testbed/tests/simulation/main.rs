@@ -26,6 +26,7 @@ mod retransmission;
 mod scenario_file;
 mod selective_lies;
 mod several_devices;
+mod stalls;
 mod storage;
 mod threads;
 mod timeline;

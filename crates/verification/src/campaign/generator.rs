@@ -70,6 +70,8 @@ pub enum Family {
     /// As `single-fault` or `selective-liar`, on one shard of any size above a signed batch, at the shortest period
     /// that the manual gives for that size.
     LargestShard,
+    /// Workers of all nodes that stall at any point, beside one faulty replica or failing steps.
+    Stalls,
 }
 
 impl Family {
@@ -147,6 +149,7 @@ impl Case {
             Family::ShiftedRestarts => generator.add_shifted_restarts(),
             Family::SeveralDevices => generator.add_several_devices(),
             Family::SensorDelay => generator.add_sensor_delay(),
+            Family::Stalls => generator.add_stalls(),
         }
         let is_within_limit = family.is_within_fault_limit();
         let recovered_period = generator.end_period + if is_within_limit { HANDOVER_PERIODS } else { RECOVERY_PERIODS };
@@ -349,6 +352,18 @@ impl Generator {
         for _ in 0..=self.random.draw_index(3) {
             self.add_fault(0..start, draw_feedback_fault);
         }
+    }
+
+    fn add_stalls(&mut self) {
+        match self.random.draw_chance(25) {
+            true => self.add_failing_steps(),
+            false => self.add_faulty_replica(0..60),
+        }
+        let (share, longest_us) =
+            (self.random.draw_item(&[0.02, 0.1, 0.3]), self.random.draw_item(&[400, 4000, 20_000]));
+        let times = self.format_times(0..(self.end_period + 20) * PERIOD_US);
+        self.faults.push(format!("kind = 'stall', share = {share}, longest_us = {longest_us}, {times}"));
+        self.end_period += longest_us / PERIOD_US;
     }
 
     fn add_sensor_delay(&mut self) {
