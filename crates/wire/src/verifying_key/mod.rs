@@ -2,56 +2,29 @@
 //!
 //! A signature `(R, s)` is valid if `s` is canonical and `R` is the encoding of `[s]B - [k]A`. A general verifier
 //! spends most of its time on the 253 doublings in that sum. A node verifies the same few keys forever, so it can
-//! precompute the multiples of `A` as well as of `B`, which leaves 64 additions. All inputs are public, so variable
-//! time is safe. Both paths check the same equation and reach the same verdict on every input.
+//! precompute the multiples of `A` as well as of `B`, which leaves 64 independent additions. All inputs are public, so variable
+//! time is safe. All paths check the same equation and reach the same verdict on every input.
+
+#[cfg(target_arch = "x86_64")]
+mod field;
+mod multiples;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 use crate::{KeyError, NodeId, PublicKey};
 use aws_lc_rs::signature::{ED25519, ParsedPublicKey};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::Identity;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use multiples::{PortableTables, Tables};
 use sha2::{Digest, Sha512};
-use std::iter::successors;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::OnceLock;
 
-const DIGIT_COUNT: usize = 32;
-/// Digits are signed bytes.
-const MAGNITUDE_MAX: usize = 128;
-
-/// `magnitude * 256^position * P` for every position and magnitude: 660 kB.
-struct Multiples(Vec<EdwardsPoint>);
-
-static BASEPOINT_MULTIPLES: LazyLock<Multiples> = LazyLock::new(|| Multiples::new(ED25519_BASEPOINT_POINT));
-
-impl Multiples {
-    fn new(mut unit: EdwardsPoint) -> Self {
-        let mut points = Vec::with_capacity(DIGIT_COUNT * (MAGNITUDE_MAX + 1));
-        for _ in 0..DIGIT_COUNT {
-            points
-                .extend(successors(Some(EdwardsPoint::identity()), |point| Some(point + unit)).take(MAGNITUDE_MAX + 1));
-            unit = points[points.len() - 1] + points[points.len() - 1];
-        }
-        Self(points)
+fn create_tables(key: EdwardsPoint) -> Box<dyn Tables> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(tables) = vector::VectorTables::new(key) {
+        return Box::new(tables);
     }
-
-    fn multiply(&self, scalar: &Scalar) -> EdwardsPoint {
-        // A scalar is below 2^253, so the last digit leaves no carry.
-        let mut carry = 0;
-        let digits = scalar.as_bytes().map(|byte| {
-            let sum = i16::from(byte) + carry;
-            carry = (sum + 127) >> 8;
-            sum - (carry << 8)
-        });
-        // Copying first lets the cache misses overlap.
-        let terms: [_; DIGIT_COUNT] = std::array::from_fn(|index| {
-            self.0[index * (MAGNITUDE_MAX + 1) + usize::from(digits[index].unsigned_abs())]
-        });
-        terms
-            .iter()
-            .zip(digits)
-            .fold(EdwardsPoint::identity(), |sum, (term, digit)| if digit < 0 { sum - term } else { sum + term })
-    }
+    Box::new(PortableTables::new(key))
 }
 
 /// An Ed25519 public key.
@@ -59,7 +32,7 @@ pub struct VerifyingKey {
     bytes: [u8; 32],
     point: EdwardsPoint,
     parsed: ParsedPublicKey,
-    multiples: OnceLock<Multiples>,
+    tables: OnceLock<Box<dyn Tables>>,
 }
 
 impl VerifyingKey {
@@ -69,40 +42,44 @@ impl VerifyingKey {
         let point = encoding.decompress().filter(|point| !point.is_small_order() && point.compress() == encoding);
         let parts = point.zip(ParsedPublicKey::new(&ED25519, key.signing).ok());
         let (point, parsed) = parts.ok_or(KeyError::InvalidPublicKey(node_id))?;
-        Ok(Self { bytes: key.signing, point, parsed, multiples: OnceLock::new() })
+        Ok(Self { bytes: key.signing, point, parsed, tables: OnceLock::new() })
     }
 
     /// Spends about a millisecond and 660 kB to make each later verification faster; see `journal/signatures.md`.
     pub fn precompute_multiples(&self) {
-        LazyLock::force(&BASEPOINT_MULTIPLES);
-        self.multiples.get_or_init(|| Multiples::new(self.point));
+        self.tables.get_or_init(|| create_tables(self.point));
     }
 
     pub fn verify_signature(&self, bytes: &[u8], signature: &[u8; 64]) -> bool {
-        let Some(multiples) = self.multiples.get() else { return self.parsed.verify_sig(bytes, signature).is_ok() };
+        let Some(tables) = self.tables.get() else { return self.parsed.verify_sig(bytes, signature).is_ok() };
         let &[commitment, response] = signature.as_chunks::<32>().0 else { unreachable!("64 bytes are two halves") };
         let Some(response) = Scalar::from_canonical_bytes(response).into_option() else { return false };
         let hash = Sha512::new().chain_update(commitment).chain_update(self.bytes).chain_update(bytes).finalize();
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
-        (BASEPOINT_MULTIPLES.multiply(&response) - multiples.multiply(&challenge)).compress().0 == commitment
+        tables.compute_commitment(&response, &challenge) == commitment
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 
     fn create_scalar(seed: &[u8]) -> Scalar {
         Scalar::from_bytes_mod_order_wide(&Sha512::digest(seed).into())
     }
 
+    /// Each scalar has one byte in all positions, so together they use every entry of both tables with both signs.
     #[test]
-    fn the_table_multiplies_correctly_at_the_digit_boundaries() {
-        let patterns = [0x00, 0x7f, 0x80, 0x81, 0xff]
-            .map(|byte| std::array::from_fn(|index| if index == 31 { 0x0f } else { byte }));
-        for scalar in patterns.map(Scalar::from_bytes_mod_order).into_iter().chain([Scalar::ZERO, -Scalar::ONE]) {
-            assert_eq!(BASEPOINT_MULTIPLES.multiply(&scalar), ED25519_BASEPOINT_POINT * scalar);
+    fn the_tables_compute_as_the_library_does_with_every_entry() {
+        let key = ED25519_BASEPOINT_POINT * create_scalar(b"key") + EIGHT_TORSION[1];
+        let create_bytes = |byte: u8| std::array::from_fn(|index| if index == 31 { byte % 16 } else { byte });
+        let scalars = (0..=u8::MAX).map(|byte| Scalar::from_bytes_mod_order(create_bytes(byte))).chain([-Scalar::ONE]);
+        for tables in [create_tables(key), Box::new(PortableTables::new(key))] {
+            for (response, challenge) in scalars.clone().zip(scalars.clone().rev()).chain([Default::default()]) {
+                let expected = (ED25519_BASEPOINT_POINT * response - key * challenge).compress().0;
+                assert_eq!(tables.compute_commitment(&response, &challenge), expected, "response={response:?}");
+            }
         }
     }
 
