@@ -138,4 +138,4 @@ None is one of safety. The last two also fail without the fixes of the workers, 
 In the last two, the proposals differ for as long as the trace runs, so they need an operator. With the swarm's repair forced, both raised the alarm, and recovered 13 and 24 periods after
 the faulty replica's restart. `docs/promises.md` now describes them, but the swarm still counts them as failures. The replica that is ahead cannot follow the other two: if the restart
 were a lie and the silent replica only slow, one faulty replica would cost a decided slot.
-Both need a change of rule N: it would have to accept a peer's later state if the replica can compute that state from frames that it has received. That was not tried.
+Both need a change of rule N: it would have to accept a peer's later state if the replica can compute that state from frames that it has received. [later-states](later-states.md) does that, and also fixes the actuator.

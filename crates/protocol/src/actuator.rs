@@ -24,6 +24,8 @@ pub struct Actuator {
     applied_period: Period,
     /// The monotonic time up to which a tick may have been that of a period that the earlier process applied.
     excluded_until: Time,
+    /// The monotonic time 2 periods after the last action. No move of the timeline may delay the next action beyond it.
+    action_due_at: Time,
     /// The clock's offset at the last poll.
     offset: Time,
     /// At most one replica.
@@ -42,6 +44,7 @@ impl Actuator {
             open_period: period + 1,
             applied_period: 0,
             excluded_until: clock.monotonic + settings.timing.delay_bound_ns,
+            action_due_at: Time::MAX,
             offset: clock.get_offset(),
             suspects: ReplicaSet::EMPTY,
             suspected_until: 0,
@@ -78,10 +81,12 @@ impl Actuator {
                 self.open_period = self.open_period.min(period + 1);
             }
         }
-        if period > self.open_period {
-            let first_period = std::mem::replace(&mut self.open_period, period);
+        let action_due_at = clock.monotonic + 2 * self.timing.period_ns;
+        if period > self.open_period || clock.monotonic >= self.action_due_at {
+            let (first_period, period_count) = (self.open_period, (period - self.open_period).max(1));
+            (self.open_period, self.action_due_at) = (first_period + period_count, action_due_at);
             self.suspects = ReplicaSet::EMPTY;
-            return Some(Action::SignalMiss { first_period, period_count: period - first_period });
+            return Some(Action::SignalMiss { first_period, period_count });
         }
         let tally = &self.tallies[period as usize % 2];
         let is_new =
@@ -90,7 +95,7 @@ impl Actuator {
             return None;
         }
         let Quorum { epoch, setpoints, voters } = tally.find_quorum()?;
-        (self.open_period, self.applied_period) = (period + 1, period);
+        (self.open_period, self.applied_period, self.action_due_at) = (period + 1, period, action_due_at);
         if let Some(replica) = tally.find_differing_voter(voters) {
             self.suspects = ReplicaSet::from_replica(replica);
             self.suspected_until = period + ACTUATOR_SUSPICION_PERIODS;
@@ -113,9 +118,9 @@ impl Actuator {
         self.suspects
     }
 
-    /// Returns the monotonic time of the next tick.
+    /// Returns the monotonic time of the next tick, or an earlier one after the timeline has moved back.
     #[inline]
     pub fn get_wake_time(&self, clock: Clock) -> Time {
-        self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset()
+        (self.timing.get_tick(self.timing.get_period(clock.now) + 1) - clock.get_offset()).min(self.action_due_at)
     }
 }

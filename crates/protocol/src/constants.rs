@@ -10,8 +10,8 @@ pub const SHARD_SIZE_MAX: usize = 512;
 
 /// Periods for which a local value can still be proposed. A replica that is later than this has missed the deadline.
 pub const FRAME_PERIODS: Period = 4;
-/// Periods whose local frames are stored: the next, the current one, and those of a slot that has been open for
-/// [`IDLE_PERIODS`].
+/// Periods whose local frames are stored: the next, the current one, those that can still be proposed, and a few
+/// more, which a loop that lags retains.
 pub const STORED_FRAME_PERIODS: usize = 8;
 /// Ballot `b` is due this many hops after `T(b)`, which is the time that ballot 0 needs.
 pub const BALLOT_START_HOP_COUNT: i64 = 3;
@@ -72,7 +72,7 @@ pub const EVIDENCE_PERIODS: Period = 32;
 
 // New epochs
 
-/// Periods in one slot after which a replica checkpoints its state, and retains its local values.
+/// Periods in one slot after which a replica checkpoints its state.
 pub const IDLE_PERIODS: Period = 5;
 /// Periods without a decision after which a replica reports.
 pub const REPORT_DELAY_PERIODS: Period = 8;

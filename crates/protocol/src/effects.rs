@@ -72,7 +72,7 @@ pub struct Milestones {
 pub enum Event<'a> {
     /// The state was replaced by that of this encoded certificate.
     Installed(&'a [u8]),
-    /// The replica signs a `RESET` for the state after this undecided slot. The readings may be gone, so the input has
+    /// The replica may sign a `RESET` for the state after this undecided slot. The readings may be gone, so the input has
     /// only the period, and the value names the frames.
     Carried(&'a Execution<'a>, &'a Value),
     /// The replica votes again, after installing this checkpoint.

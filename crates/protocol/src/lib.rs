@@ -19,6 +19,7 @@ mod output_tally;
 mod quorum;
 mod replica;
 mod reports;
+mod retained_frames;
 mod settings;
 mod step;
 mod timeline;

@@ -4,7 +4,7 @@ use crate::{REPORT_LIFETIME_PERIODS, Timing};
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
     Checkpoint, CheckpointId, Digest, EpochProposal, History, REPLICA_COUNT, REPORT_CHECKPOINT_COUNT_MAX, ReplicaSet,
-    Report, STATUS_SIZE_MAX, SlotId, Status, Time,
+    Report, STATUS_SIZE_MAX, SlotId, Status, Time, ValueTag,
 };
 
 /// Times are monotonic.
@@ -20,13 +20,19 @@ pub struct StoredReport {
     pub has_restarted: bool,
     pub certified: CheckpointId,
     pub proposal: Option<EpochProposal>,
-    status: ArrayVec<u8, STATUS_SIZE_MAX>,
+    /// The peer's open slot was later than this replica's, so `bytes` has its tags instead of its status.
+    is_ahead: bool,
+    bytes: ArrayVec<u8, STATUS_SIZE_MAX>,
     checkpoints: ArrayVec<Checkpoint, REPORT_CHECKPOINT_COUNT_MAX>,
 }
 
 impl StoredReport {
     pub fn decode_history(&self) -> Option<History> {
-        Status::from_bytes(&self.status).decode_history()
+        Status::from_bytes(Some(&self.bytes).filter(|_| !self.is_ahead)?).decode_history()
+    }
+
+    pub fn get_tags(&self) -> impl Iterator<Item = ValueTag> {
+        ValueTag::decode_tags(if self.is_ahead { &self.bytes } else { &[] })
     }
 }
 
@@ -34,7 +40,8 @@ impl StoredReport {
 pub struct Reports(ArrayVec<StoredReport, { REPLICA_COUNT - 1 }>);
 
 impl Reports {
-    pub fn store_report(&mut self, peer: usize, open_slot: SlotId, report: &Report, now: Time) {
+    pub fn store_report(&mut self, peer: usize, open_slot: SlotId, is_ahead: bool, report: &Report, now: Time) {
+        let bytes = if is_ahead { report.tags } else { report.status.as_bytes() };
         let first_received_at = self.find_report(peer).map_or(now, |stored| stored.first_received_at);
         self.0.retain(|stored| stored.peer != peer);
         self.0.push(StoredReport {
@@ -46,7 +53,8 @@ impl Reports {
             has_restarted: report.status.decode_history().is_none(),
             certified: report.certified,
             proposal: report.proposal,
-            status: report.status.as_bytes().try_into().expect("a status has at most STATUS_SIZE_MAX bytes"),
+            is_ahead,
+            bytes: bytes.iter().copied().take(STATUS_SIZE_MAX).collect(),
             checkpoints: report.get_checkpoints().collect(),
         });
     }

@@ -9,7 +9,7 @@ use quorumloop_protocol::{
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, EpochProposal, GroupWriter, History, LoopId,
     MerkleTree, Message, MessageGroup, NUMBER_MAX, OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader,
-    ReplicaSet, Report, Request, STATUS_SIZE_MAX, Sample, SignedBatch, SlotId, Status, parse_datagram,
+    ReplicaSet, Report, Request, STATUS_SIZE_MAX, Sample, SignedBatch, SlotId, Status, ValueTag, parse_datagram,
 };
 use std::ops::Range;
 
@@ -221,12 +221,15 @@ impl ReplicaFuzzer {
         history.commit = script.take_item(&[None, None, Some((0, value)), Some((ballot, value))]);
         history.prepared.record_prepare(ballot, &value);
         self.status_buffer.clear();
+        ValueTag::from_value(&value).encode(&mut self.status_buffer);
         history.encode(&mut self.status_buffer);
-        let known = Status::from_bytes(&self.status_buffer);
+        let (tags, known) = self.status_buffer.split_at(ValueTag::ENCODED_SIZE);
+        let known = Status::from_bytes(known);
         let status =
             script.take_item(&[known, known, known, Status::UNKNOWN, Status::from_bytes(&[1; STATUS_SIZE_MAX])]);
         let (index, is_voting) = (script.take_item(&[0, 0, 1, 255]), script.take_index(2) == 0);
-        let proposal = Some(EpochProposal { base: head, state_digest: Digest::compute(&[&STATE]) });
+        let base = CheckpointId { slot: head.slot + script.take_item(&[0, 1]), ..head };
+        let proposal = Some(EpochProposal { base, state_digest: Digest::compute(&[&STATE]) });
         let copies = [(); 2].map(|()| script.take_item(&[Some(status), Some(status), None]));
         let missing_value = script.take_item(&[None, Some(value)]);
         let body = script.take_item(&[
@@ -250,7 +253,15 @@ impl ReplicaFuzzer {
                 total_size: 66,
                 bytes: &PROOF,
             }),
-            Body::Report(Report { status, is_voting, certified: head, proposal, checkpoints: &PROOF, period: ballot }),
+            Body::Report(Report {
+                status,
+                is_voting,
+                certified: head,
+                proposal,
+                checkpoints: &PROOF,
+                tags,
+                period: ballot,
+            }),
         ]);
         // The open slot, or the one after it if that decides the current period.
         let (is_early, distances) = (script.take_index(8) == 7, [(); 2].map(|()| script.take_number(32) - 32));

@@ -31,6 +31,15 @@ fn pinned_schedules_pass() {
     });
 }
 
+/// In the first two, a replica lags by more than rule N carries. In the third, the actuator's timeline moves back.
+#[test]
+fn schedules_that_once_failed_pass() {
+    for (scenario, seed) in [("restart-byzantine-consistent", 20726), ("repair-async", 10172), ("timeline", 10304)] {
+        let summary = run_schedules(&get_scenario(scenario), seed..seed + 1, 1, 1);
+        assert_eq!(summary.violations, BTreeMap::new(), "scenario={scenario}");
+    }
+}
+
 #[test]
 fn the_adversary_breaks_the_unsafe_combination() {
     let summary = run_schedules(&get_scenario("unsafe-combination"), 0..500, 1, 1);

@@ -42,7 +42,7 @@ pub use message::{
     Body, CHECKPOINT_PART_SIZE, CheckpointPart, Message, MessageType, Request, SlotId, StoredVotes, get_relayed_origins,
 };
 pub use replica_set::ReplicaSet;
-pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, Report};
+pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, REPORT_TAG_COUNT_MAX, Report, ValueTag};
 pub use sample::Sample;
 pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
 pub use value::{Frames, Input, Value, ValueDigest};

@@ -67,7 +67,8 @@ proptest! {
         let part = CheckpointPart { id: base, index, total_size: loop_id as u16, bytes: &[9; CHECKPOINT_PART_SIZE] };
         let proposal = Some(EpochProposal { base, state_digest: value.frames[0] });
         let largest = Status::from_bytes(&[1; STATUS_SIZE_MAX]);
-        let report = Report { status, is_voting, certified: base, proposal, checkpoints, period: slot };
+        let tags = &[3; quorumloop_wire::REPORT_TAG_COUNT_MAX * quorumloop_wire::ValueTag::ENCODED_SIZE];
+        let report = Report { status, is_voting, certified: base, proposal, checkpoints, tags, period: slot };
         let [observations, statuses, relays] = [0, 2, 4].map(|shift| ReplicaSet::from_bits((loop_id >> shift) as u8));
         let stored_votes = StoredVotes { observations, statuses, relays };
         let bodies = [

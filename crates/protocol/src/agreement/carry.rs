@@ -5,7 +5,7 @@
 
 use super::Agreement;
 use super::tally::DECIDED_BALLOT;
-use quorumloop_wire::{History, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{History, Period, REPLICA_COUNT, ReplicaSet, Value, WEAK_QUORUM_SIZE};
 
 /// What a stalled replica knows about its open slot from the reports.
 pub struct CarryContext<'a> {
@@ -15,19 +15,30 @@ pub struct CarryContext<'a> {
     pub restarted: ReplicaSet,
     /// The peers whose commits count in this attempt.
     pub claimants: ReplicaSet,
-    /// This replica's local values from the time when the slot opened.
-    pub local_values: &'a [Value],
+    /// Returns this replica's local value of a period, as far as it is retained.
+    pub get_local_value: &'a dyn Fn(Period) -> Value,
 }
 
 impl CarryContext<'_> {
     fn has_received_frames(&self, value: &Value) -> bool {
-        let local = self.local_values.iter().find(|local| local.period == value.period);
+        let local = (self.get_local_value)(value.period);
         let mut frames = value.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent());
-        frames.all(|(source, frame)| local.is_some_and(|local| local.frames[source] == *frame))
+        frames.all(|(source, frame)| local.period == value.period && local.frames[source] == *frame)
     }
 }
 
 impl Agreement {
+    /// Returns this replica's observation, last prepare and last commit in `slot`. None of them has a forged frame.
+    pub(crate) fn get_own_values(&self, slot: usize) -> [Option<Value>; 3] {
+        let prepare =
+            self.prepares.find_vote(self.replica_index, slot).map(|vote| *self.get_value(slot, vote.value_id));
+        [self.find_observation(self.replica_index, slot).copied(), prepare, self.find_own_commit(slot)]
+    }
+
+    pub(crate) fn find_own_commit(&self, slot: usize) -> Option<Value> {
+        self.commits.find_vote(self.replica_index, slot).map(|vote| *self.get_value(slot, vote.value_id))
+    }
+
     /// Returns the highest commit that is this replica's own or is credible, if there is one.
     pub fn choose_carried_value(&self, slot: usize, context: &CarryContext) -> Option<Value> {
         let find_decided = |replica: usize| {

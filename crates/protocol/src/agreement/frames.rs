@@ -171,11 +171,6 @@ impl FrameStore {
         self.compute_local_value(index, value.period, SourceSet::MAX) == *value
     }
 
-    pub fn get_local_values(&self, index: usize) -> [Value; STORED_FRAME_PERIODS] {
-        let row_indexes = std::array::from_fn(|column| self.get_row_index(column, index));
-        row_indexes.map(|row_index| self.compute_value(row_index, self.headers[row_index].period, SourceSet::MAX))
-    }
-
     /// Replaces the readings of the peer that is `peer_offset` (1 to 3) after this replica. `input` must fit the layout.
     #[inline]
     pub fn store_received_input(&mut self, index: usize, peer_offset: usize, input: &Input) {

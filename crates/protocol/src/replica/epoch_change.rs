@@ -2,18 +2,19 @@
 //! These rules run once per period, and only for the loops that have stalled. See `journal/epoch-change.md`.
 
 use super::Replica;
+use super::recomputation::report_carried_step;
 use crate::agreement::CarryContext;
 use crate::quorum::filter_repeated;
 use crate::reports::{Reports, StoredReport};
 use crate::{
-    ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, Execution, IDLE_PERIODS, Milestones, Priority,
-    QUORUM_DELAY_PERIODS, REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS,
-    RESUMED_STALL_PERIODS, ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
+    ALARM_PERIODS, EVIDENCE_PERIODS, Effects, Event, FRAME_PERIODS, IDLE_PERIODS, Priority, QUORUM_DELAY_PERIODS,
+    REPORT_DELAY_PERIODS, REPORT_INTERVAL_PERIODS, REPORT_LIFETIME_PERIODS, RESET_PERIODS, RESUMED_STALL_PERIODS,
+    ROTATION_PERIODS, RestartCause, STALL_PERIODS, STORED_FRAME_PERIODS,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Input, Period, REPLICA_COUNT, ReplicaSet, Report,
-    SlotId, Status, Time, Value, WEAK_QUORUM_SIZE,
+    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX,
+    ReplicaSet, Report, SlotId, Status, Time, Value, WEAK_QUORUM_SIZE,
 };
 
 /// What an attempt ignores of the replica that it leaves out. A faulty one can make the proposals differ in each of these
@@ -47,9 +48,8 @@ pub struct EpochChange {
     carried_value: Option<(CheckpointId, Value)>,
     /// The periods for which attempts have been allowed.
     attempt_periods: Period,
-    /// The last decided slot when `local_values` were retained.
+    /// The last decided slot that has been checkpointed because the next one stayed open.
     idle_head: Option<CheckpointId>,
-    local_values: [Value; STORED_FRAME_PERIODS],
 }
 
 impl EpochChange {
@@ -81,11 +81,13 @@ impl Replica {
         if is_current && self.is_stalled(index) {
             let reports = &mut self.recoveries[index].epoch_change.reports;
             reports.expire_reports(self.settings.timing, self.clock.monotonic);
-            reports.store_report(sender, open_slot, report, self.clock.monotonic);
+            let is_ahead = open_slot > self.log.heads[index].get_open_slot_id();
+            reports.store_report(sender, open_slot, is_ahead, report, self.clock.monotonic);
         }
     }
 
     pub(super) fn apply_stall_rules(&mut self, index: usize, effects: &mut impl Effects) {
+        self.retain_local_frames(index);
         self.preserve_idle_slot(index);
         if !self.is_stalled(index) {
             self.recoveries[index].epoch_change.attempt_periods = 0;
@@ -122,6 +124,19 @@ impl Replica {
         }
     }
 
+    /// Copies the frames of the undecided periods that get no more, until they would replace those from when the slot opened.
+    fn retain_local_frames(&mut self, index: usize) {
+        let opened_in = self.period - self.count_periods_since(self.progress[index].opened_at);
+        let last_period = self.period.min(opened_in + REPORT_TAG_COUNT_MAX as Period - 1) - FRAME_PERIODS;
+        let (frames, retained_frames) = (&self.agreement.frames, &mut self.recoveries[index].retained_frames);
+        let skipped_period = std::mem::replace(&mut retained_frames.last_period, last_period)
+            .max(self.log.heads[index].period)
+            .max(opened_in - STORED_FRAME_PERIODS as Period);
+        for period in skipped_period + 1..=last_period {
+            retained_frames.store_row(frames.get_local_row(index, period));
+        }
+    }
+
     fn preserve_idle_slot(&mut self, index: usize) {
         let (head, has_forgotten_votes) = (self.log.heads[index].position, self.has_forgotten_votes(index));
         let is_idle = self.count_periods_since(self.progress[index].opened_at) >= IDLE_PERIODS;
@@ -129,7 +144,6 @@ impl Replica {
         if !is_idle || execution.position != head || recovery.epoch_change.idle_head.replace(head) == Some(head) {
             return;
         }
-        recovery.epoch_change.local_values = self.agreement.frames.get_local_values(index);
         // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
         if let (Some(period), state) = &execution.previous {
             recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, *period, state);
@@ -198,12 +212,26 @@ impl Replica {
         if attempt.is_log_lost {
             return self.find_certified_proposal(index, attempt);
         }
-        let (head, slot, recovery) =
-            (self.log.heads[index], self.agreement.get_open_slot(index), &mut self.recoveries[index]);
-        if self.executor.loops[index].position != head.position || recovery.checkpoints.certified.id > head.position {
+        let head = self.log.heads[index].position;
+        if self.executor.loops[index].position != head || self.recoveries[index].checkpoints.certified.id > head {
             return None;
         }
-        let EpochChange { reports, local_values, carried_value, .. } = &mut recovery.epoch_change;
+        self.apply_later_state_rule(index, attempt.members, attempt.restarted, effects)
+            .or_else(|| self.find_carried_proposal(index, attempt, history, effects))
+    }
+
+    /// Returns the state after the last decided slot, and after the value that rule N carries.
+    fn find_carried_proposal(
+        &mut self,
+        index: usize,
+        attempt: Attempt,
+        history: Option<&History>,
+        effects: &mut impl Effects,
+    ) -> Option<EpochProposal> {
+        let (head, slot, recovery) =
+            (self.log.heads[index], self.agreement.get_open_slot(index), &mut self.recoveries[index]);
+        let EpochChange { reports, carried_value, .. } = &mut recovery.epoch_change;
+        let get_local_value = &|period| recovery.retained_frames.get_input(period).compute_value();
         let find_history = |replica| match replica == self.replica_index {
             true => history.cloned(),
             false => reports
@@ -212,8 +240,9 @@ impl Replica {
                 .decode_history(),
         };
         let (histories, restarted, claimants) = (std::array::from_fn(find_history), attempt.restarted, attempt.members);
-        let value =
-            self.agreement.choose_carried_value(slot, &CarryContext { histories, restarted, claimants, local_values });
+        let value = self
+            .agreement
+            .choose_carried_value(slot, &CarryContext { histories, restarted, claimants, get_local_value });
         *carried_value = value.map(|value| (head.position, value)).or(*carried_value);
         let state = match value {
             None => &self.executor.loops[index].current.state,
@@ -265,16 +294,29 @@ impl Replica {
         proposal: Option<EpochProposal>,
         effects: &mut impl Effects,
     ) {
-        let (certified, vouchers) =
-            (self.recoveries[index].checkpoints.certified.id, &self.recoveries[index].checkpoints.vouchers);
         self.buffer.clear();
+        let open_slot = self.log.heads[index].get_open_slot_id();
+        if proposal.is_some() && !self.get_reports(index).select_peers(|report| report.open_slot < open_slot).is_empty()
+        {
+            self.encode_tags(index);
+        }
+        let (tags_size, checkpoints) = (self.buffer.len(), &self.recoveries[index].checkpoints);
+        let (certified, vouchers) = (checkpoints.certified.id, &checkpoints.vouchers);
         vouchers.get_own_checkpoints().iter().for_each(|checkpoint| checkpoint.encode(&mut self.buffer));
         let status_offset = self.buffer.len();
         history.inspect(|history| history.encode(&mut self.buffer));
         let (checkpoints, status) = self.buffer.split_at(status_offset);
+        let (tags, checkpoints) = checkpoints.split_at(tags_size);
         let status = history.map_or(Status::UNKNOWN, |_| Status::from_bytes(status));
-        let report =
-            Report { status, is_voting: self.is_voting(index), certified, proposal, checkpoints, period: self.period };
+        let report = Report {
+            status,
+            is_voting: self.is_voting(index),
+            certified,
+            proposal,
+            checkpoints,
+            tags,
+            period: self.period,
+        };
         self.send_message(self.get_peers(), index, Body::Report(report), effects);
     }
 
@@ -325,28 +367,17 @@ impl Replica {
         let carried_value = recovery.epoch_change.find_carried_value(head);
         let carried = carried_value.as_ref().and_then(|value| {
             let candidate = self.agreement.to_candidate_value(self.agreement.get_open_slot(index), value);
-            let (state, result) = execution.find_eager_result(&candidate).filter(|(state, _)| is_signed(state))?;
-            Some(Execution {
-                evidence: None,
-                loop_id,
-                position: CheckpointId { slot: head.slot + 1, ..head },
-                input: Input { period: value.period, ..Input::default() },
-                setpoints: result.unwrap_or_default(),
-                failure: result.err(),
-                state,
-                is_output: false,
-                was_candidate: false,
-                execution_count: 1,
-                milestones: Milestones::default(),
-            })
+            let result = execution.find_eager_result(&candidate).filter(|(state, _)| is_signed(state))?;
+            report_carried_step(effects, loop_id, CheckpointId { slot: head.slot + 1, ..head }, value, result);
+            Some(result.0)
         });
-        if let (Some(execution), Some(value)) = (&carried, &carried_value) {
-            effects.report_event(loop_id, Event::Carried(execution, value));
-        }
-        let state = carried.map(|execution| execution.state).or(Some(&execution.current.state[..]).filter(is_signed));
+        let state = carried.or(Some(&execution.current.state[..]).filter(is_signed));
         let reset = Checkpoint { loop_id, id: CheckpointId { epoch: period, slot: 0 }, period, state_digest };
         // A state that only one peer has offered may be false, so this replica is no voucher for it yet.
-        let is_known = is_followed || state.is_some() || state_digest == recovery.checkpoints.certified.state_digest;
+        let is_known = is_followed
+            || state.is_some()
+            || recovery.recomputation.has_verified(state_digest)
+            || state_digest == recovery.checkpoints.certified.state_digest;
         recovery.checkpoints.vouchers.store_own_reset(period, state_digest, is_known);
         recovery.checkpoints.propose_reset(reset, state);
     }

@@ -34,13 +34,18 @@ impl Replica {
     /// The loops for which [`Self::claim_step`] has a step of at least `priority_min`.
     #[inline]
     pub fn get_waiting_loops(&self, priority_min: Priority) -> LoopSet {
-        self.executor.get_waiting_loops(priority_min) - self.backlog.skipping_loops
+        let recomputing_loops = self.recomputing_loops.keep_if(priority_min == Priority::Alternative);
+        (self.executor.get_waiting_loops(priority_min) | recomputing_loops) - self.backlog.skipping_loops
     }
 
     /// Copies the loop's best waiting step into `job`. Returns false if there is none, or if its readings are gone.
     #[inline]
     pub fn claim_step(&mut self, index: usize, job: &mut StepJob) -> bool {
         job.loop_id = self.get_loop_id(index);
+        if self.recomputing_loops.contains(index) && !self.executor.get_waiting_loops(Priority::Likely).contains(index)
+        {
+            return self.claim_recomputed_step(index, job);
+        }
         let slot = self.executor.loops[index].position.slot + 1;
         self.executor.claim_step(index, job, |value, job| {
             match value {
@@ -61,6 +66,9 @@ impl Replica {
     #[inline]
     pub fn complete_step(&mut self, job: &mut StepJob) {
         let index = self.find_index(job.loop_id).expect("the job is from this replica");
+        if job.priority == Priority::Carried {
+            self.complete_recomputed_step(index, job);
+        }
         self.executor.complete_step(index, job);
         self.executable_loops.add_member(index);
     }

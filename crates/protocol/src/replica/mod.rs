@@ -6,6 +6,7 @@ mod epoch_change;
 mod execution;
 mod fetch;
 mod input;
+mod recomputation;
 mod rejoin;
 mod timers;
 
@@ -20,6 +21,7 @@ use crate::fence::Fence;
 use crate::fetch_window::FetchWindow;
 use crate::late_joins::LateJoinBudget;
 use crate::log::Log;
+use crate::retained_frames::RetainedFrames;
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, LoopSet, STALL_PERIODS, Settings, allocate_vector};
 use backlog::Backlog;
@@ -28,6 +30,7 @@ use fetch::Requests;
 use quorumloop_wire::{
     Certificate, CheckpointId, LoopId, Message, PAYLOAD_SIZE_MAX, Period, REPLICA_COUNT, ReplicaSet, Time,
 };
+use recomputation::Recomputation;
 use std::ops::Range;
 
 /// What each decision of a loop updates.
@@ -56,6 +59,8 @@ struct Progress {
 struct Recovery {
     checkpoints: Checkpoints,
     epoch_change: EpochChange,
+    recomputation: Recomputation,
+    retained_frames: RetainedFrames,
     fence: Fence,
     /// Period and signers of the checkpoint from which the state derives.
     origin: (Period, ReplicaSet),
@@ -126,6 +131,8 @@ pub struct Replica {
     /// The rules of checkpoints, and those of a stall, are due.
     rejoining_loops: LoopSet,
     stalled_loops: LoopSet,
+    /// A step of rule L waits for a worker.
+    recomputing_loops: LoopSet,
     /// They have a certified checkpoint to install once its period has ended.
     installing_loops: LoopSet,
     /// They were voting after the last rules.
@@ -155,6 +162,8 @@ impl Replica {
             Recovery {
                 checkpoints: Checkpoints::new(timing, loop_id, &state, period),
                 epoch_change: EpochChange::default(),
+                recomputation: Recomputation::new(settings),
+                retained_frames: RetainedFrames::new(frame_layout),
                 fence: Fence::new(timing, clock),
                 origin: Default::default(),
                 alarmed_at: clock.monotonic,
@@ -202,6 +211,7 @@ impl Replica {
             early_voted_loops: LoopSet::EMPTY,
             rejoining_loops: LoopSet::EMPTY,
             stalled_loops: LoopSet::EMPTY,
+            recomputing_loops: LoopSet::EMPTY,
             installing_loops: LoopSet::EMPTY,
             voting_loops: LoopSet::EMPTY,
             unsigned_loops: LoopSet::EMPTY,

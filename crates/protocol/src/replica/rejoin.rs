@@ -146,6 +146,7 @@ impl Replica {
             if recovery.checkpoints.vouchers.get_last_reset_period() <= head.period {
                 self.note_progress(index, self.period - period);
             }
+            self.tag_replaced_slots(index, period);
             self.move_head(index, id, period);
             self.restart_fetch_timer(index, id.epoch > head.position.epoch);
             self.replay_deferred_messages(LoopSet::from_iter([index]), |header| header.slot.previous_period == period);

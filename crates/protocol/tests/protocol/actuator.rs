@@ -201,5 +201,20 @@ fn a_move_back_across_a_tick_signals_no_miss_for_an_applied_period() {
     device.deliver_quorums(START + 1..=START + 1, 1);
     device.jump = -2 * TIMING.delay_bound_ns;
     (START + 1..=START + 3).for_each(|period| device.deliver_votes(period, 1, &[]));
-    assert_eq!((device.applied, device.missed), (vec![START + 1], vec![]));
+    assert_eq!((device.applied, device.missed), (vec![START + 1], vec![START + 2]));
+}
+
+#[test]
+fn a_move_back_delays_no_miss_beyond_two_periods_after_the_last_call() {
+    for jump_hop_count in -40..0 {
+        let mut device = Device::start_at(START, 0);
+        device.deliver_quorums(START + 1..=START + 1, 1);
+        device.jump = jump_hop_count * TIMING.delay_bound_ns;
+        device.deliver_votes(START + 3, 0, &[]);
+        let clock = create_clock(START + 3, 0);
+        let wake_at = device.actuator.get_wake_time(Clock { now: clock.now + device.jump, ..clock });
+        assert!(!device.missed.is_empty() || wake_at <= create_clock(START + 3, 1).monotonic, "jump={jump_hop_count}");
+        device.deliver_votes(START + 3, 1, &[]);
+        assert_eq!(device.missed.len(), 1, "jump={jump_hop_count}");
+    }
 }

@@ -54,6 +54,7 @@ fn receive_report(node: &mut Node, peer: Peer, period: Period) {
         certified: base,
         proposal: peer.has_proposal.then_some(EpochProposal { base, state_digest }),
         checkpoints: &checkpoints,
+        tags: &[],
         period,
     };
     for body in input.map(Body::Readings).into_iter().chain([Body::Report(report)]) {

@@ -172,7 +172,15 @@ impl BudgetFlooder {
             FloodInput::Requests => Body::Fetch(Request::default()),
             FloodInput::Reports => {
                 let (status, certified) = (Status::UNKNOWN, CheckpointId::default());
-                Body::Report(Report { status, is_voting: true, certified, proposal: None, checkpoints: &[], period })
+                Body::Report(Report {
+                    status,
+                    is_voting: true,
+                    certified,
+                    proposal: None,
+                    tags: &[],
+                    checkpoints: &[],
+                    period,
+                })
             }
             _ => Body::Decided(create_value(period, round as u64)),
         };

@@ -35,7 +35,7 @@ fn find_choices(
     ballot: Ballot,
 ) -> Choices {
     let true_histories = state.each_ref().map(|participant| participant.lock_agreement().get_history(SLOT));
-    let (lies, local_values) = (list_false_histories(values, ballot), [signer.votes.observation.to_value()]);
+    let (lies, local_value) = (list_false_histories(values, ballot), signer.votes.observation.to_value());
     let mut choices = Choices::new();
     for false_decision in values.iter().map(Some).chain([None]) {
         let decision =
@@ -52,7 +52,7 @@ fn find_choices(
                     histories: std::array::from_fn(find_history),
                     restarted: if lie.is_none() { restarted.add_replica(BYZANTINE) } else { restarted },
                     claimants: ReplicaSet::ALL.remove_replica(signer.index),
-                    local_values: &local_values,
+                    get_local_value: &|_| local_value,
                 },
             );
             choices.insert(choice.as_ref().map(Proposal::from_value));

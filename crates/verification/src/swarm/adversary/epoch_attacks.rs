@@ -90,6 +90,7 @@ impl Adversary<'_> {
                 certified: forger.random.draw_item(&[report.certified, far_id]),
                 proposal: forger.random.draw_item(&[report.proposal, report.proposal, report.proposal, false_proposal]),
                 checkpoints: forger.random.draw_item(&[report.checkpoints, &checkpoints]),
+                tags: report.tags,
                 period: report.period,
             });
             let mut packets = vec![forger.create_packet(body)];
@@ -108,6 +109,7 @@ impl Adversary<'_> {
             certified: CheckpointId::default(),
             proposal: None,
             checkpoints: &[],
+            tags: &[],
             period,
         };
         let message =

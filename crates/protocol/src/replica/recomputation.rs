@@ -1,0 +1,256 @@
+//! Rule L: a stalled replica accepts a peer's later state once it has computed the same state from frames that it has
+//! itself received. The peer's tags only say which frames to try, so nothing depends on their truth.
+//! See `journal/later-states.md`.
+
+use super::Replica;
+use crate::executor::EagerResult;
+use crate::step::StepResult;
+use crate::{
+    EVIDENCE_PERIODS, Effects, Event, Execution, Milestones, Priority, REPORT_INTERVAL_PERIODS, Settings, StepFailure,
+    StepJob,
+};
+use arrayvec::ArrayVec;
+use quorumloop_wire::{
+    CheckpointId, Digest, EpochProposal, Input, LoopId, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX, ReplicaSet, Value,
+    ValueTag,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The next step waits for a worker.
+    Queued,
+    /// A worker claimed the step in this period.
+    Running(Period),
+    /// The last step has produced the peer's state, with this failure.
+    Matched(Option<StepFailure>),
+}
+
+/// One try to reach a peer's proposal from the last decided slot.
+#[derive(Clone, Copy)]
+struct Run {
+    peer: usize,
+    state_digest: Digest,
+    /// Replaces the peer's tags up to its period. A peer that has installed a certificate does not know that slot's value.
+    first_tag: Option<ValueTag>,
+    /// The slot and the value of the last step that was claimed. At first the last decided slot, and only its period.
+    position: CheckpointId,
+    value: Value,
+    stage: Stage,
+}
+
+/// One loop's state of rule L.
+#[derive(Clone)]
+pub struct Recomputation {
+    /// The last decided slot, from which `run` and `verified_digests` derive.
+    head: CheckpointId,
+    /// By peer: the last of its proposed states that this replica has computed too.
+    verified_digests: [Option<Digest>; REPLICA_COUNT],
+    run: Option<Run>,
+    run_count: usize,
+    /// Counts down, so that no candidate of the executor has it.
+    step_id: u64,
+    result: StepResult,
+    /// Of the slots that this replica has decided, or has committed and then replaced by a certificate. The newest is last.
+    own_tags: ArrayVec<ValueTag, { REPORT_TAG_COUNT_MAX - 1 }>,
+}
+
+impl Recomputation {
+    pub fn new(settings: &Settings) -> Self {
+        let (head, verified_digests, run, run_count, own_tags) = Default::default();
+        Self { head, verified_digests, run, run_count, step_id: u64::MAX, result: StepResult::new(settings), own_tags }
+    }
+
+    pub fn has_verified(&self, state_digest: Digest) -> bool {
+        self.verified_digests.contains(&Some(state_digest))
+    }
+
+    fn push_tag(&mut self, tag: ValueTag) {
+        if self.own_tags.is_full() {
+            self.own_tags.remove(0);
+        }
+        self.own_tags.push(tag);
+    }
+}
+
+impl Replica {
+    /// Brings the loop's tags up to date with its log.
+    fn tag_logged_slots(&mut self, index: usize) {
+        let (head, recomputation) = (self.log.heads[index], &mut self.recoveries[index].recomputation);
+        recomputation.own_tags.retain(|tag| tag.period <= head.period);
+        let slots = head.position.slot + 1 - recomputation.own_tags.capacity() as i64..=head.position.slot;
+        for slot in slots.filter(|&slot| self.log.find_entry(index, slot).is_some()) {
+            let input = self.log.get_input(index, slot);
+            if recomputation.own_tags.last().is_none_or(|tag| tag.period < input.period) {
+                recomputation.push_tag(ValueTag::from_value(&input.compute_value()));
+            }
+        }
+    }
+
+    /// Call before a certificate of `period` replaces the log. Every quorum includes this replica or any one peer, so a peer
+    /// can lag behind that slot without a commit in it only if this replica has one.
+    pub(super) fn tag_replaced_slots(&mut self, index: usize, period: Period) {
+        let commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
+        if let Some(commit) = commit.filter(|commit| commit.period == period) {
+            self.tag_logged_slots(index);
+            self.recoveries[index].recomputation.push_tag(ValueTag::from_value(&commit));
+        }
+    }
+
+    /// Appends the tags of the loop's last slots to the buffer, and then that of the value that rule N carries.
+    pub(super) fn encode_tags(&mut self, index: usize) {
+        self.tag_logged_slots(index);
+        let recovery = &self.recoveries[index];
+        let carried_value = recovery.epoch_change.find_carried_value(self.log.heads[index].position);
+        let carried_tag = carried_value.as_ref().map(ValueTag::from_value);
+        recovery.recomputation.own_tags.iter().chain(&carried_tag).for_each(|tag| tag.encode(&mut self.buffer));
+    }
+
+    /// Returns the proposal of `peer` if it includes the open slot, and another replica is among `restarted`. That replica
+    /// has either really restarted, or it is the liar and `peer` has lost no decided slot.
+    fn find_later_proposal(&self, index: usize, peer: usize, restarted: ReplicaSet) -> Option<EpochProposal> {
+        let proposal = self.recoveries[index].epoch_change.reports.find_report(peer)?.proposal?;
+        (proposal.base > self.log.heads[index].position && !restarted.remove_replica(peer).is_empty())
+            .then_some(proposal)
+    }
+
+    /// Returns the latest proposal among `members` that rule L accepts, and starts to verify another. Call once per period,
+    /// with the last decided slot executed.
+    pub(super) fn apply_later_state_rule(
+        &mut self,
+        index: usize,
+        members: ReplicaSet,
+        restarted: ReplicaSet,
+        effects: &mut impl Effects,
+    ) -> Option<EpochProposal> {
+        self.finish_run(index, effects);
+        let proposals: [_; REPLICA_COUNT] =
+            std::array::from_fn(|peer| self.find_later_proposal(index, peer, restarted));
+        let recomputation = &self.recoveries[index].recomputation;
+        let is_verified = |peer: usize| {
+            proposals[peer].is_some_and(|proposal| recomputation.verified_digests[peer] == Some(proposal.state_digest))
+        };
+        let accepted = members.iter().filter(|&peer| is_verified(peer)).filter_map(|peer| proposals[peer]);
+        let accepted = accepted.max_by_key(|proposal| proposal.base);
+        // One run per round of reports limits the steps that a state which cannot be verified costs.
+        if recomputation.run.is_none() && (self.period + 1) % REPORT_INTERVAL_PERIODS == 0 {
+            let pending = ReplicaSet::from_predicate(|peer| proposals[peer].is_some() && !is_verified(peer));
+            self.start_run(index, pending, |peer| Some(proposals[peer]?.state_digest));
+        }
+        accepted
+    }
+
+    /// Drops what derives from an earlier slot and a run whose step was lost, and stores the result of one that has matched.
+    fn finish_run(&mut self, index: usize, effects: &mut impl Effects) {
+        let (loop_id, head, period) = (self.get_loop_id(index), self.log.heads[index].position, self.period);
+        let recomputation = &mut self.recoveries[index].recomputation;
+        if std::mem::replace(&mut recomputation.head, head) != head {
+            (recomputation.verified_digests, recomputation.run) = Default::default();
+        }
+        let run = recomputation.run.take_if(|run| match run.stage {
+            Stage::Queued => false,
+            Stage::Running(claimed_in) => (period - claimed_in).abs() > EVIDENCE_PERIODS,
+            Stage::Matched(_) => true,
+        });
+        if let Some(Run { peer, state_digest, position, value, stage: Stage::Matched(failure), .. }) = run {
+            recomputation.verified_digests[peer] = Some(state_digest);
+            let StepResult { state, setpoints } = &recomputation.result;
+            report_carried_step(effects, loop_id, position, &value, (state, failure.map_or(Ok(setpoints), Err)));
+        }
+    }
+
+    /// Takes turns among `peers`, each with its own tags and with this replica's commit as the first value.
+    fn start_run(&mut self, index: usize, peers: ReplicaSet, find_digest: impl Fn(usize) -> Option<Digest>) {
+        let commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
+        let first_tags = [None].into_iter().chain(commit.map(|commit| Some(ValueTag::from_value(&commit))));
+        let tries: ArrayVec<_, { 2 * REPLICA_COUNT }> =
+            first_tags.flat_map(|first_tag| peers.iter().map(move |peer| (peer, first_tag))).collect();
+        let (execution, recomputation) = (&self.executor.loops[index], &mut self.recoveries[index].recomputation);
+        let Some(&(peer, first_tag)) = tries.get(recomputation.run_count % tries.len().max(1)) else { return };
+        let (position, value) = (execution.position, Value::create_empty(execution.period));
+        recomputation.run = find_digest(peer).map(|state_digest| Run {
+            peer,
+            state_digest,
+            first_tag,
+            position,
+            value,
+            stage: Stage::Queued,
+        });
+        recomputation.run_count += 1;
+        recomputation.result.state.copy_from_slice(&execution.current.state);
+        self.recomputing_loops.add_member(index);
+    }
+
+    /// Returns the frames that `tag` names, if this replica has received them from their sources or has voted for them.
+    fn find_tagged_input(&self, index: usize, tag: ValueTag) -> Option<Input<'_>> {
+        let own_values = self.agreement.get_own_values(self.agreement.get_open_slot(index));
+        let own_values = own_values.into_iter().flatten().filter(|value| value.period == tag.period);
+        let own_inputs = own_values.map(|value| self.agreement.frames.get_input(index, &value).0);
+        tag.select_frames(own_inputs.chain([self.recoveries[index].retained_frames.get_input(tag.period)]))
+    }
+
+    /// Copies the next step of the loop's run into `job`. If there is none, the run ends without a result.
+    #[cold]
+    pub(super) fn claim_recomputed_step(&mut self, index: usize, job: &mut StepJob) -> bool {
+        self.recomputing_loops.set_member(index, false);
+        let run = self.recoveries[index].recomputation.run.take();
+        let recovery = &self.recoveries[index];
+        let Some(run) = run.filter(|_| recovery.recomputation.head == self.log.heads[index].position) else {
+            return false;
+        };
+        let peer_tags =
+            recovery.epoch_change.reports.find_report(run.peer).into_iter().flat_map(|report| report.get_tags());
+        let tag = run.first_tag.into_iter().chain(peer_tags).find(|tag| tag.period > run.value.period);
+        let Some(input) =
+            tag.filter(|tag| tag.period <= self.period).and_then(|tag| self.find_tagged_input(index, tag))
+        else {
+            return false;
+        };
+        job.set_input(&input);
+        let (value, recomputation) = (input.compute_value(), &mut self.recoveries[index].recomputation);
+        recomputation.step_id -= 1;
+        (job.candidate_id, job.priority, job.failure) = (recomputation.step_id, Priority::Carried, None);
+        (job.previous_period, job.is_state_lost) = (run.value.period, run.position.slot == 0);
+        job.result.state.copy_from_slice(&recomputation.result.state);
+        let position = CheckpointId { slot: run.position.slot + 1, ..run.position };
+        recomputation.run = Some(Run { position, value, stage: Stage::Running(self.period), ..run });
+        true
+    }
+
+    /// Ignores `job` unless it is the running step of the loop's run.
+    #[cold]
+    pub(super) fn complete_recomputed_step(&mut self, index: usize, job: &mut StepJob) {
+        let recomputation = &mut self.recoveries[index].recomputation;
+        let run =
+            recomputation.run.take_if(|run| run.stage != Stage::Queued && job.candidate_id == recomputation.step_id);
+        let Some(run) = run.filter(|_| !job.failure.is_some_and(StepFailure::is_abort)) else { return };
+        std::mem::swap(&mut recomputation.result, &mut job.result);
+        let is_matched = Digest::compute(&[&recomputation.result.state]) == run.state_digest;
+        recomputation.run =
+            Some(Run { stage: if is_matched { Stage::Matched(job.failure) } else { Stage::Queued }, ..run });
+        self.recomputing_loops.set_member(index, !is_matched);
+    }
+}
+
+/// Tells the caller about a state that may start a new epoch, although this replica has not decided its slot.
+pub(super) fn report_carried_step(
+    effects: &mut impl Effects,
+    loop_id: LoopId,
+    position: CheckpointId,
+    value: &Value,
+    (state, result): EagerResult,
+) {
+    let execution = Execution {
+        evidence: None,
+        loop_id,
+        position,
+        input: Input { period: value.period, ..Input::default() },
+        setpoints: result.unwrap_or_default(),
+        failure: result.err(),
+        state,
+        is_output: false,
+        was_candidate: false,
+        execution_count: 1,
+        milestones: Milestones::default(),
+    };
+    effects.report_event(loop_id, Event::Carried(&execution, value));
+}

@@ -1,0 +1,139 @@
+//! Rule L: when a stalled replica signs the state of a peer that is several slots ahead.
+
+use crate::fixture::{EPOCH, Node, create_certificate, create_checkpoint, create_input, create_value};
+use crate::fixture::{encode_status, get_slot_id};
+use quorumloop_protocol::{REPORT_INTERVAL_PERIODS, STALL_PERIODS};
+use quorumloop_wire::{Body, Checkpoint, EpochProposal, Period, Report, SlotIndex, Status, Value, ValueTag};
+
+/// The slots that the peer is ahead, which are all that the replica retains the frames of.
+const LEAD: SlotIndex = 9;
+const LAST_PERIOD: Period = EPOCH + STALL_PERIODS + 16;
+
+#[derive(Clone, Default)]
+struct Peer {
+    head_slot: SlotIndex,
+    is_restarted: bool,
+    /// Its base slot, and its state. The fixture's state counts the steps.
+    proposal: Option<(SlotIndex, i64)>,
+    values: Vec<Value>,
+}
+
+fn create_values(slots: impl IntoIterator<Item = SlotIndex>) -> Vec<Value> {
+    slots.into_iter().map(|slot| create_value(EPOCH + slot, b"true")).collect()
+}
+
+fn create_leader() -> Peer {
+    Peer { head_slot: LEAD, is_restarted: false, proposal: Some((LEAD, LEAD)), values: create_values(1..=LEAD) }
+}
+
+fn create_restarted_peer() -> Peer {
+    Peer { is_restarted: true, ..Peer::default() }
+}
+
+/// Replicas 1 and 2 report as `peers` and do not vote, and the source sends "true" from `first_frame_period` on. Returns the
+/// state of the first `RESET` that the replica signs.
+fn find_signed_state(node: &mut Node, peers: [Peer; 2], first_frame_period: Period) -> Option<i64> {
+    let reset = (node.replica.get_head(0).1 + 1..=LAST_PERIOD).find_map(|period| {
+        node.set_time(period, 2);
+        if period >= first_frame_period {
+            node.receive_frame(period, b"true");
+        }
+        for (sender, peer) in (1..).zip(&peers) {
+            let (status, mut tags) = (encode_status(Value::default()), Vec::new());
+            peer.values.iter().for_each(|value| ValueTag::from_value(value).encode(&mut tags));
+            let report = Report {
+                status: if peer.is_restarted { Status::UNKNOWN } else { Status::from_bytes(&status) },
+                is_voting: false,
+                certified: create_checkpoint(0).id,
+                proposal: peer.proposal.map(|(base, state)| EpochProposal {
+                    base: create_checkpoint(base).id,
+                    state_digest: create_checkpoint(state).state_digest,
+                }),
+                checkpoints: &[],
+                tags: &tags,
+                period,
+            };
+            node.receive_named_message(&[sender], get_slot_id(peer.head_slot + 1), Body::Report(report));
+        }
+        node.apply_rules();
+        node.take_unsigned_checkpoint().filter(Checkpoint::is_reset)
+    })?;
+    (0..=2 * LEAD).find(|&state| create_checkpoint(state).state_digest == reset.state_digest)
+}
+
+fn find_state_beside(peers: [Peer; 2]) -> Option<i64> {
+    find_signed_state(&mut Node::start_voting(0), peers, EPOCH + 1)
+}
+
+#[test]
+fn a_later_state_is_signed_once_it_is_computed_from_received_frames() {
+    assert_eq!(find_state_beside([create_leader(), create_restarted_peer()]), Some(LEAD));
+}
+
+#[test]
+fn a_later_state_with_a_frame_that_was_not_received_is_not_signed() {
+    let mut leader = create_leader();
+    leader.values[5] = create_value(EPOCH + 6, b"fake");
+    assert_eq!(find_state_beside([leader, create_restarted_peer()]), None);
+}
+
+#[test]
+fn a_later_state_with_a_future_period_is_not_signed() {
+    let mut leader = create_leader();
+    leader.values[LEAD as usize - 1] = Value::create_empty(LAST_PERIOD + 1);
+    assert_eq!(find_state_beside([leader, create_restarted_peer()]), None);
+}
+
+#[test]
+fn a_later_state_that_its_tags_do_not_produce_is_not_signed_and_costs_few_steps() {
+    let (mut node, leader) = (Node::start_voting(0), Peer { proposal: Some((LEAD, LEAD + 1)), ..create_leader() });
+    assert_eq!(find_signed_state(&mut node, [leader, create_restarted_peer()], EPOCH + 1), None);
+    let step_count_max = 1 + LEAD * (LAST_PERIOD - EPOCH) / REPORT_INTERVAL_PERIODS;
+    assert!(node.step_count as i64 <= step_count_max, "step_count={}", node.step_count);
+}
+
+/// The peer could be the only liar, and its slots could replace a decided one.
+#[test]
+fn a_later_state_is_signed_only_if_another_replica_claims_a_restart() {
+    assert_eq!(find_state_beside([create_leader(), Peer::default()]), None);
+    assert_eq!(find_state_beside([Peer { is_restarted: true, ..create_leader() }, Peer::default()]), None);
+}
+
+/// Such a proposal may lack a commit of this replica, which only rule N may give up.
+#[test]
+fn a_proposal_that_has_not_decided_the_open_slot_is_no_later_state() {
+    let leader = Peer { proposal: Some((0, LEAD)), ..create_leader() };
+    assert_eq!(find_state_beside([leader, create_restarted_peer()]), None);
+}
+
+/// The peer has installed the certificate of slot 1 without a commit, and the source has not sent this replica that frame.
+#[test]
+fn the_own_commit_replaces_a_slot_that_the_peer_cannot_name() {
+    let mut node = Node::start_voting(0);
+    node.receive_observation(&[1, 2, 3], 1, create_input(EPOCH + 1, b"peer"));
+    node.apply_rules();
+    let leader = Peer { values: create_values(2..=LEAD), ..create_leader() };
+    assert_eq!(find_signed_state(&mut node, [leader, create_restarted_peer()], EPOCH + 2), Some(LEAD));
+}
+
+#[test]
+fn a_report_names_the_slots_and_the_commit_that_a_certificate_has_replaced() {
+    let mut node = Node::start_voting(0);
+    node.run_slots(1..=2);
+    node.set_time(EPOCH + 3, 1);
+    node.receive_observation(&[1, 2, 3], 3, create_input(EPOCH + 3, b"true"));
+    node.apply_rules();
+    node.set_time(EPOCH + 4, 1);
+    node.receive_certificate(&[1, 2], &create_certificate(3));
+    node.apply_rules();
+    assert_eq!(node.replica.get_head(0).0.slot, 3);
+    find_signed_state(&mut node, [Peer::default(), create_restarted_peer()], Period::MAX);
+    let mut reports = node.get_sent_messages().filter_map(|message| match message.body {
+        Body::Report(report) => Some(Vec::from_iter(ValueTag::decode_tags(report.tags))),
+        _ => None,
+    });
+    assert_eq!(
+        reports.find(|tags| !tags.is_empty()),
+        Some(create_values(1..=3).iter().map(ValueTag::from_value).collect())
+    );
+}
