@@ -49,6 +49,15 @@ impl<const WORD_COUNT: usize> BitSet<WORD_COUNT> {
         ((high << WORD_SIZE | low) >> (first_index % WORD_SIZE)) as u64
     }
 
+    /// The inverse of [`Self::get_mask`]. The members must be below the capacity.
+    #[inline]
+    pub fn from_mask(first_index: usize, mask: u64) -> Self {
+        let (mut set, bits) = (Self::EMPTY, u128::from(mask) << (first_index % WORD_SIZE));
+        set.0[(first_index / WORD_SIZE + 1) % WORD_COUNT] = (bits >> WORD_SIZE) as u64;
+        set.0[first_index / WORD_SIZE % WORD_COUNT] |= bits as u64;
+        set
+    }
+
     /// Returns the empty set unless `condition` holds.
     #[inline(always)]
     pub fn keep_if(self, condition: bool) -> Self {
@@ -58,6 +67,9 @@ impl<const WORD_COUNT: usize> BitSet<WORD_COUNT> {
     /// Returns the members that satisfy `predicate`, which is called for each in increasing order.
     #[inline(always)]
     pub fn select_members(mut self, mut predicate: impl FnMut(usize) -> bool) -> Self {
+        if self.is_empty() {
+            return self;
+        }
         for (word_index, word) in self.0.iter_mut().enumerate() {
             let mut remaining = *word;
             while remaining != 0 {
@@ -147,7 +159,8 @@ impl<const WORD_COUNT: usize> IntoIterator for BitSet<WORD_COUNT> {
 
     #[inline(always)]
     fn into_iter(self) -> Self::IntoIter {
-        Members { set: self, word_index: 0, word: self.0[0] }
+        // Most sets of a visit are empty, and testing all words at once is cheaper than a search.
+        Members { set: self, word_index: if self.is_empty() { WORD_COUNT } else { 0 }, word: self.0[0] }
     }
 }
 

@@ -151,16 +151,23 @@ impl Checkpoints {
         self.vouchers.store_own_checkpoint(checkpoint, self.certified);
     }
 
-    fn get_snapshot_checkpoint(&mut self) -> Checkpoint {
-        let snapshot = &mut self.snapshot;
-        let is_new = snapshot.digest.is_none();
-        let state_digest = *snapshot.digest.get_or_insert_with(|| Digest::compute(&[&snapshot.state]));
-        let checkpoint =
-            Checkpoint { loop_id: self.certified.loop_id, id: snapshot.id, period: snapshot.period, state_digest };
-        if is_new {
+    /// Returns the state of a snapshot that is to be signed and has not been hashed.
+    pub fn find_unhashed_state(&self) -> Option<&[u8]> {
+        (self.snapshot.needs_signature && self.snapshot.digest.is_none()).then_some(&self.snapshot.state)
+    }
+
+    /// `state_digest` is that of the snapshot's state.
+    pub fn set_snapshot_digest(&mut self, state_digest: Digest) -> Checkpoint {
+        let Snapshot { id, period, .. } = self.snapshot;
+        let checkpoint = Checkpoint { loop_id: self.certified.loop_id, id, period, state_digest };
+        if self.snapshot.digest.replace(state_digest).is_none() {
             self.vouchers.store_own_checkpoint(checkpoint, self.certified);
         }
         checkpoint
+    }
+
+    fn get_snapshot_checkpoint(&mut self) -> Checkpoint {
+        self.set_snapshot_digest(self.snapshot.digest.unwrap_or_else(|| Digest::compute(&[&self.snapshot.state])))
     }
 
     /// Returns true if the snapshot is of `checkpoint`, for which a correct replica vouches.
@@ -241,7 +248,7 @@ impl Checkpoints {
         }
     }
 
-    /// Builds the certificate if `checkpoint` has its quorum and the replica holds its state. Later signatures are added,
+    /// Builds the certificate if `checkpoint` has its quorum and the replica holds its state. One later signature is added,
     /// so that the certificate stays valid when the key of one signer is replaced.
     fn certify_checkpoint(&mut self, checkpoint: Checkpoint) {
         let signatures = if checkpoint.is_reset() { &self.resets } else { &self.signatures };
@@ -252,7 +259,8 @@ impl Checkpoints {
                 .map_or(&[][..], |signed| &signed.proof)
         });
         let signers = ReplicaSet::from_predicate(|replica| !proofs[replica].is_empty());
-        let is_better = (checkpoint.id, signers.len()) > (self.certified.id, self.signers.len());
+        let useful_count = signers.len().min(checkpoint.get_quorum() + 1);
+        let is_better = (checkpoint.id, useful_count) > (self.certified.id, self.signers.len());
         if !is_better || signers.len() < checkpoint.get_quorum() {
             return;
         }

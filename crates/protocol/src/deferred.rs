@@ -4,6 +4,7 @@ use crate::{
     DEFERRAL_PERIODS, DEFERRED_GROUP_COUNT_PER_SLOT, DEFERRED_SLOT_COUNT, FrameLayout, LOG_LENGTH, TRANSFER_COUNT_MAX,
     allocate_vector,
 };
+use arrayvec::ArrayVec;
 use quorumloop_wire::{
     GROUP_HEADER_SIZE, GroupHeader, LoopId, MessageGroup, PAYLOAD_SIZE_MAX, Period, Reader, SlotIndex,
 };
@@ -106,21 +107,21 @@ impl DeferredMessages {
     ) {
         for entry in self.entries.iter_mut().filter(|entry| entry.pending_mask != 0) {
             let (header, first_loop_id, mut mask) = (entry.header, entry.first_loop_id, entry.mask);
-            let mut due_mask = entry.pending_mask & select_due(&header, first_loop_id);
+            let due_mask = entry.pending_mask & select_due(&header, first_loop_id);
             entry.pending_mask ^= due_mask;
-            if entry.rows.is_empty() && due_mask != 0 {
-                entry.pending_mask |= store(&MessageGroup { header, first_loop_id, mask: due_mask, rows: &[] });
+            if due_mask == 0 {
                 continue;
             }
             let mut reader = Reader::new(&self.bytes[entry.rows.start - self.dropped_size..]);
-            while due_mask != 0 {
-                let (bit_mask, rows) =
-                    (mask & mask.wrapping_neg(), reader.read_sized_bytes().expect("each bit has a row"));
-                if due_mask & bit_mask != 0 {
-                    entry.pending_mask |= store(&MessageGroup { header, first_loop_id, mask: bit_mask, rows });
+            let mut rows = ArrayVec::<u8, PAYLOAD_SIZE_MAX>::new();
+            while !entry.rows.is_empty() && mask & due_mask != 0 {
+                let row = reader.read_sized_bytes().expect("each bit has a row");
+                if due_mask >> mask.trailing_zeros() & 1 == 1 {
+                    rows.try_extend_from_slice(row).expect("the rows came in one datagram");
                 }
-                (mask, due_mask) = (mask ^ bit_mask, due_mask & !bit_mask);
+                mask &= mask - 1;
             }
+            entry.pending_mask |= store(&MessageGroup { header, first_loop_id, mask: due_mask, rows: &rows });
         }
     }
 }

@@ -21,7 +21,8 @@ struct Candidate {
     value: CandidateValue,
     priority: Priority,
     progress: Progress,
-    result: StepResult,
+    /// Present once the step is done.
+    result: Option<StepResult>,
 }
 
 /// The state after a step, and its setpoints or failure.
@@ -46,26 +47,25 @@ pub struct LoopExecution {
     pub previous: (Option<Period>, Box<[u8]>),
     /// Present once the next slot is decided. Its value is then the only candidate.
     pub decision: Option<Speculation>,
-    #[expect(clippy::vec_box, reason = "the boxes move between the loops and the pool")]
-    candidates: Vec<Box<Candidate>>,
+    candidates: Vec<Candidate>,
 }
 
 impl LoopExecution {
     /// The result that the next slot has if it decides `value`, once that step has finished.
     #[inline]
     pub fn find_eager_result(&self, value: &CandidateValue) -> Option<EagerResult<'_>> {
-        let Candidate { progress, result, .. } =
-            &**self.candidates.iter().find(|candidate| candidate.value == *value)?;
-        let Progress::Done(failure) = *progress else { return None };
+        let candidate = self.candidates.iter().find(|candidate| candidate.value == *value)?;
+        let (Progress::Done(failure), Some(result)) = (candidate.progress, &candidate.result) else { return None };
         Some((&result.state, failure.map_or(Ok(&result.setpoints), Err)))
     }
 
     /// The best step that waits for a worker.
-    #[inline]
-    fn find_waiting_candidate(&mut self) -> Option<&mut Box<Candidate>> {
-        let candidates = self.candidates.iter_mut().rev();
-        let waiting = candidates.filter(|candidate| matches!(candidate.progress, Progress::Queued | Progress::Overdue));
-        waiting.max_by_key(|candidate| candidate.priority)
+    #[inline(always)]
+    fn find_waiting_candidate(&mut self) -> Option<&mut Candidate> {
+        let is_waiting =
+            |candidate: &&mut Candidate| matches!(candidate.progress, Progress::Queued | Progress::Overdue);
+        let waiting = self.candidates.iter_mut().filter(is_waiting);
+        waiting.reduce(|best, candidate| if candidate.priority > best.priority { candidate } else { best })
     }
 }
 
@@ -74,9 +74,8 @@ pub struct Executor {
     pub loops: Box<[LoopExecution]>,
     /// Candidates per slot before the decision.
     candidate_limit: usize,
-    /// The pool has one candidate for each loop, and `spare_count` more that no loop has taken.
-    #[expect(clippy::vec_box, reason = "the boxes move between the loops and the pool")]
-    pool: Vec<Box<Candidate>>,
+    /// The pool has a result for one candidate of each loop, and `spare_count` more for which no loop has a candidate.
+    pool: Vec<StepResult>,
     spare_count: usize,
     last_candidate_id: u64,
     /// The loops with a waiting step: of any priority, of at least [`Priority::Likely`], and of a decided value.
@@ -86,7 +85,6 @@ pub struct Executor {
 impl Executor {
     pub fn new(settings: &Settings, loop_count: usize) -> Self {
         let spare_count = (settings.candidate_limit - 1) * loop_count.min(SPECULATING_LOOP_COUNT) + loop_count / 4;
-        let (value, priority, result) = (CandidateValue::Observation, Priority::Decided, StepResult::new(settings));
         let create_loop = |_| LoopExecution {
             position: CheckpointId::default(),
             period: 0,
@@ -99,10 +97,7 @@ impl Executor {
         Self {
             loops: (0..loop_count).map(create_loop).collect(),
             candidate_limit: settings.candidate_limit,
-            pool: vec![
-                Box::new(Candidate { id: 0, value, priority, progress: Progress::Queued, result });
-                loop_count + spare_count
-            ],
+            pool: vec![StepResult::new(settings); loop_count + spare_count],
             spare_count,
             last_candidate_id: 0,
             waiting_loops: Default::default(),
@@ -126,23 +121,21 @@ impl Executor {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_candidate(&mut self, index: usize, value: &CandidateValue, priority: Priority) {
-        let (mut candidate, candidates) =
-            (self.pool.pop().expect("the pool has room"), &mut self.loops[index].candidates);
+        let candidates = &mut self.loops[index].candidates;
         self.spare_count -= usize::from(!candidates.is_empty());
         self.last_candidate_id += 1;
-        (candidate.id, candidate.value) = (self.last_candidate_id, *value);
-        (candidate.priority, candidate.progress) = (priority, Progress::Queued);
-        candidates.push(candidate);
+        let (id, progress) = (self.last_candidate_id, Progress::Queued);
+        candidates.push(Candidate { id, value: *value, priority, progress, result: None });
         self.update_waiting_loops(index);
     }
 
     #[inline]
     fn drop_candidates(&mut self, index: usize, is_dropped: impl Fn(&Candidate) -> bool) {
         let candidates = &mut self.loops[index].candidates;
-        while let Some(position) = candidates.iter().rposition(|candidate| is_dropped(candidate)) {
-            self.pool.push(candidates.remove(position));
+        while let Some(position) = candidates.iter().rposition(&is_dropped) {
+            self.pool.extend(candidates.remove(position).result);
             self.spare_count += usize::from(!candidates.is_empty());
         }
         self.update_waiting_loops(index);
@@ -215,6 +208,21 @@ impl Executor {
     /// Makes `value`, the decision of the slot after the last executed one, the only candidate.
     #[inline]
     pub fn store_decision(&mut self, index: usize, value: &CandidateValue) {
+        let execution = &mut self.loops[index];
+        if let [candidate] = &mut execution.candidates[..]
+            && candidate.value == *value
+        {
+            candidate.priority = Priority::Decided;
+            execution.decision = Some(Speculation { was_candidate: true, execution_count: 1 });
+            if !matches!(candidate.progress, Progress::Done(_)) {
+                self.update_waiting_loops(index);
+            }
+        } else {
+            self.replace_candidates(index, value);
+        }
+    }
+
+    fn replace_candidates(&mut self, index: usize, value: &CandidateValue) {
         let candidates = self.loops[index].candidates.iter();
         let started_count = candidates.filter(|candidate| candidate.progress != Progress::Queued).count();
         let was_candidate = self.promote_value(index, value, Priority::Decided, false);
@@ -228,14 +236,16 @@ impl Executor {
     #[inline]
     pub fn apply_decision(&mut self, index: usize, period: Period) -> Option<(Speculation, Option<StepFailure>)> {
         let execution = &mut self.loops[index];
-        let (speculation, candidate) = (execution.decision?, &mut *execution.candidates[0]);
+        let (speculation, candidate) = (execution.decision?, &mut execution.candidates[0]);
         let Progress::Done(failure) = candidate.progress else { return None };
         if !failure.is_some_and(StepFailure::is_abort) {
-            std::mem::swap(&mut execution.current.state, &mut execution.previous.1);
-            std::mem::swap(&mut execution.current, &mut candidate.result);
+            let result = candidate.result.take().expect("the step is done");
+            let mut unused = std::mem::replace(&mut execution.current, result);
+            std::mem::swap(&mut unused.state, &mut execution.previous.1);
             (execution.previous.0, execution.decision) = (Some(execution.period), None);
             (execution.position.slot, execution.period) = (execution.position.slot + 1, period);
-            self.pool.extend(execution.candidates.pop());
+            execution.candidates.clear();
+            self.pool.push(unused);
         }
         Some((speculation, failure))
     }
@@ -270,7 +280,8 @@ impl Executor {
         let Some(candidate) = candidate.filter(|candidate| !matches!(candidate.progress, Progress::Done(_))) else {
             return;
         };
-        std::mem::swap(&mut candidate.result, &mut job.result);
+        let unused = self.pool.pop().expect("the pool has a result for every candidate");
+        candidate.result = Some(std::mem::replace(&mut job.result, unused));
         if std::mem::replace(&mut candidate.progress, Progress::Done(job.failure)) == Progress::Overdue {
             self.update_waiting_loops(index);
         }

@@ -31,8 +31,8 @@ impl FetchWindow {
         }
     }
 
-    pub fn note_later_vote(&mut self, peer: usize, index: usize) {
-        self.leading_loops[peer][0].add_member(index);
+    pub fn note_later_votes(&mut self, peer: usize, loops: LoopSet) {
+        self.leading_loops[peer][0] |= loops;
     }
 
     /// The loops in which 2 peers lead. A loop that has stalled everywhere gets no reply, and would block the window.

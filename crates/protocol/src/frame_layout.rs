@@ -1,7 +1,7 @@
 //! Where each source's frame is within a row of readings.
 
 use crate::Rejection;
-use quorumloop_wire::{Frames, Input, Period, SOURCE_COUNT_MAX, ValueDigest};
+use quorumloop_wire::{Frames, Input, Period, SOURCE_COUNT_MAX};
 use std::ops::Range;
 
 /// Bit `i` represents source `i`.
@@ -31,8 +31,8 @@ impl Readings for Input<'_> {
 impl Readings for Row<'_> {
     #[inline]
     fn write_row(&self, layout: &FrameLayout, bytes: &mut [u8]) -> (Period, SourceSet) {
-        let size = layout.get_used_size(self.sources);
-        bytes[..size].copy_from_slice(&self.bytes[..size]);
+        let used_bytes = layout.get_used_bytes(*self);
+        bytes[..used_bytes.len()].copy_from_slice(used_bytes);
         (self.period, self.sources)
     }
 }
@@ -61,24 +61,16 @@ impl FrameLayout {
         self.offsets[SOURCE_COUNT_MAX].into()
     }
 
-    /// The size of a row up to the end of the last of `sources`.
+    /// Returns the bytes of `row` up to the end of its last frame.
     #[inline]
-    fn get_used_size(&self, sources: SourceSet) -> usize {
-        self.offsets[(SourceSet::BITS - sources.leading_zeros()) as usize].into()
+    pub(crate) fn get_used_bytes<'a>(&self, row: Row<'a>) -> &'a [u8] {
+        &row.bytes[..self.offsets[(SourceSet::BITS - row.sources.leading_zeros()) as usize].into()]
     }
 
+    /// The sensors are the first sources, so their frames are adjacent.
     #[inline]
-    pub(crate) fn has_all_sensors(&self, sources: SourceSet) -> bool {
-        sources & self.sensors == self.sensors
-    }
-
-    #[inline]
-    pub(crate) fn compute_digest(&self, row: Row) -> ValueDigest {
-        let has_gap = row.sources & (row.sources + 1) != 0;
-        match has_gap {
-            true => self.read_row(row).compute_digest(),
-            false => ValueDigest::compute(row.period, row.sources, &[&row.bytes[..self.get_used_size(row.sources)]]),
-        }
+    pub(crate) fn get_sensors(&self) -> SourceSet {
+        self.sensors
     }
 
     #[inline]
@@ -106,8 +98,10 @@ impl FrameLayout {
     /// The inverse of [`Self::write_row`].
     #[inline]
     pub(crate) fn read_row<'a>(&self, Row { period, sources, bytes }: Row<'a>) -> Input<'a> {
-        let get_frame =
-            |source: usize| if sources >> source & 1 == 1 { &bytes[self.get_range(source)] } else { &[][..] };
-        Input { period, frames: std::array::from_fn(get_frame) }
+        let mut frames = Frames::default();
+        for (source, frame) in frames.iter_mut().enumerate().filter(|(source, _)| sources >> source & 1 == 1) {
+            *frame = &bytes[self.get_range(source)];
+        }
+        Input { period, frames }
     }
 }

@@ -103,8 +103,12 @@ pub(crate) fn write_sized_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(bytes);
 }
 
+#[inline]
 pub fn encode_floats(values: &[f32], output: &mut Vec<u8>) {
-    output.extend(values.iter().flat_map(|value| value.to_le_bytes()));
+    match cfg!(target_endian = "little") {
+        true => output.extend_from_slice(zerocopy::IntoBytes::as_bytes(values)),
+        false => output.extend(values.iter().flat_map(|value| value.to_le_bytes())),
+    }
 }
 
 pub fn decode_floats(bytes: &[u8]) -> impl ExactSizeIterator<Item = f32> + Clone {

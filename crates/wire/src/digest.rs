@@ -20,9 +20,9 @@ impl Digest {
 
     #[inline]
     pub fn compute(parts: &[&[u8]]) -> Self {
-        let mut hasher = Hasher::default();
-        parts.iter().for_each(|part| _ = hasher.append_bytes(part));
-        hasher.finish_digest()
+        let mut hasher = Sha256::new();
+        parts.iter().filter(|part| !part.is_empty()).for_each(|part| hasher.update(part));
+        Self(*hasher.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
     }
 
     /// Sets `digests[i]` to the digest of `prefix` and the `i`-th of `bodies`, until either ends. Consecutive bodies of equal
@@ -61,22 +61,6 @@ impl Digest {
     #[inline]
     pub fn is_absent(&self) -> bool {
         *self == Self::ABSENT
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Hasher(Sha256);
-
-impl Hasher {
-    #[inline]
-    pub fn append_bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.update(bytes);
-        self
-    }
-
-    #[inline]
-    pub fn finish_digest(self) -> Digest {
-        Digest(*self.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
     }
 }
 

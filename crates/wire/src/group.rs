@@ -2,7 +2,10 @@
 //!
 //! Loops usually send the same message in the same slot, so a `COMMIT` of 64 loops takes only the header.
 
-use crate::{Ballot, Body, DecodeError, LoopId, Message, MessageType, PAYLOAD_SIZE_MAX, Reader, SlotId};
+use crate::{
+    Ballot, Body, DecodeError, Digest, LoopId, Message, MessageType, PAYLOAD_SIZE_MAX, Reader, SOURCE_COUNT_MAX,
+    SlotId, ValueDigest,
+};
 
 pub const GROUP_HEADER_SIZE: usize = 39;
 
@@ -49,6 +52,32 @@ impl<'a> MessageGroup<'a> {
             mask &= mask - 1;
         }
         reader.check_end()
+    }
+
+    /// Returns the body of all messages, if their type has no rows.
+    #[inline]
+    pub fn find_common_body(&self) -> Option<Body<'a>> {
+        let decode_body = || Body::decode_row(self.header.message_type, self.header.ballot, &mut Reader::new(&[])).ok();
+        self.rows.is_empty().then(decode_body).flatten()
+    }
+
+    /// As [`Self::decode_rows`] for a group of [`Body::Observed`], whose rows have one size. It passes on none if one is malformed.
+    #[inline(always)]
+    pub fn decode_digests(&self, mut consume: impl FnMut(u32, ValueDigest)) -> Result<(), DecodeError> {
+        let (rows, remainder) = self.rows.as_chunks::<{ 1 + Digest::SIZE }>();
+        let is_complete = rows.len() == self.mask.count_ones() as usize && remainder.is_empty();
+        DecodeError::check_field(is_complete, "rows_size", self.rows.len())?;
+        let all_sources = rows.iter().fold(0, |sources, row| sources | row[0]);
+        DecodeError::check_field(all_sources >> SOURCE_COUNT_MAX == 0, "source_mask", all_sources)?;
+        let mut mask = self.mask;
+        for &[sources, ref digest @ ..] in rows {
+            consume(
+                mask.trailing_zeros(),
+                ValueDigest { period: self.header.ballot, sources, digest: Digest(*digest) },
+            );
+            mask &= mask - 1;
+        }
+        Ok(())
     }
 
     /// Returns each message's position in the mask and its encoded row, up to the first malformed one.

@@ -36,11 +36,12 @@ struct Level {
 
 impl Level {
     /// Indexes in `MerkleTree::nodes` of the siblings that the range lacks: the left one, then the right one.
+    #[inline(always)]
     fn get_siblings(&self) -> impl Iterator<Item = usize> + use<> {
         let Range { start, end } = self.range;
         let left = (start % 2 == 1).then(|| self.offset + start - 1);
         let right = (end % 2 == 1 && end < self.node_count).then_some(self.offset + end);
-        left.into_iter().chain(right)
+        [left, right].into_iter().flatten()
     }
 
     fn get_parent_level(&self) -> Self {
@@ -96,8 +97,11 @@ impl MerkleTree {
 
     /// Returns the proof of `range`, which must lie within the statements given to [`Self::compute_root`].
     pub fn get_path(&self, range: Range<usize>) -> ArrayVec<[u8; Digest::SIZE], { 2 * DEPTH_MAX }> {
-        let siblings = get_levels(self.leaf_count, range).flat_map(|level| level.get_siblings());
-        siblings.map(|index| self.nodes[index].0).collect()
+        let mut path = ArrayVec::new();
+        for level in get_levels(self.leaf_count, range) {
+            level.get_siblings().for_each(|index| path.push(self.nodes[index].0));
+        }
+        path
     }
 }
 

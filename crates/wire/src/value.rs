@@ -1,7 +1,6 @@
 //! What replicas agree on: a period and one frame, or none, per source.
 
 use crate::codec::write_sized_bytes;
-use crate::digest::Hasher;
 use crate::{DecodeError, Digest, FRAME_SIZE_MAX, Period, Reader, SOURCE_COUNT_MAX};
 
 /// Each source's readings as little-endian `f32`; empty if the frame is absent.
@@ -45,14 +44,23 @@ pub struct ValueDigest {
 }
 
 impl ValueDigest {
-    /// The concatenation of `readings` is that of the frames of `sources`.
+    /// The byte after the period differs from that of every frame's digest.
     #[inline]
-    pub fn compute(period: Period, sources: u8, readings: &[&[u8]]) -> Self {
-        let mut hasher = Hasher::default();
-        // The byte after the period differs from that of every frame's digest.
-        hasher.append_bytes(&period.to_le_bytes()).append_bytes(&[0x80 | sources]);
-        readings.iter().filter(|part| !part.is_empty()).for_each(|part| _ = hasher.append_bytes(part));
-        Self { period, sources, digest: hasher.finish_digest() }
+    fn encode_prefix(period: Period, sources: u8) -> [u8; 9] {
+        let mut prefix = [0x80 | sources; _];
+        prefix[..8].copy_from_slice(&period.to_le_bytes());
+        prefix
+    }
+
+    /// Writes the field `digest` for each of `readings`, which is the concatenation of the frames of `sources`.
+    #[inline]
+    pub fn compute_each<'a>(
+        period: Period,
+        sources: u8,
+        readings: impl Iterator<Item = &'a [u8]>,
+        digests: &mut [Digest],
+    ) {
+        Digest::compute_each(&Self::encode_prefix(period, sources), readings, digests);
     }
 }
 
@@ -87,7 +95,13 @@ impl<'a> Input<'a> {
     #[inline]
     pub fn compute_digest(&self) -> ValueDigest {
         let sources = (0..SOURCE_COUNT_MAX).map(|source| u8::from(!self.frames[source].is_empty()) << source).sum();
-        ValueDigest::compute(self.period, sources, &self.frames)
+        let (prefix, [first, second, third, fourth, fifth]) =
+            (ValueDigest::encode_prefix(self.period, sources), self.frames);
+        ValueDigest {
+            period: self.period,
+            sources,
+            digest: Digest::compute(&[&prefix, first, second, third, fourth, fifth]),
+        }
     }
 
     pub fn compute_value(&self) -> Value {

@@ -3,10 +3,11 @@
 //!
 //! A peer that holds other frames gets the whole value with the readings, or in reply to its `FETCH`.
 
-use super::tally::{OBSERVED_ID, Vote, unite_slots};
+use super::tally::unite_slots;
 use super::{Agreement, get_loop_index};
 use crate::SlotSet;
 use crate::frame_layout::Row;
+use crate::memory::Column;
 use quorumloop_wire::{Period, REPLICA_COUNT, ValueDigest, WEAK_QUORUM_SIZE};
 
 /// True if the local frames give both digests the same value.
@@ -16,36 +17,52 @@ fn name_same_frames(first: &ValueDigest, second: &ValueDigest) -> bool {
 }
 
 impl Agreement {
+    /// `write_digests` gets the part of `slots` in which `sender` had no observation, and writes their digests.
     #[inline(always)]
-    pub(super) fn store_digest(&mut self, sender: usize, slot: usize, digest: &ValueDigest) {
-        if self.observations.present[sender].contains(slot) || self.masks.unresolved[sender].contains(slot) {
-            return;
-        }
-        let own_digest = &self.digests[self.replica_index][slot];
-        if self.observations.present[self.replica_index].contains(slot) && own_digest == digest {
-            self.observations.store_vote(sender, slot, Vote { ballot: 0, value_id: OBSERVED_ID });
-        } else {
-            let is_tried = self.masks.has_local_frames.contains(slot) && name_same_frames(own_digest, digest);
-            self.digests[sender][slot] = *digest;
-            self.masks.unresolved[sender].add_member(slot);
-            self.masks.untried[sender].set_member(slot, !is_tried);
-            self.masks.resolvable.add_member(slot);
-        }
-        self.masks.changed.add_member(slot);
+    pub(super) fn store_digests<Error>(
+        &mut self,
+        sender: usize,
+        slots: SlotSet,
+        write_digests: impl FnOnce(&SlotSet, &mut Column<ValueDigest>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let slots = slots - self.get_observing_slots(sender);
+        write_digests(&slots, &mut self.digests[sender])?;
+        self.masks.unresolved[sender] |= slots;
+        self.masks.untried[sender] |= slots;
+        self.masks.resolvable |= slots;
+        self.masks.changed |= slots;
+        self.resolve_equal_digests(sender, slots & self.observations.present[self.replica_index]);
+        Ok(())
     }
 
-    /// Compares the peers' digests with this replica's observations in `slots`, which have just been stored.
-    pub(super) fn resolve_equal_digests(&mut self, slots: SlotSet) {
-        for sender in self.get_peers().iter() {
-            let (own, digests) = (&self.digests[self.replica_index], &self.digests[sender]);
-            let alike = (slots & self.masks.unresolved[sender])
+    /// Compares the digests of `sender` with this replica's observations, which `slots` must have.
+    pub(super) fn resolve_equal_digests(&mut self, sender: usize, slots: SlotSet) {
+        let (own, digests) = (&self.digests[self.replica_index], &self.digests[sender]);
+        let slots = slots & self.masks.unresolved[sender];
+        if !slots.is_empty() {
+            let equal = slots.select_members(|slot| own[slot] == digests[slot]);
+            let tried = ((slots - equal) & self.masks.has_local_frames)
                 .select_members(|slot| name_same_frames(&own[slot], &digests[slot]));
-            if !alike.is_empty() {
-                let equal = alike.select_members(|slot| own[slot].digest == digests[slot].digest);
-                self.masks.unresolved[sender] -= equal;
-                self.masks.untried[sender] -= equal | alike & self.masks.has_local_frames;
-                self.observations.store_matching_votes(sender, equal, 0);
-            }
+            self.masks.unresolved[sender] -= equal;
+            self.masks.untried[sender] -= equal | tried;
+            self.observations.store_matching_votes(sender, equal, 0);
+        }
+    }
+
+    /// Hashes the readings of the new observations in `slots`. Those of loops in lockstep are hashed together.
+    pub(super) fn compute_own_digests(&mut self, slots: SlotSet) {
+        let (frames, period, own_digests) = (&self.frames, self.period, &mut self.digests[self.replica_index]);
+        let (local, sources) = (slots & self.masks.has_local_frames, frames.layout.get_sensors());
+        let get_local_row = |slot| frames.get_local_row(get_loop_index(slot), period);
+        let usual = local.select_members(|slot| get_local_row(slot).sources == sources);
+        let readings = usual.into_iter().map(|slot| frames.layout.get_used_bytes(get_local_row(slot)));
+        ValueDigest::compute_each(period, sources, readings, &mut self.digest_buffer);
+        for (slot, &digest) in usual.into_iter().zip(&self.digest_buffer) {
+            own_digests[slot] = ValueDigest { period, sources, digest };
+        }
+        for slot in slots - usual {
+            let row = if local.contains(slot) { get_local_row(slot) } else { frames.get_observed_row(slot) };
+            own_digests[slot] = frames.layout.read_row(row).compute_digest();
         }
     }
 
@@ -77,7 +94,8 @@ impl Agreement {
             }
             self.masks.untried[sender].set_member(slot, false);
             local_digest.take_if(|last| !name_same_frames(last, &digest));
-            if *local_digest.get_or_insert_with(|| self.frames.layout.compute_digest(Row { sources, ..row })) == digest
+            if *local_digest.get_or_insert_with(|| self.frames.layout.read_row(Row { sources, ..row }).compute_digest())
+                == digest
             {
                 self.store_prepare(sender, slot, 0, &self.frames.compute_local_value(index, period, sources));
             }
@@ -86,6 +104,9 @@ impl Agreement {
 
     /// Tries the local frames wherever rule O will not: the replica has observed, or a commit waits for the digest.
     pub(super) fn resolve_digests(&mut self) {
+        if std::mem::take(&mut self.has_new_frames) {
+            self.masks.resolvable = SlotSet::ALL;
+        }
         let slots = self.get_resolvable_slots();
         if !slots.is_empty() {
             let committed = unite_slots(self.pending_commits.as_flattened(), |pending| *pending);

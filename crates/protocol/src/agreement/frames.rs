@@ -94,7 +94,7 @@ impl FrameStore {
     }
 
     /// `period` must be recent or the next one, and `readings` must fit the layout.
-    #[inline]
+    #[inline(always)]
     pub fn store_local_frame(&mut self, index: usize, period: Period, source: usize, readings: &[u8]) {
         let (column, row_index) = (get_local_column(period), self.get_row_index(get_local_column(period), index));
         let (range, header) = (self.get_byte_range(row_index, source), &mut self.headers[row_index]);
@@ -105,7 +105,7 @@ impl FrameStore {
             header.sources |= 1 << source;
             self.bytes[range].copy_from_slice(readings);
         }
-        if self.layout.has_all_sensors(header.sources) {
+        if self.layout.get_sensors() & !header.sources == 0 {
             if self.complete_loops[column].0 != period {
                 self.complete_loops[column] = (period, LoopSet::EMPTY);
             }

@@ -23,7 +23,9 @@ use crate::frame_layout::Row;
 use crate::memory::Column;
 use crate::{FrameLayout, LoopSet, Milestones, SHARD_SIZE_MAX, SlotSet, Timing};
 use frames::FrameStore;
-use quorumloop_wire::{Ballot, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest};
+use quorumloop_wire::{
+    Ballot, Digest, LoopId, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value, ValueDigest,
+};
 use statuses::StatusStore;
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -144,6 +146,8 @@ pub struct Agreement {
     loop_count: usize,
     period: Period,
     ids: Column<SlotId>,
+    /// The two newest ids, the newest first, each with slots that have it. Those are the loops in lockstep.
+    ranges: [(SlotId, SlotSet); 2],
     slots: Column<Slot>,
     masks: Masks,
     /// By value id, from 1. Each distinct value of a slot is stored once, so votes compare as bytes.
@@ -161,6 +165,10 @@ pub struct Agreement {
     pending_commits: [ReplicaSlots; 2],
     statuses: StatusStore,
     pub(crate) frames: FrameStore,
+    /// A frame has arrived since the votes were counted.
+    has_new_frames: bool,
+    /// For hashing the observations of all loops at once.
+    digest_buffer: Box<[Digest]>,
 }
 
 /// Returns the index of the loop that `slot` belongs to.
@@ -193,6 +201,7 @@ impl Agreement {
             loop_count,
             period,
             ids: Column::new(loop_count),
+            ranges: [(UNUSED_SLOT_ID, SlotSet::EMPTY); _],
             slots: Column::new(loop_count),
             masks: Masks::default(),
             values: std::array::from_fn(|_| Column::new(loop_count)),
@@ -204,6 +213,8 @@ impl Agreement {
             pending_commits: Default::default(),
             statuses: StatusStore::new(replica_index, loop_count, period),
             frames: FrameStore::new(layout, loop_count),
+            has_new_frames: false,
+            digest_buffer: vec![Digest::ABSENT; loop_count].into(),
         };
         agreement.clear_slots(LoopSet::from_iter(0..loop_count).to_slots());
         agreement
@@ -242,6 +253,7 @@ impl Agreement {
         self.remove_votes(ReplicaSet::ALL, slots);
         self.statuses.remove_slots(slots);
         self.frames.clear_disputes(slots.to_loops());
+        self.ranges.iter_mut().for_each(|(_, range)| *range -= slots);
         slots.into_iter().for_each(|slot| self.ids[slot] = UNUSED_SLOT_ID);
     }
 
@@ -270,6 +282,13 @@ impl Agreement {
         );
         let earliest_period = earliest_period.max(id.previous_period + 1);
         (self.ids[slot], self.slots[slot]) = (id, Slot { earliest_period, ..Slot::default() });
+        let (newest_id, range) = &self.ranges[0];
+        if id != *newest_id && (id.previous_period > newest_id.previous_period || range.is_empty()) {
+            self.ranges = [(id, SlotSet::EMPTY), self.ranges[0]];
+        }
+        if id == self.ranges[0].0 {
+            self.ranges[0].1.add_member(slot);
+        }
         self.masks.open.add_member(slot);
         self.masks.fenced.set_member(slot, id.previous_period < fence);
         self.masks.eligible.set_member(slot, earliest_period <= self.period);
@@ -311,6 +330,17 @@ impl Agreement {
     #[inline(always)]
     pub fn find_slot(&self, index: usize, id: SlotId) -> Option<usize> {
         [index, get_other_slot(index)].into_iter().find(|&slot| self.ids[slot] == id)
+    }
+
+    /// Returns the slots of `loops` that are named `id`.
+    #[inline]
+    pub fn find_slots(&self, loops: LoopSet, id: SlotId) -> SlotSet {
+        let range = self.ranges.iter().find(|(range_id, _)| *range_id == id);
+        let mut slots = range.map_or(SlotSet::EMPTY, |(_, range)| *range & loops.to_slots());
+        for slot in (loops - slots.to_loops()).into_iter().filter_map(|index| self.find_slot(index, id)) {
+            slots.add_member(slot);
+        }
+        slots
     }
 
     #[inline]

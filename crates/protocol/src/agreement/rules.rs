@@ -207,17 +207,18 @@ impl Agreement {
         self.masks.has_local_frames |= local;
         self.masks.observed_now |= local;
         self.masks.observed_late |= local.keep_if(self.timing.is_observation_late(period, now));
+        self.compute_own_digests(observed);
         for slot in observed {
-            let row = match local.contains(slot) {
-                true => self.frames.get_local_row(get_loop_index(slot), period),
-                false => self.frames.get_observed_row(slot),
-            };
-            assert!((self.ids[slot].previous_period + 1..=period).contains(&row.period), "period={}", row.period);
-            (self.digests[own][slot], self.slots[slot].observed_at) = (self.frames.layout.compute_digest(row), now);
+            let observed_period = self.digests[own][slot].period;
+            assert!(
+                (self.ids[slot].previous_period + 1..=period).contains(&observed_period),
+                "period={observed_period}"
+            );
+            self.slots[slot].observed_at = now;
             self.intern_observation(slot);
         }
         self.observations.store_matching_votes(own, observed, 0);
-        self.resolve_equal_digests(observed);
+        self.get_peers().iter().for_each(|peer| self.resolve_equal_digests(peer, observed));
         self.send_messages(self.get_peers(), observed, send, |slot| Body::Observed(self.digests[own][slot]));
         self.masks.changed |= observed;
         self.masks.decided_observed |= observed & self.masks.decided;

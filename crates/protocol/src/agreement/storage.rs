@@ -2,15 +2,15 @@
 
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ValueId, Vote};
 use super::{Agreement, VALUE_COUNT_MAX, get_loop_index, get_other_slot};
-use crate::{FRAME_PERIODS, Rejection};
-use quorumloop_wire::{Ballot, Body, Input, Period, REPLICA_COUNT, Value};
+use crate::{FRAME_PERIODS, Rejection, SlotSet};
+use quorumloop_wire::{Ballot, Body, Input, MessageGroup, MessageType, Period, REPLICA_COUNT, Value};
 
 /// The ballots of the two kinds of [`Agreement::pending_commits`].
 const PENDING_BALLOTS: [Ballot; 2] = [0, DECIDED_BALLOT];
 
 impl Agreement {
     /// Stores the first frame of each source and period for loop `index`.
-    #[inline]
+    #[inline(always)]
     pub fn store_frame(
         &mut self,
         index: usize,
@@ -23,9 +23,48 @@ impl Agreement {
             return Err(Rejection::OutOfRange);
         }
         self.frames.store_local_frame(index, period, source, readings);
-        self.masks.resolvable.add_member(index);
-        self.masks.resolvable.add_member(get_other_slot(index));
+        self.has_new_frames = true;
         Ok(())
+    }
+
+    /// Stores those messages of a peer's `group` that are about `slots`, which must be of its loops. Its ballot must be at most
+    /// the next period. Returns the reason for the last message that was dropped, if any.
+    pub fn store_group(&mut self, sender: usize, slots: SlotSet, group: &MessageGroup) -> Result<(), Rejection> {
+        let first_index = (group.first_loop_id - self.first_loop_id) as usize;
+        let find_slot = |slots: &SlotSet, bit: u32| {
+            let index = first_index + bit as usize;
+            [index, get_other_slot(index)].into_iter().find(|&slot| slots.contains(slot))
+        };
+        let mut result = Ok(());
+        let decoded = if group.header.message_type == MessageType::Observed {
+            self.store_digests(sender, slots, |slots, digests| {
+                group.decode_digests(|bit, digest| _ = find_slot(slots, bit).map(|slot| digests[slot] = digest))
+            })
+        } else if let Some(body) = group.find_common_body() {
+            self.store_rowless_votes(sender, slots, &body);
+            Ok(())
+        } else {
+            group.decode_rows(
+                #[inline(always)]
+                |bit, body| {
+                    if let Some(slot) = find_slot(&slots, bit) {
+                        result = self.store_message(sender, slot, &body).and(result);
+                    }
+                },
+            )
+        };
+        decoded.map_err(|_| Rejection::Malformed).and(result)
+    }
+
+    /// Stores a message that has no content but its type and its ballot, for any number of slots at once.
+    #[inline]
+    fn store_rowless_votes(&mut self, sender: usize, slots: SlotSet, body: &Body) {
+        match *body {
+            Body::CommitObserved => self.pending_commits[0][sender] |= slots,
+            Body::DecidedObserved => self.pending_commits[1][sender] |= slots,
+            Body::Contested => self.masks.contested |= slots,
+            _ => slots.into_iter().for_each(|slot| _ = self.store_message(sender, slot, body)),
+        }
     }
 
     /// Stores a peer's message about `slot`. Its ballot must be at most the next period.
@@ -33,12 +72,15 @@ impl Agreement {
     pub fn store_message(&mut self, sender: usize, slot: usize, body: &Body) -> Result<(), Rejection> {
         match *body {
             Body::Prepare(ballot, ref value) => self.store_prepare(sender, slot, ballot, value),
-            Body::Observed(ref digest) => self.store_digest(sender, slot, digest),
+            Body::Observed(digest) => self.store_digests(sender, SlotSet::from_iter([slot]), |slots, digests| {
+                slots.into_iter().for_each(|slot| digests[slot] = digest);
+                Ok(())
+            })?,
             Body::Commit(ballot, ref value) => self.store_commit_value(sender, slot, ballot, value),
             Body::Decided(ref value) => self.store_commit_value(sender, slot, DECIDED_BALLOT, value),
-            Body::CommitObserved => self.pending_commits[0][sender].add_member(slot),
-            Body::DecidedObserved => self.pending_commits[1][sender].add_member(slot),
-            Body::Contested => self.masks.contested.add_member(slot),
+            Body::CommitObserved | Body::DecidedObserved | Body::Contested => {
+                self.store_rowless_votes(sender, SlotSet::from_iter([slot]), body)
+            }
             Body::Readings(ref input) => _ = self.store_readings(sender, slot, input)?,
             Body::Logged(ref input) => {
                 let value = match self.store_readings(sender, slot, input)? {

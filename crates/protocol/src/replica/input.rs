@@ -5,7 +5,7 @@ use crate::{LoopSet, Rejection};
 use quorumloop_wire::{Body, GroupHeader, LoopId, MessageGroup, MessageType, Sample, SlotId};
 
 impl Replica {
-    #[inline]
+    #[inline(always)]
     pub fn store_frame(&mut self, frame: &Sample) -> Result<(), Rejection> {
         self.needs_agreement = true;
         self.agreement.store_frame(self.find_index(frame.loop_id)?, frame.period, frame.source, frame.values)
@@ -46,24 +46,18 @@ impl Replica {
         if matches!(message_type, MessageType::Status | MessageType::Relay) && ballot > self.period {
             return group.mask;
         }
-        let (first_index, mut early_mask) = ((group.first_loop_id - self.first_loop_id) as usize, 0);
-        let decoded = group.decode_rows(
-            #[inline(always)]
-            |bit, body| {
-                let index = first_index + bit as usize;
-                match self.agreement.find_slot(index, id) {
-                    Some(slot) => *result = self.agreement.store_message(sender, slot, &body).and(*result),
-                    None if id > self.log.heads[index].get_open_slot_id() => {
-                        self.fetch_window.note_later_vote(sender, index);
-                        early_mask |= 1 << bit
-                    }
-                    None => *result = Err(Rejection::OutOfRange),
-                }
-            },
-        );
-        *result = decoded.map_err(|_| Rejection::Malformed).and(*result);
+        let first_index = (group.first_loop_id - self.first_loop_id) as usize;
+        let loops = LoopSet::from_mask(first_index, group.mask);
+        let slots = self.agreement.find_slots(loops, id);
+        let unknown_loops = loops - slots.to_loops();
+        let early_loops = unknown_loops.select_members(|index| id > self.log.heads[index].get_open_slot_id());
+        self.fetch_window.note_later_votes(sender, early_loops);
+        if unknown_loops != early_loops {
+            *result = Err(Rejection::OutOfRange);
+        }
+        *result = self.agreement.store_group(sender, slots, group).and(*result);
         self.needs_agreement = true;
-        early_mask
+        early_loops.get_mask(first_index)
     }
 
     /// Stores the deferred messages of `loops` that `is_due` selects, if their slots are open now.

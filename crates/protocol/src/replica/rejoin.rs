@@ -5,7 +5,7 @@ use crate::fence::Fence;
 use crate::transfer::Transfers;
 use crate::{Clock, Effects, Event, LoopSet, OpenedCertificate, Rejection, RestartCause};
 use quorumloop_wire::{
-    BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE,
+    BATCH_SIZE_MAX, Certificate, Checkpoint, CheckpointId, Digest, Period, ReplicaSet, Time, WEAK_QUORUM_SIZE,
 };
 
 impl Replica {
@@ -82,9 +82,18 @@ impl Replica {
     /// Passes at most one batch of checkpoints to `sign`. The caller sends the signatures to the peers, and passes them
     /// to [`Self::store_signature`].
     pub fn take_unsigned_checkpoints(&mut self, mut sign: impl FnMut(Checkpoint)) {
-        for index in
-            self.unsigned_loops.keep_if(self.clock.monotonic >= self.signing_at).into_iter().take(BATCH_SIZE_MAX)
-        {
+        if self.clock.monotonic < self.get_signing_time() {
+            return;
+        }
+        let loops = LoopSet::from_iter(self.unsigned_loops.into_iter().take(BATCH_SIZE_MAX));
+        let find_state = |index: usize| self.recoveries[index].checkpoints.find_unhashed_state();
+        let (unhashed_loops, mut digests) =
+            (loops.select_members(|index| find_state(index).is_some()), [Digest::ABSENT; BATCH_SIZE_MAX]);
+        Digest::compute_each(&[], unhashed_loops.into_iter().filter_map(find_state), &mut digests);
+        for (index, digest) in unhashed_loops.into_iter().zip(digests) {
+            self.recoveries[index].checkpoints.set_snapshot_digest(digest);
+        }
+        for index in loops {
             let checkpoints = &mut self.recoveries[index].checkpoints;
             checkpoints.take_unsigned_checkpoint().map(&mut sign);
             self.unsigned_loops.set_member(index, checkpoints.has_unsigned_checkpoint());
