@@ -42,7 +42,10 @@ pub use quorumloop_protocol::{
     Clock, ExecutionMode, LoopSet, Milestones, RestartCause, SHARD_SIZE_MAX, SavedTimeline, Settings, StepFailure,
     Timing, allocate_vector,
 };
-pub use record::{Block, BlockWriter, Decision, DropReason, Record, hash_state};
+pub use record::{
+    ApplicationRow, ApplicationRun, Block, BlockWriter, Decision, DecisionRun, DropReason, FrameRun, Item, Record,
+    hash_state,
+};
 pub use replica::{classify_step_error, create_replica_workers};
 pub use sensor::{SensorDevice, create_sensor_workers};
 pub use simulation_guard::DeviceKind;

@@ -28,8 +28,6 @@ pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
 const BATCH_SIZE: usize = 512 << 10;
 /// Pulled entries end a chunk at this size, so that its columns stay in the cache.
 const PULLED_CHUNK_SIZE: usize = 1 << 20;
-/// Above this many loop periods per second, CPU time is scarcer than disk space; see `journal/compression.md`.
-const DIGEST_PREDICTION_RATE_MAX_HZ: f64 = 250_000.0;
 
 pub use crate::checker::Progress;
 
@@ -51,9 +49,7 @@ struct ShardMonitor {
 impl ShardMonitor {
     fn new(setup: &Setup, shard: &Shard, plotted_loop: Option<LoopId>) -> Result<Self> {
         let checker = Checker::new(setup, shard, plotted_loop.map(|loop_id| TimeSeries::new(setup, loop_id)))?;
-        let mut compressor = Compressor::new(MAIN_STREAM + 1 + shard.id);
-        let step_rate_hz = setup.scenario.loop_count as f64 * 1e9 / setup.scenario.timing.period_ns as f64;
-        compressor.set_digest_prediction(step_rate_hz <= DIGEST_PREDICTION_RATE_MAX_HZ);
+        let compressor = Compressor::new(MAIN_STREAM + 1 + shard.id);
         Ok(Self { checker, coverage: Coverage::new(setup)?, compressor, batch: Vec::new() })
     }
 

@@ -1,9 +1,11 @@
 //! What nodes record about their own actions. The checker, the metrics and the alarms all derive from these records.
 
 mod reader;
+mod runs;
 mod writer;
 
 pub use reader::Block;
+pub use runs::{ApplicationRow, ApplicationRun, DecisionRun, FrameRun, Item};
 pub use writer::BlockWriter;
 
 use quorumloop_protocol::{Milestones, RestartCause, StepFailure};

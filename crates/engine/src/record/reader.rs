@@ -1,10 +1,8 @@
 //! Decodes the blocks that [`BlockWriter`](super::BlockWriter) builds.
 
-use super::{Decision, DropReason, Record};
-use quorumloop_protocol::{Clock, Milestones, RestartCause, StepFailure};
-use quorumloop_wire::{
-    CheckpointId, DecodeError, NUMBER_MAX, REPLICA_COUNT, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, Time,
-};
+use super::{ApplicationRun, DecisionRun, DropReason, FrameRun, Item, Record};
+use quorumloop_protocol::{Clock, RestartCause, StepFailure};
+use quorumloop_wire::{DecodeError, NUMBER_MAX, REPLICA_COUNT, Reader, ReplicaSet, Sample, Time};
 
 const RESTART_CAUSES: [RestartCause; 3] =
     [RestartCause::StateDiverged, RestartCause::StepFailed, RestartCause::ClockSteppedBack];
@@ -17,6 +15,8 @@ pub struct Block<'a> {
     /// `clock.now` minus the node's wall clock.
     pub shift: Time,
     reader: Reader<'a>,
+    /// The rows that iterating has not yielded yet.
+    run: Item<'a>,
 }
 
 impl<'a> Block<'a> {
@@ -31,27 +31,34 @@ impl<'a> Block<'a> {
             shift = Time::from_le_bytes(remainder.read_array()?).clamp(-NUMBER_MAX, NUMBER_MAX);
             reader = remainder;
         }
-        Ok(Self { clock, shift, reader })
+        Ok(Self { clock, shift, reader, run: Item::Record(Record::Repeated) })
     }
 
-    /// Decodes the record at `remainder`, and continues after it only if it is valid.
+    /// Yields the records with their runs intact, which is faster than iterating. It ends after the first error.
+    pub fn read_items(mut self) -> impl Iterator<Item = Result<Item<'a>, DecodeError>> {
+        std::iter::from_fn(move || self.take_item())
+    }
+
+    fn take_item(&mut self) -> Option<Result<Item<'a>, DecodeError>> {
+        (!self.reader.is_empty()).then(|| self.read_item().inspect_err(|_| self.reader = Reader::new(&[])))
+    }
+
+    /// Types 1 to 4, 15 and 17 occur only in recordings up to version 3.
     #[inline(always)]
-    fn read_record(&mut self, mut remainder: Reader<'a>) -> Result<Record<'a>, DecodeError> {
-        let reader = &mut remainder;
-        let record = match reader.read_u8()? {
-            1 => Record::Frame { recipients: ReplicaSet::decode(reader)?, sample: Sample::decode(reader)? },
-            2 | 20 => Record::Decision(Self::read_decision(reader, self.clock.now)?),
-            3 => Record::Votes {
+    fn read_item(&mut self) -> Result<Item<'a>, DecodeError> {
+        let (reader, now) = (&mut self.reader, self.clock.now);
+        Ok(Item::Record(match reader.read_u8()? {
+            1 => return FrameRun::decode_single(reader).map(Item::Frames),
+            2 => return DecisionRun::decode_single(reader, now).map(Item::Decisions),
+            4 => return ApplicationRun::decode_single(reader).map(Item::Applications),
+            20 => return DecisionRun::decode(reader, now).map(Item::Decisions),
+            21 => return FrameRun::decode(reader).map(Item::Frames),
+            22 => return ApplicationRun::decode(reader).map(Item::Applications),
+            17 => create_carried_record(DecisionRun::decode_single(reader, now)?)?,
+            23 => create_carried_record(DecisionRun::decode(reader, now)?)?,
+            3 | 24 => Record::Votes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
-            },
-            4 => Record::Applied {
-                loop_id: reader.read_u32()?,
-                epoch: reader.read_number("epoch")?,
-                period: reader.read_number("period")?,
-                voters: ReplicaSet::decode(reader)?,
-                delay: reader.read_number("delay")?,
-                setpoints: reader.read_sized_bytes()?,
             },
             5 => Record::Missed {
                 loop_id: reader.read_u32()?,
@@ -83,12 +90,11 @@ impl<'a> Block<'a> {
             12 => Record::Repeated,
             13 => Record::Certified { certificate: reader.read_sized_bytes()? },
             14 => Record::Heard { peer: reader.read_u16()? },
-            15 => Record::SurplusVotes {
+            15 | 25 => Record::SurplusVotes {
                 replica: reader.read_index("replica", REPLICA_COUNT)?,
                 payload: reader.read_sized_bytes()?,
             },
             16 => Record::Command(Sample::decode(reader)?),
-            17 => Record::Carried(Self::read_decision(reader, self.clock.now)?),
             18 => Record::Health {
                 loop_id: reader.read_u32()?,
                 supporters: ReplicaSet::decode(reader)?,
@@ -107,41 +113,14 @@ impl<'a> Block<'a> {
                 sequence: u64::from_le_bytes(reader.read_array()?),
             },
             value => return Err(DecodeError::InvalidField { name: "record_type", value: value.into() }),
-        };
-        self.reader = remainder;
-        Ok(record)
+        }))
     }
+}
 
-    #[inline(always)]
-    fn read_decision(reader: &mut Reader<'a>, now: Time) -> Result<Decision<'a>, DecodeError> {
-        let (loop_id, position, period) =
-            (reader.read_u32()?, CheckpointId::decode(reader)?, reader.read_number("period")?);
-        let frame_count = reader.read_index("frame_count", SOURCE_COUNT_MAX + 1)?;
-        let digests = reader.read_bytes(frame_count * size_of::<u64>())?.as_chunks().0;
-        let frames = std::array::from_fn(|index| digests.get(index).map_or(0, |&bytes| u64::from_le_bytes(bytes)));
-        let (setpoints, state_hash) = (reader.read_sized_bytes()?, u64::from_le_bytes(reader.read_array()?));
-        let [flags, execution_count] = reader.read_array()?;
-        let mut read_time = || reader.read_u32().map(|age| if age == u32::MAX { 0 } else { now - Time::from(age) });
-        let milestones = Milestones {
-            observed_at: read_time()?,
-            committed_at: read_time()?,
-            decided_at: read_time()?,
-            needed_recovery: flags & 4 != 0,
-        };
-        let (is_output, was_candidate) = (flags & 1 != 0, flags & 2 != 0);
-        Ok(Decision {
-            loop_id,
-            position,
-            period,
-            frames,
-            setpoints,
-            state_hash,
-            is_output,
-            was_candidate,
-            execution_count,
-            milestones,
-        })
-    }
+fn create_carried_record(mut run: DecisionRun) -> Result<Record, DecodeError> {
+    let row_count = run.count() as u64;
+    let decision = run.next().filter(|_| row_count == 1);
+    decision.map(Record::Carried).ok_or(DecodeError::InvalidField { name: "carried_row_count", value: row_count })
 }
 
 impl<'a> Iterator for Block<'a> {
@@ -149,11 +128,15 @@ impl<'a> Iterator for Block<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        if self.reader.is_empty() {
-            return None;
+        loop {
+            if let Some(result) = self.run.take_row() {
+                return Some(result.inspect_err(|_| self.reader = Reader::new(&[])));
+            }
+            match self.take_item()? {
+                Ok(Item::Record(record)) => return Some(Ok(record)),
+                Ok(run) => self.run = run,
+                Err(error) => return Some(Err(error)),
+            }
         }
-        // The reader stays empty after an error. Inspecting the result instead would copy every record.
-        let reader = std::mem::replace(&mut self.reader, Reader::new(&[]));
-        Some(self.read_record(reader))
     }
 }

@@ -2,18 +2,27 @@
 
 use super::{Block, Decision, Record};
 use quorumloop_protocol::{Clock, allocate_vector};
-use quorumloop_wire::Time;
+use quorumloop_wire::{LoopId, ReplicaSet, Sample, Time};
+
+/// The type and the small fields of a run's header, then its period and times.
+type RunKey = ([u8; 8], [i64; 4]);
 
 /// Builds a block: one clock reading and the records of one visit to a shard.
+///
+/// Consecutive frames, decisions or applications that share a header become one run.
 pub struct BlockWriter {
     bytes: Vec<u8>,
     now: Time,
     header_size: usize,
+    /// Identifies the header of the last run, and has the type 0 once another record has followed that.
+    run_key: RunKey,
+    /// The offset of that run's rows. Their `u32` size precedes them.
+    rows_offset: usize,
 }
 
 impl BlockWriter {
     pub fn new(capacity: usize) -> Self {
-        Self { bytes: allocate_vector(capacity), now: 0, header_size: 0 }
+        Self { bytes: allocate_vector(capacity), now: 0, header_size: 0, run_key: RunKey::default(), rows_offset: 0 }
     }
 
     #[inline]
@@ -24,7 +33,7 @@ impl BlockWriter {
     /// See [`Block::shift`].
     #[inline]
     pub fn start_shifted_block(&mut self, clock: Clock, shift: Time) {
-        self.now = clock.now;
+        (self.now, self.run_key) = (clock.now, RunKey::default());
         self.bytes.clear();
         self.put(clock.now.to_le_bytes()).put(clock.monotonic.to_le_bytes());
         if shift != 0 {
@@ -54,21 +63,25 @@ impl BlockWriter {
     #[inline(always)]
     pub fn push_record(&mut self, record: &Record) {
         match *record {
-            Record::Frame { sample, recipients } => {
-                sample.encode(&mut self.put([1, recipients.to_bits()]).bytes);
-                self
+            Record::Frame { sample, recipients } => return self.push_frame(&sample, recipients),
+            Record::Decision(ref decision) => return self.push_decision(20, decision),
+            Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
+                let [size_low, size_high] = (setpoints.len() as u16).to_le_bytes();
+                if self.start_run(([22, voters.to_bits(), size_low, size_high, 0, 0, 0, 0], [period, 0, 0, 0])) {
+                    self.put([22]).put(period.to_le_bytes()).put([voters.to_bits(), size_low, size_high]).start_rows();
+                }
+                self.put(encode_row_key(loop_id, epoch, delay)).bytes.extend_from_slice(setpoints);
+                return self.end_row();
             }
             Record::Command(sample) => {
                 sample.encode(&mut self.put([16]).bytes);
-                self
+                &mut *self
             }
-            Record::Decision(ref decision) => self.put([20]).put_decision(decision),
-            Record::Carried(ref decision) => self.put([17]).put_decision(decision),
-            Record::Votes { replica, payload } => self.put([3, replica as u8]).put_sized(payload),
-            Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
-                self.put([4]).put(loop_id.to_le_bytes()).put(epoch.to_le_bytes()).put(period.to_le_bytes());
-                self.put([voters.to_bits()]).put(delay.to_le_bytes()).put_sized(setpoints)
+            Record::Carried(ref decision) => {
+                self.push_decision(23, decision);
+                &mut *self
             }
+            Record::Votes { replica, payload } => self.put([24, replica as u8]).put_sized(payload),
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
                 self.put([5]).put(loop_id.to_le_bytes()).put(first_period.to_le_bytes());
                 self.put(period_count.to_le_bytes()).put_sized(setpoints)
@@ -100,27 +113,72 @@ impl BlockWriter {
                 self.put([18]).put(loop_id.to_le_bytes()).put([supporters.to_bits(), liars.to_bits()]).put_sized(ages)
             }
             Record::Heard { peer } => self.put([14]).put(peer.to_le_bytes()),
-            Record::SurplusVotes { replica, payload } => self.put([15, replica as u8]).put_sized(payload),
+            Record::SurplusVotes { replica, payload } => self.put([25, replica as u8]).put_sized(payload),
         };
+        self.run_key = RunKey::default();
     }
 
-    #[inline]
-    fn put_decision(&mut self, decision: &Decision) -> &mut Self {
-        let Decision { position, milestones, .. } = *decision;
-        self.put(decision.loop_id.to_le_bytes()).put(position.epoch.to_le_bytes()).put(position.slot.to_le_bytes());
-        self.put(decision.period.to_le_bytes());
+    /// Returns false if the last run has the same header, so that the row joins it.
+    #[inline(always)]
+    fn start_run(&mut self, key: RunKey) -> bool {
+        let is_new = self.run_key != key;
+        if is_new {
+            self.run_key = key;
+        }
+        is_new
+    }
+
+    fn start_rows(&mut self) {
+        self.rows_offset = self.put([0; 4]).bytes.len();
+    }
+
+    #[inline(always)]
+    fn end_row(&mut self) {
+        let size = (self.bytes.len() - self.rows_offset) as u32;
+        self.bytes[self.rows_offset - 4..self.rows_offset].copy_from_slice(&size.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn push_frame(&mut self, sample: &Sample, recipients: ReplicaSet) {
+        if self.start_run(([21, recipients.to_bits(), 0, 0, 0, 0, 0, 0], [0; 4])) {
+            self.put([21, recipients.to_bits()]).start_rows();
+        }
+        sample.encode(&mut self.bytes);
+        self.end_row();
+    }
+
+    #[inline(always)]
+    fn push_decision(&mut self, record_type: u8, decision: &Decision) {
+        let Decision { position, period, milestones, execution_count, .. } = *decision;
         let frame_count = decision.frames.iter().rposition(|&frame| frame != 0).map_or(0, |index| index + 1);
-        self.put([frame_count as u8]);
+        let [size_low, size_high] = (decision.setpoints.len() as u16).to_le_bytes();
+        let flags = [decision.is_output, decision.was_candidate, milestones.needed_recovery].map(u8::from);
+        let fields =
+            [frame_count as u8, size_low, size_high, flags[0] | flags[1] << 1 | flags[2] << 2, execution_count];
+        let times = [milestones.observed_at, milestones.committed_at, milestones.decided_at];
+        let small_fields = [record_type, fields[0], fields[1], fields[2], fields[3], fields[4], 0, 0];
+        if self.start_run((small_fields, [period, times[0], times[1], times[2]])) {
+            self.put([record_type]).put(period.to_le_bytes()).put(fields);
+            for time in times {
+                // A stage that was skipped, or is over 4 seconds old, is stored as the maximum age.
+                self.put(u32::try_from((self.now - time).max(0)).unwrap_or(u32::MAX).to_le_bytes());
+            }
+            self.start_rows();
+        }
+        self.put(encode_row_key(decision.loop_id, position.epoch, position.slot));
         for frame in &decision.frames[..frame_count] {
             self.put(frame.to_le_bytes());
         }
-        let flags = [decision.is_output, decision.was_candidate, milestones.needed_recovery].map(u8::from);
-        self.put_sized(decision.setpoints).put(decision.state_hash.to_le_bytes());
-        self.put([flags[0] | flags[1] << 1 | flags[2] << 2, decision.execution_count]);
-        for time in [milestones.observed_at, milestones.committed_at, milestones.decided_at] {
-            // A stage that was skipped, or is over 4 seconds old, is stored as the maximum age.
-            self.put(u32::try_from((self.now - time).max(0)).unwrap_or(u32::MAX).to_le_bytes());
-        }
-        self
+        self.bytes.extend_from_slice(decision.setpoints);
+        self.put(decision.state_hash.to_le_bytes()).end_row();
     }
+}
+
+#[inline(always)]
+fn encode_row_key(loop_id: LoopId, epoch: i64, number: i64) -> [u8; 20] {
+    let mut key = [0; _];
+    key[..4].copy_from_slice(&loop_id.to_le_bytes());
+    key[4..12].copy_from_slice(&epoch.to_le_bytes());
+    key[12..].copy_from_slice(&number.to_le_bytes());
+    key
 }

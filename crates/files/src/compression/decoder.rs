@@ -1,7 +1,7 @@
 //! Restores the entries of the chunks of all streams of a file.
 
 use super::model::Model;
-use super::{CHUNK_SIZE_MAX, COLUMN_COUNT, Coder, Column, truncate_bits, update_checksum};
+use super::{CHUNK_SIZE_MAX, COLUMN_COUNT, Coder, Column, EXPONENT_BIT_COUNT, truncate_bits, update_checksum};
 use anyhow::{Context, Result, ensure};
 use quorumloop_wire::Reader;
 use std::collections::BTreeMap;
@@ -41,6 +41,16 @@ impl Decoder<'_> {
     /// `bit_count` is at most 64.
     fn read_long_noise(&mut self, bit_count: u32) -> u64 {
         self.read_noise(bit_count.min(32)) | self.read_noise(bit_count.saturating_sub(32)) << 32
+    }
+
+    #[inline(always)]
+    fn add_differences(&mut self, values: &mut [u8], read_difference: impl Fn(&mut Self) -> u64) {
+        let (words, remainder) = values.as_chunks_mut();
+        for word in words {
+            *word = (add_difference(u32::from_le_bytes(*word).into(), read_difference(self)) as u32).to_le_bytes();
+        }
+        remainder.fill_with(|| self.read_byte(Column::Literals));
+        self.entries.extend_from_slice(values);
     }
 
     #[inline(always)]
@@ -89,14 +99,18 @@ impl Coder for Decoder<'_> {
 
     #[inline(always)]
     fn transfer_floats(&mut self, column: Column, values: &mut [u8]) {
-        let (words, remainder) = values.as_chunks_mut();
-        for word in words {
-            let length = u32::from(self.read_byte(column)).min(u32::BITS);
-            let difference = 1 << length >> 1 | self.read_noise(length.saturating_sub(1));
-            *word = (add_difference(u32::from_le_bytes(*word).into(), difference) as u32).to_le_bytes();
-        }
-        remainder.fill_with(|| self.read_byte(Column::Literals));
-        self.entries.extend_from_slice(values);
+        self.add_differences(values, |decoder| {
+            let length = u32::from(decoder.read_byte(column)).min(u32::BITS);
+            1 << length >> 1 | decoder.read_noise(length.saturating_sub(1))
+        })
+    }
+
+    #[inline(always)]
+    fn transfer_noisy_floats(&mut self, values: &mut [u8]) {
+        self.add_differences(values, |decoder| {
+            let exponent = decoder.read_noise(EXPONENT_BIT_COUNT) as u32;
+            1 << exponent & !1 | decoder.read_noise(exponent.max(1))
+        })
     }
 
     #[inline(always)]
@@ -109,10 +123,11 @@ impl Coder for Decoder<'_> {
     }
 
     #[inline(always)]
-    fn transfer_digest_match(&mut self, predict: impl FnOnce() -> [u8; 8]) -> bool {
-        let is_match = self.read_byte(Column::Structure) != 0;
-        self.entries.extend(is_match.then(predict).iter().flatten());
-        is_match
+    fn transfer_equal_rows(&mut self, rows: &[u8], row_size: usize, end: usize) -> usize {
+        let row_count_max = rows.len().min(end.saturating_sub(self.get_position())) / row_size;
+        let row_count = (self.read_number(Column::Structure) as usize).min(row_count_max);
+        self.entries.extend_from_slice(&rows[..row_count * row_size]);
+        row_count
     }
 
     #[inline(always)]

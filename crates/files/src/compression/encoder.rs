@@ -1,15 +1,13 @@
 //! Turns entries into the chunks of one stream.
 
 use super::model::Model;
-use super::{COLUMN_COUNT, Coder, Column, truncate_bits, update_checksum};
+use super::{COLUMN_COUNT, Coder, Column, EXPONENT_BIT_COUNT, truncate_bits, update_checksum};
 use crate::entry::Entry;
 use crate::recording::encode_entry;
 use std::cell::RefCell;
 
 /// The columns are under a third of a chunk, so a higher level has little to gain.
 const ZSTD_LEVEL: i32 = 1;
-/// Values whose bits are collected on the stack.
-const FLOAT_GROUP_SIZE: usize = 16;
 
 thread_local! {
     /// A thread may serve many streams, and one context stays in its cache.
@@ -17,20 +15,44 @@ thread_local! {
         RefCell::new(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
 }
 
-/// Up to 7 bits that do not fill a byte yet.
-#[derive(Clone, Copy, Default)]
-struct PendingBits {
-    value: u64,
-    count: u32,
+/// Bits that are stored as they are.
+#[derive(Default)]
+struct Noise {
+    /// Zeros follow the last bit to the end of its byte.
+    bytes: Vec<u8>,
+    bit_count: usize,
 }
 
-impl PendingBits {
-    /// Appends `value`, which has `bit_count` bits, at most 56. Returns 8 bytes and how many of them are complete.
+impl Noise {
+    /// Appends each value with its bit count, which is at most 56.
     #[inline(always)]
-    fn push_bits(&mut self, value: u64, bit_count: u32) -> ([u8; 8], usize) {
-        let (word, total_count) = (self.value | value << self.count, self.count + bit_count);
-        *self = Self { value: word >> (total_count & 56), count: total_count % 8 };
-        (word.to_le_bytes(), total_count as usize / 8)
+    fn push_bits(&mut self, values: impl ExactSizeIterator<Item = (u64, u32)>) {
+        let (mut size, mut pending_count) = (self.bit_count / 8, self.bit_count as u32 % 8);
+        if self.bytes.len() < size + 8 * values.len() + 8 {
+            self.bytes.resize(2 * size + 8 * values.len() + 8, 0);
+        }
+        let (mut pending, bytes) = (u64::from(self.bytes[size]), &mut self.bytes[..]);
+        for (value, bit_count) in values {
+            let (word, total_count) = (pending | value << pending_count, pending_count + bit_count);
+            bytes[size..size + 8].copy_from_slice(&word.to_le_bytes());
+            (size, pending, pending_count) =
+                (size + total_count as usize / 8, word >> (total_count & 56), total_count % 8);
+        }
+        self.bit_count = 8 * size + pending_count as usize;
+    }
+
+    /// `bit_count` is at most 64.
+    #[inline(always)]
+    fn push_word(&mut self, value: u64, bit_count: u32) {
+        let low_count = bit_count.min(32);
+        let halves = [(value, low_count), (value >> 32, bit_count - low_count)];
+        self.push_bits(halves.map(|(value, bit_count)| (truncate_bits(value, bit_count), bit_count)).into_iter());
+    }
+
+    fn move_bytes(&mut self, output: &mut Vec<u8>) {
+        self.push_bits(std::iter::empty());
+        output.extend_from_slice(&self.bytes[..=std::mem::take(&mut self.bit_count) / 8]);
+        self.bytes[0] = 0;
     }
 }
 
@@ -39,9 +61,7 @@ struct Encoder {
     entry: Vec<u8>,
     position: usize,
     columns: [Vec<u8>; COLUMN_COUNT],
-    noise: Vec<u8>,
-    pending_bits: PendingBits,
-    skips_digests: bool,
+    noise: Noise,
 }
 
 impl Encoder {
@@ -66,13 +86,23 @@ impl Encoder {
         u64::from_le_bytes(bytes)
     }
 
-    /// `bit_count` is at most 64.
-    fn push_noise(&mut self, value: u64, bit_count: u32) {
-        let low_count = bit_count.min(32);
-        for (value, bit_count) in [(value, low_count), (value >> 32, bit_count - low_count)] {
-            let (bytes, size) = self.pending_bits.push_bits(truncate_bits(value, bit_count), bit_count);
-            self.noise.extend_from_slice(&bytes);
-            self.noise.truncate(self.noise.len() - bytes.len() + size);
+    /// Passes the difference of each 32-bit word from that of `values` to `encode`, which returns the bits to store.
+    #[inline(always)]
+    fn push_differences(
+        &mut self,
+        values: &mut [u8],
+        encode: impl Fn(u64, &mut [Vec<u8>; COLUMN_COUNT]) -> (u64, u32),
+    ) {
+        let range = self.advance_position(values.len());
+        let ((actual, remainder), (words, last_bytes)) = (self.entry[range].as_chunks(), values.as_chunks_mut());
+        self.noise.push_bits(actual.iter().zip(words).map(|(&actual, word)| {
+            let difference =
+                i32::from_le_bytes(actual).wrapping_sub(i32::from_le_bytes(std::mem::replace(word, actual)));
+            encode(u64::from((difference << 1 ^ difference >> 31) as u32), &mut self.columns)
+        }));
+        if !remainder.is_empty() {
+            self.columns[Column::Literals as usize].extend_from_slice(remainder);
+            last_bytes.copy_from_slice(remainder);
         }
     }
 
@@ -82,7 +112,7 @@ impl Encoder {
         let length = u64::BITS - value.leading_zeros();
         self.columns[column as usize].push(length as u8);
         if length > 1 {
-            self.push_noise(value, length - 1);
+            self.noise.push_word(value, length - 1);
         }
     }
 }
@@ -115,28 +145,20 @@ impl Coder for Encoder {
 
     #[inline(always)]
     fn transfer_floats(&mut self, column: Column, values: &mut [u8]) {
-        let (range, mut pending_bits) = (self.advance_position(values.len()), self.pending_bits);
-        let (actual, remainder) = self.entry[range.clone()].as_chunks();
-        let predicted = values.as_chunks().0;
-        for (actual, predicted) in actual.chunks(FLOAT_GROUP_SIZE).zip(predicted.chunks(FLOAT_GROUP_SIZE)) {
-            let (mut lengths, mut noise, mut size) = ([0; FLOAT_GROUP_SIZE], [0; 4 * FLOAT_GROUP_SIZE + 8], 0);
-            for ((&actual, &predicted), length) in actual.iter().zip(predicted).zip(&mut lengths) {
-                let difference = i32::from_le_bytes(actual).wrapping_sub(i32::from_le_bytes(predicted));
-                let value = u64::from((difference << 1 ^ difference >> 31) as u32);
-                let bit_count = (value | 1).ilog2();
-                *length = bit_count as u8 + u8::from(value != 0);
-                let (bytes, complete_size) = pending_bits.push_bits(truncate_bits(value, bit_count), bit_count);
-                noise[size..][..bytes.len()].copy_from_slice(&bytes);
-                size += complete_size;
-            }
-            append_prefix(&mut self.columns[column as usize], &lengths, actual.len());
-            append_prefix(&mut self.noise, &noise, size);
-        }
-        if !remainder.is_empty() {
-            self.columns[Column::Literals as usize].extend_from_slice(remainder);
-        }
-        values.copy_from_slice(&self.entry[range]);
-        self.pending_bits = pending_bits;
+        self.push_differences(values, |value, columns| {
+            let bit_count = (value | 1).ilog2();
+            columns[column as usize].push(bit_count as u8 + u8::from(value != 0));
+            (truncate_bits(value, bit_count), bit_count)
+        })
+    }
+
+    #[inline(always)]
+    fn transfer_noisy_floats(&mut self, values: &mut [u8]) {
+        self.push_differences(values, |value, _| {
+            let exponent = (value | 1).ilog2();
+            let low_bits = value ^ (1 << exponent & !1);
+            (low_bits << EXPONENT_BIT_COUNT | u64::from(exponent), EXPONENT_BIT_COUNT + exponent.max(1))
+        })
     }
 
     #[inline(always)]
@@ -148,14 +170,19 @@ impl Coder for Encoder {
     }
 
     #[inline(always)]
-    fn transfer_digest_match(&mut self, predict: impl FnOnce() -> [u8; 8]) -> bool {
-        if self.skips_digests { self.transfer_match(&[]) } else { self.transfer_match(&predict()) }
+    fn transfer_equal_rows(&mut self, rows: &[u8], row_size: usize, end: usize) -> usize {
+        let actual = self.entry.get(self.position..end.min(self.entry.len())).unwrap_or_default();
+        let pairs = actual.chunks_exact(row_size).zip(rows.chunks_exact(row_size));
+        let row_count = pairs.take_while(|(actual, expected)| has_prefix(actual, expected)).count();
+        self.push_number(Column::Structure, row_count as u64);
+        self.position += row_count * row_size;
+        row_count
     }
 
     #[inline(always)]
     fn transfer_hash(&mut self) {
         let hash = self.read_number::<8>();
-        self.push_noise(hash, u64::BITS);
+        self.noise.push_word(hash, u64::BITS);
     }
 
     #[inline(always)]
@@ -172,13 +199,6 @@ fn has_prefix(bytes: &[u8], prefix: &[u8]) -> bool {
     let Some((last, expected_last)) = bytes.last_chunk::<8>().zip(prefix.last_chunk()) else { return bytes == prefix };
     last == expected_last
         && bytes.as_chunks::<8>().0.iter().zip(prefix.as_chunks().0).all(|(left, right)| left == right)
-}
-
-/// Appends the first `size` of `bytes`. A copy of constant size needs no call.
-#[inline(always)]
-fn append_prefix<const SIZE: usize>(output: &mut Vec<u8>, bytes: &[u8; SIZE], size: usize) {
-    output.extend_from_slice(bytes);
-    output.truncate(output.len() - SIZE + size);
 }
 
 pub struct Compressor {
@@ -201,11 +221,6 @@ impl Compressor {
             pending_size: 0,
             checksum: 0,
         }
-    }
-
-    /// Predicting a decision's frame digests from the frames is on by default. It saves 8 bytes per frame, and hashes each.
-    pub fn set_digest_prediction(&mut self, is_enabled: bool) {
-        self.encoder.skips_digests = !is_enabled;
     }
 
     /// The size of the entries of the next chunk, before compression.
@@ -236,11 +251,10 @@ impl Compressor {
         if self.pending_size == 0 {
             return Vec::new();
         }
-        let Encoder { columns, noise, pending_bits, .. } = &mut self.encoder;
-        noise.push(std::mem::take(pending_bits).value as u8);
+        let Encoder { columns, noise, .. } = &mut self.encoder;
         let compress = |column| ZSTD.with_borrow_mut(|zstd| zstd.compress(column)).expect("the output has room");
         let frames = columns.each_ref().map(|column| compress(column));
-        let mut chunk = Vec::with_capacity(64 + frames.iter().map(Vec::len).sum::<usize>() + noise.len());
+        let mut chunk = Vec::with_capacity(64 + frames.iter().map(Vec::len).sum::<usize>() + noise.bit_count / 8);
         chunk.extend(self.stream.to_le_bytes());
         chunk.push(std::mem::take(&mut self.is_restart).into());
         chunk.extend((std::mem::take(&mut self.pending_size) as u32).to_le_bytes());
@@ -250,7 +264,7 @@ impl Compressor {
             chunk.extend(frame);
             column.clear();
         }
-        chunk.append(noise);
+        noise.move_bytes(&mut chunk);
         chunk
     }
 }

@@ -1,8 +1,8 @@
 //! Lossless compression of entries, to about a tenth of their size. `README.md` has the layout of a chunk, and
 //! `journal/compression.md` the alternatives.
 //!
-//! The model predicts each field. The bit length of the difference goes to a column, which Zstandard compresses. Its lower
-//! bits are noise, and are stored as they are. A *stream* is a sequence of chunks that share one model.
+//! The model predicts each field. The bit length of the difference usually goes to a column, which Zstandard compresses. Its
+//! lower bits are noise, and are stored as they are. A *stream* is a sequence of chunks that share one model.
 
 mod decoder;
 mod encoder;
@@ -13,6 +13,9 @@ pub use encoder::Compressor;
 
 /// The most bytes of entries in a chunk. A writer ends one after 1 MiB, and the largest block has under 10 MiB.
 pub(crate) const CHUNK_SIZE_MAX: usize = 16 << 20;
+
+/// Holds the index of a bit in a 32-bit word.
+const EXPONENT_BIT_COUNT: u32 = 5;
 
 /// Bytes with a similar distribution.
 #[derive(Clone, Copy)]
@@ -37,10 +40,13 @@ trait Coder {
     fn transfer_number<const SIZE: usize>(&mut self, column: Column, prediction: u64) -> u64;
     /// Transfers `values.len()` bytes as 32-bit differences from `values`, and stores them there.
     fn transfer_floats(&mut self, column: Column, values: &mut [u8]);
+    /// The same for values whose differences have random lengths, which Zstandard would hardly shorten. Each goes to the
+    /// noise as the index of its highest bit, and the bits below that. A difference of 0 or 1 is an index of 0 and one bit.
+    fn transfer_noisy_floats(&mut self, values: &mut [u8]);
     /// Transfers the next bytes only if they equal `prediction`.
     fn transfer_match(&mut self, prediction: &[u8]) -> bool;
-    /// The same for a prediction that takes long to compute. The encoder may report a mismatch without computing it.
-    fn transfer_digest_match(&mut self, predict: impl FnOnce() -> [u8; 8]) -> bool;
+    /// Transfers the next rows as long as they equal those of `rows` and end by the position `end`. Returns their count.
+    fn transfer_equal_rows(&mut self, rows: &[u8], row_size: usize, end: usize) -> usize;
     /// Transfers 8 bytes that cannot be compressed.
     fn transfer_hash(&mut self);
     fn transfer_literal(&mut self, size: usize);
@@ -68,7 +74,7 @@ mod tests {
         let (size, zero_weight) = (random.usize(..600), random.u8(..));
         let draw_byte = |_| match random.u8(..) {
             weight if weight < zero_weight => 0,
-            weight if weight % 2 == 0 => random.u8(..20),
+            weight if weight % 2 == 0 => random.u8(..26),
             _ => random.u8(..),
         };
         (0..size).map(draw_byte).collect()
@@ -93,7 +99,6 @@ mod tests {
         let mut compressors = [0, 7].map(Compressor::new);
         for _ in 0..300 {
             let compressor = &mut compressors[random.usize(..2)];
-            compressor.set_digest_prediction(random.bool());
             if random.u8(..) < 16 {
                 compressor.restart_stream();
             }
