@@ -252,6 +252,15 @@ impl Node {
         self.cluster.get_shards_of(self.get_id())
     }
 
+    /// Makes a replica verify its peers' checkpoints several times faster. It takes about a millisecond per peer, so a driver
+    /// calls it beside the running workers.
+    pub fn precompute_peer_keys(&self) {
+        let replica_sets = self.get_shards().map(|shard| &shard.replicas).filter(|ids| ids.contains(&self.get_id()));
+        for &peer in replica_sets.flatten().filter(|&&peer| peer != self.get_id()) {
+            self.keyring.get_verifying_key(peer).precompute_multiples();
+        }
+    }
+
     /// Returns the timeline that defines the periods of `loop_id`, if the node has a role in that loop.
     pub fn find_timeline(&self, loop_id: LoopId) -> Option<&Arc<PublishedTimeline>> {
         let shard = self.get_shards().find(|shard| shard.loops.contains(&loop_id))?;

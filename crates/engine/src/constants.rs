@@ -50,8 +50,6 @@ pub const UNSPECULATED_PERIODS: Period = 30_000;
 
 /// Loops that are answered at once. They share their groups.
 pub const REPLY_LOOP_COUNT: usize = 64;
-/// A key's table is worth its start-up time for a peer that signs the checkpoints of this many shards.
-pub const PRECOMPUTED_SHARD_COUNT_MIN: usize = 8;
 
 // Votes
 

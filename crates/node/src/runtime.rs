@@ -128,6 +128,8 @@ impl Runtime {
         for policy in policies {
             runtime.policy = format!("{} polling, {}", scheduling.polling, policy?);
         }
+        let node = runtime.host.get_node().clone();
+        runtime.spawn_thread("keys".into(), move || node.precompute_peer_keys())?;
         Ok(runtime)
     }
 

@@ -9,16 +9,14 @@ use quorumloop_wire::{
     WEAK_QUORUM_SIZE,
 };
 
-#[derive(Clone)]
-struct Signature {
-    checkpoint: Checkpoint,
-    /// Monotonic.
-    expires_at: Time,
-    proof: ArrayVec<u8, PROOF_SIZE_MAX>,
+/// Each replica's newest signature of one kind. The proofs lie apart, because most rules read none.
+#[derive(Clone, Default)]
+struct Signatures {
+    checkpoints: [Option<Checkpoint>; REPLICA_COUNT],
+    /// Monotonic, or 0 without a signature.
+    expiry_times: [Time; REPLICA_COUNT],
+    proofs: [ArrayVec<u8, PROOF_SIZE_MAX>; REPLICA_COUNT],
 }
-
-/// Each replica's newest signature of one kind.
-type Signatures = [Option<Signature>; REPLICA_COUNT];
 
 /// This replica's state at its last checkpoint slot.
 #[derive(Clone)]
@@ -112,16 +110,14 @@ impl Checkpoints {
 
     /// Returns the replicas that have signed another state for the certified slot.
     pub fn find_false_signers(&self) -> ReplicaSet {
-        let is_false = |signature: &Signature| {
-            signature.checkpoint.id == self.certified.id && signature.checkpoint != self.certified
-        };
-        ReplicaSet::from_predicate(|replica| self.signatures[replica].as_ref().is_some_and(is_false))
+        let is_false = |signed: &Checkpoint| signed.id == self.certified.id && *signed != self.certified;
+        ReplicaSet::from_predicate(|replica| self.signatures.checkpoints[replica].as_ref().is_some_and(is_false))
     }
 
     /// True if 2 replicas have signed a checkpoint after both `position` and the certified one.
     pub fn has_signatures_after(&self, position: CheckpointId) -> bool {
-        let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
-        find_matching(&signed, WEAK_QUORUM_SIZE).is_some_and(|signed| signed.id > position.max(self.certified.id))
+        find_matching(&self.signatures.checkpoints, WEAK_QUORUM_SIZE)
+            .is_some_and(|signed| signed.id > position.max(self.certified.id))
     }
 
     pub fn get_certified_state(&self) -> &[u8] {
@@ -204,8 +200,12 @@ impl Checkpoints {
     }
 
     fn expire_signatures(&mut self, clock: Clock) {
-        for signature in self.signatures.iter_mut().chain(&mut self.resets) {
-            signature.take_if(|signature| clock.monotonic > signature.expires_at);
+        for Signatures { checkpoints, expiry_times, .. } in [&mut self.signatures, &mut self.resets] {
+            for (checkpoint, expires_at) in checkpoints.iter_mut().zip(expiry_times) {
+                if *expires_at != 0 && clock.monotonic > *expires_at {
+                    (*checkpoint, *expires_at) = (None, 0);
+                }
+            }
         }
     }
 
@@ -218,14 +218,18 @@ impl Checkpoints {
         proof: &[u8],
         clock: Clock,
     ) -> Result<(), Rejection> {
-        let proof = proof.try_into().map_err(|_| Rejection::Malformed)?;
+        if proof.len() > PROOF_SIZE_MAX {
+            return Err(Rejection::Malformed);
+        }
         self.expire_signatures(clock);
-        let entry = if checkpoint.is_reset() { &mut self.resets[signer] } else { &mut self.signatures[signer] };
-        if entry.as_ref().is_some_and(|stored| stored.checkpoint.period > checkpoint.period) {
+        let signatures = if checkpoint.is_reset() { &mut self.resets } else { &mut self.signatures };
+        if signatures.checkpoints[signer].is_some_and(|stored| stored.period > checkpoint.period) {
             return Ok(());
         }
-        let expires_at = clock.monotonic + EVIDENCE_PERIODS * self.timing.period_ns;
-        *entry = Some(Signature { checkpoint, expires_at, proof });
+        signatures.checkpoints[signer] = Some(checkpoint);
+        signatures.expiry_times[signer] = clock.monotonic + EVIDENCE_PERIODS * self.timing.period_ns;
+        signatures.proofs[signer].clear();
+        signatures.proofs[signer].try_extend_from_slice(proof).expect("the size is checked");
         if checkpoint.is_reset() {
             self.certify_checkpoint(checkpoint)
         } else {
@@ -235,13 +239,14 @@ impl Checkpoints {
     }
 
     fn certify_snapshot(&mut self) {
-        let signed = self.signatures.each_ref().map(|signature| signature.as_ref().map(|signed| signed.checkpoint));
-        let slot = (self.snapshot.id, self.snapshot.period);
-        let of_snapshot =
-            signed.map(|checkpoint| checkpoint.filter(|checkpoint| (checkpoint.id, checkpoint.period) == slot));
-        if self.certified.id == self.snapshot.id {
+        let Snapshot { id, period, .. } = self.snapshot;
+        if self.certified.id == id {
             self.certify_checkpoint(self.certified);
-        } else if let Some(&checkpoint) = find_matching(&of_snapshot, WEAK_QUORUM_SIZE)
+            return;
+        }
+        let mut signed = self.signatures.checkpoints;
+        signed.iter_mut().for_each(|signed| _ = signed.take_if(|signed| (signed.id, signed.period) != (id, period)));
+        if let Some(&checkpoint) = find_matching(&signed, WEAK_QUORUM_SIZE)
             && self.compare_snapshot(checkpoint)
         {
             self.certify_checkpoint(checkpoint);
@@ -252,13 +257,7 @@ impl Checkpoints {
     /// so that the certificate stays valid when the key of one signer is replaced.
     fn certify_checkpoint(&mut self, checkpoint: Checkpoint) {
         let signatures = if checkpoint.is_reset() { &self.resets } else { &self.signatures };
-        let proofs = signatures.each_ref().map(|signature| {
-            signature
-                .as_ref()
-                .filter(|signature| signature.checkpoint == checkpoint)
-                .map_or(&[][..], |signed| &signed.proof)
-        });
-        let signers = ReplicaSet::from_predicate(|replica| !proofs[replica].is_empty());
+        let signers = ReplicaSet::from_predicate(|replica| signatures.checkpoints[replica] == Some(checkpoint));
         let useful_count = signers.len().min(checkpoint.get_quorum() + 1);
         let is_better = (checkpoint.id, useful_count) > (self.certified.id, self.signers.len());
         if !is_better || signers.len() < checkpoint.get_quorum() {
@@ -271,6 +270,8 @@ impl Checkpoints {
                 true => self.certified_state.copy_from_slice(&self.reset_state.1),
             }
         }
+        let proofs =
+            std::array::from_fn(|signer| if signers.contains(signer) { &signatures.proofs[signer][..] } else { &[] });
         self.certificate.clear();
         Certificate::encode(&checkpoint, proofs, &self.certified_state, &mut self.certificate);
         self.set_certified(checkpoint, signers);

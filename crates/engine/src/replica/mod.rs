@@ -58,7 +58,6 @@ pub fn create_replica_workers<'a>(
     host: &mut dyn Host,
     load_certificate: impl Fn(LoopId) -> Option<&'a [u8]>,
 ) -> Vec<Box<dyn Worker>> {
-    signatures::precompute_peer_keys(&node);
     let (mut opener, mut stored_state) = (CertificateOpener::default(), vec![0; node.cluster.settings.state_size]);
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.

@@ -1,6 +1,5 @@
 //! Verifies checkpoint signatures and certificates, outside the lock, and holds them until the next visit.
 
-use crate::constants::PRECOMPUTED_SHARD_COUNT_MIN;
 use crate::lane::{Lane, Link};
 use crate::link::{Datagram, Inbox};
 use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
@@ -10,18 +9,6 @@ use quorumloop_wire::{
     SignedBatch,
 };
 use std::ops::Range;
-
-/// Shortens the verification of the peers' checkpoints, which on a fully loaded worker delays another shard's votes.
-pub fn precompute_peer_keys(node: &Node) {
-    let mut peers: Vec<_> = node.get_shards().flat_map(|shard| &shard.replicas).copied().collect();
-    peers.retain(|&peer| peer != node.get_id());
-    peers.sort_unstable();
-    for repetitions in peers.chunk_by(|left, right| left == right) {
-        if repetitions.len() >= PRECOMPUTED_SHARD_COUNT_MIN {
-            node.keyring.get_verifying_key(repetitions[0]).precompute_multiples();
-        }
-    }
-}
 
 pub struct Signature {
     pub signer: usize,
