@@ -1,12 +1,10 @@
 //! The one hash function of the wire format.
 
 use crate::Period;
+use crate::sha256_blocks::{LANE_COUNT, compute_hashes};
 use arrayvec::ArrayVec;
 use sha2::{Digest as _, Sha256};
 use std::fmt;
-
-/// The most messages that are hashed at once.
-pub(crate) const LANE_COUNT: usize = 16;
 
 /// The first 20 bytes of SHA-256. Two of them fit in one SHA-256 block, which halves the cost of a Merkle node.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, zerocopy::IntoBytes, zerocopy::Immutable)]
@@ -47,7 +45,15 @@ impl Digest {
         if crate::sha256_lanes::try_compute_digests(prefix, bodies, &mut digests[..bodies.len()]) {
             return;
         }
-        digests.iter_mut().zip(bodies).for_each(|(digest, body)| *digest = Self::compute(&[prefix, body]));
+        match bodies {
+            [] => {}
+            [body] => digests[0] = Self::compute(&[prefix, body]),
+            _ => {
+                for (digest, hash) in digests[..bodies.len()].iter_mut().zip(compute_hashes(prefix, bodies)) {
+                    digest.0.copy_from_slice(&hash.map(u32::to_be_bytes).as_flattened()[..Self::SIZE]);
+                }
+            }
+        }
     }
 
     /// Identifies a frame, or returns [`Self::ABSENT`] for empty `readings`.

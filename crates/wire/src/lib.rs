@@ -16,6 +16,7 @@ mod message;
 mod replica_set;
 mod report;
 mod sample;
+mod sha256_blocks;
 #[cfg(target_arch = "x86_64")]
 mod sha256_lanes;
 mod signing_key;

@@ -3,16 +3,13 @@
 //! The libraries hash one message at a time, which for short ones is bound by latency; see `journal/hashing.md`.
 
 use crate::Digest;
-use crate::digest::LANE_COUNT;
+use crate::sha256_blocks::{BLOCK_SIZE, INITIAL_STATE, LANE_COUNT, split_messages};
 use fearless_simd::prelude::*;
 use fearless_simd::{Avx512, Level, u8x64, u32x16};
 
 /// With fewer messages, the SHA instructions are faster.
 const MESSAGE_COUNT_MIN: usize = 7;
-const BLOCK_SIZE: usize = 64;
 
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 const ROUND_CONSTANTS: [u32; 64] = [
     0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5, 0xd807aa98,
     0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174, 0xe49b69c1, 0xefbe4786,
@@ -40,36 +37,20 @@ pub fn try_compute_digests(prefix: &[u8], bodies: &[&[u8]], digests: &mut [Diges
 
 #[inline(always)]
 fn compute_digests(simd: Avx512, prefix: &[u8], bodies: &[&[u8]], digests: &mut [Digest]) {
-    let message_size = prefix.len() + bodies[0].len();
-    let padded_size = (message_size + 1 + size_of::<u64>()).next_multiple_of(BLOCK_SIZE);
     let mut state = [Words::splat(simd, 0); 8];
     for (words, initial) in state.iter_mut().zip(INITIAL_STATE) {
         *words += initial;
     }
-    for block_start in (0..padded_size).step_by(BLOCK_SIZE) {
-        let mut template = [0; BLOCK_SIZE];
-        copy_overlap(&mut template, block_start, prefix, 0);
-        copy_overlap(&mut template, block_start, &[0x80], message_size);
-        copy_overlap(&mut template, block_start, &(8 * message_size as u64).to_be_bytes(), padded_size - 8);
-        let mut blocks = [template; LANE_COUNT];
-        for (block, body) in blocks.iter_mut().zip(bodies) {
-            copy_overlap(block, block_start, body, prefix.len());
-        }
-        compress_blocks(&mut state, transpose_blocks(simd, &blocks));
-    }
+    split_messages(
+        prefix,
+        bodies,
+        #[inline(always)]
+        |blocks| compress_blocks(&mut state, transpose_blocks(simd, blocks)),
+    );
     for (index, words) in state[..Digest::SIZE / 4].iter().enumerate() {
         for (digest, word) in digests.iter_mut().zip(words.swap_bytes().as_slice()) {
             digest.0.as_chunks_mut().0[index] = word.to_le_bytes();
         }
-    }
-}
-
-/// Copies those of `bytes` that lie in `block`. Both starts are offsets in the padded message.
-#[inline(always)]
-fn copy_overlap(block: &mut [u8; BLOCK_SIZE], block_start: usize, bytes: &[u8], bytes_start: usize) {
-    let (start, end) = (block_start.max(bytes_start), (block_start + BLOCK_SIZE).min(bytes_start + bytes.len()));
-    if start < end {
-        block[start - block_start..end - block_start].copy_from_slice(&bytes[start - bytes_start..end - bytes_start]);
     }
 }
 
