@@ -10,7 +10,7 @@ and must notice when one of them runs a different build.
 - **One exported function that returns a constant description**, not one symbol per function: the ABI version is checked
   before anything else is read, and optional parts are null fields.
 - **Aligned copies.** The engine's state bytes have any alignment, which C code may not assume. The state, values and ages
-  are copied to the stack for each step. For `examples/c/pressure.c`, three runs of the `time_c_step` example on a shared
+  are copied to the stack for each step. For `examples/c/pressure.c`, three runs of the `time_c_step` example of `64de24e` on a shared
   machine gave 61, 63 and 63 ns, against 48, 53 and 52 ns for the same law in Rust, whose state stayed bit-identical.
 - **The library file's hash is in the fingerprint by default.** A declared version is easy to forget after changing a gain.
   The cost is that builds for different processors refuse each other until the library declares a `parameter_hash`.

@@ -106,6 +106,15 @@ impl Site {
         fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
     }
 
+    /// Writes `NAME.c`, and compiles it to `libNAME.so`.
+    fn compile_library(&self, name: &str, source: &str) {
+        fs::write(self.get_path(&format!("{name}.c")), source).unwrap();
+        let arguments = format!("-O2 -w -ffp-contract=off -shared -fPIC {name}.c -o lib{name}.so -lm -I");
+        let mut compiler = Command::new("cc");
+        compiler.args(arguments.split(' ')).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/include"));
+        assert!(compiler.current_dir(&self.directory).status().unwrap().success());
+    }
+
     fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
         command.args(arguments.split(' ')).current_dir(&self.directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");

@@ -3,8 +3,6 @@
 use crate::{NODE_NAMES, Site, real_devices, wait_until};
 use rustix::process::Signal;
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 
 fn create_two_sites() -> Site {
     let site = Site::new(1);
@@ -56,13 +54,8 @@ fn devices_that_are_opened_by_number_refuse_other_numbers_until_those_are_confir
 
 #[test]
 fn a_controller_that_uses_its_loop_number_refuses_other_numbers_until_those_are_confirmed() {
-    let (mut site, root) = (create_two_sites(), Path::new(env!("CARGO_MANIFEST_DIR")));
-    let source = fs::read_to_string(root.join("tests/data/defective.c")).unwrap();
-    let source = source.replace("(float)*phase;", "(float)*phase + (input->loop_id == 1);");
-    fs::write(site.get_path("table.c"), source).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-w", "-shared", "-fPIC", "table.c", "-o", "libtable.so", "-lm", "-I"]).arg(root.join("include"));
-    assert!(compiler.current_dir(&site.directory).status().unwrap().success());
+    let (mut site, source) = (create_two_sites(), include_str!("../data/defective.c"));
+    site.compile_library("table", &source.replace("(float)*phase;", "(float)*phase + (input->loop_id == 1);"));
     site.edit_configuration("\"inverter\"", "'defective'\ncontroller_library = 'libtable.so'");
     site.start_node("replica0");
     site.wait_for_log("replica0", "is running");

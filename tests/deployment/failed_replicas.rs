@@ -3,7 +3,6 @@
 use super::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
 use std::fs;
-use std::process::Command;
 
 impl Site {
     /// Returns the replicas for which the node at `host` has a sample of `metric` above 0.
@@ -50,17 +49,7 @@ fn check_names_a_replica_that_computes_wrong_results_and_finds_no_violation() {
     let fault = r#"if (getenv("IS_FAULTY") && access("fault", F_OK) == 0) state->integral = 0.123f;"#;
     let source =
         include_str!("../../examples/c/pressure.c").replace("    float error_bar", &format!("{fault} float error_bar"));
-    fs::write(site.get_path("pressure.c"), format!("#include <stdlib.h>\n#include <unistd.h>\n{source}")).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-ffp-contract=off", "-shared", "-fPIC", "pressure.c", "-o", "libpressure.so", "-I"]);
-    assert!(
-        compiler
-            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/include"))
-            .current_dir(&site.directory)
-            .status()
-            .unwrap()
-            .success()
-    );
+    site.compile_library("pressure", &format!("#include <stdlib.h>\n#include <unistd.h>\n{source}"));
     site.edit_configuration("\"inverter\"", "'pressure'\ncontroller_library = 'libpressure.so'");
     NODE_NAMES.into_iter().filter(|&name| name != "replica1").for_each(|name| site.start_node(name));
     let mut command = site.create_command("replica replica1");

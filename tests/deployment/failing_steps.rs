@@ -4,15 +4,10 @@ use super::{NODE_NAMES, Site, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 
 fn create_site() -> Site {
-    let (site, root) = (Site::new(4), Path::new(env!("CARGO_MANIFEST_DIR")));
-    let mut compiler = Command::new("cc");
-    compiler.args(["-O2", "-w", "-ffp-contract=off", "-shared", "-fPIC", "-I"]).arg(root.join("include"));
-    compiler.arg(root.join("tests/data/defective.c")).arg("-o").arg(site.get_path("libdefective.so")).arg("-lm");
-    assert!(compiler.status().unwrap().success());
+    let site = Site::new(4);
+    site.compile_library("defective", include_str!("../data/defective.c"));
     site.edit_configuration("\"inverter\"", "'defective'\ncontroller_library = 'libdefective.so'");
     site.edit_configuration("period_us = 20000", "period_us = 10000");
     site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 1250");

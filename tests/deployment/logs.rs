@@ -5,7 +5,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use std::fs::{self, File};
 use std::io::{PipeReader, PipeWriter, Read, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 impl Site {
     fn start_node_with_log(&mut self, name: &'static str, log: impl Into<Stdio>) {
@@ -101,11 +101,11 @@ fn the_ancestors_of_a_new_data_directory_are_synced() {
             return syscall(SYS_fsync, descriptor);
         }"#;
     let mut site = Site::new(1);
-    fs::write(site.get_path("fsync.c"), SOURCE).unwrap();
-    let arguments = ["-shared", "-fPIC", "fsync.c", "-o", "fsync.so"];
-    assert!(Command::new("cc").args(arguments).current_dir(&site.directory).status().unwrap().success());
+    site.compile_library("fsync", SOURCE);
     let mut command = site.create_command("replica replica0 --data-directory new/parent/replica0");
-    command.env("LD_PRELOAD", site.get_path("fsync.so")).stderr(File::create(site.get_path("replica0.log")).unwrap());
+    command
+        .env("LD_PRELOAD", site.get_path("libfsync.so"))
+        .stderr(File::create(site.get_path("replica0.log")).unwrap());
     site.processes.insert("replica0", command.spawn().unwrap());
     site.wait_for_log("replica0", "is running");
     let log = fs::read_to_string(site.get_path("replica0.log")).unwrap();

@@ -13,7 +13,7 @@ const SAVED_PERIOD: i64 = 80_000_000_197;
 impl Site {
     fn copy_pressure_fixture() -> Self {
         let site = Self::copy_fixture("release-0.2.0/pressure");
-        site.compile_pressure_library(&fs::read_to_string(site.get_path("pressure.c")).unwrap());
+        site.compile_library("pressure", &fs::read_to_string(site.get_path("pressure.c")).unwrap());
         site
     }
 

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 const FIXTURE_HOST: &str = "127.77.14.1";
@@ -48,14 +47,6 @@ impl Site {
             site.record_continuously();
         }
         site
-    }
-
-    fn compile_pressure_library(&self, source: &str) {
-        fs::write(self.get_path("pressure.c"), source).unwrap();
-        let mut compiler = Command::new("cc");
-        compiler.args(["-O2", "-ffp-contract=off", "-shared", "-fPIC", "pressure.c", "-o", "libpressure.so", "-I"]);
-        let include_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("include");
-        assert!(compiler.arg(include_directory).current_dir(&self.directory).status().unwrap().success());
     }
 
     /// Returns once every replica votes, and the actuator nodes have recorded some periods.
@@ -163,7 +154,7 @@ fn a_command_of_version_0_1_0_stays_with_its_loop_through_an_upgrade_and_changed
 #[test]
 fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() {
     let mut site = Site::copy_fixture("version-1/pressure");
-    site.compile_pressure_library(PRESSURE_SOURCE);
+    site.compile_library("pressure", PRESSURE_SOURCE);
     // These files have no recording beside them that could name their settings.
     for (old, new, expected) in [
         ("period_us = 40000", "period_us = 80000", "period_us is 80000"),
@@ -183,7 +174,7 @@ fn a_changed_controller_or_period_needs_a_decision_and_lost_state_is_reported() 
     assert_eq!(list_commands(&site.start_sites(1)), [("[0]".into(), 5.5)]);
     site.stop_sites();
 
-    site.compile_pressure_library(&PRESSURE_SOURCE.replace("float integral;", "float unused[600], integral;"));
+    site.compile_library("pressure", &PRESSURE_SOURCE.replace("float integral;", "float unused[600], integral;"));
     site.edit_configuration("period_us = 40000", "period_us = 32000");
     let refusal = site.run_command("replica replica0", 2);
     for expected in

@@ -31,26 +31,8 @@ impl Default for RideThroughSettings {
 
 /// Why [`RideThroughSettings`] are invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RideThroughError {
-    /// A number of periods is too small.
-    #[error("ride_through: {key} = {value} is out of range: expected at least {minimum}")]
-    Order {
-        /// The setting's name.
-        key: &'static str,
-        /// The configured value.
-        value: u32,
-        /// The smallest valid value.
-        minimum: u64,
-    },
-    /// The controller declares no such setpoint.
-    #[error("ride_through: ramped_setpoints lists {name:?}, expected one of {known_names:?}")]
-    UnknownSetpoint {
-        /// The configured name.
-        name: String,
-        /// The declared setpoints.
-        known_names: Vec<String>,
-    },
-}
+#[error("ride_through: {0}")]
+pub struct RideThroughError(String);
 
 /// [`RideThroughSettings`], validated for one controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,12 +53,12 @@ impl RideThrough {
             ("latch_at_miss", latch_at_miss, ramp_until_miss.into()),
         ] {
             if u64::from(value) < minimum {
-                return Err(RideThroughError::Order { key, value, minimum });
+                return Err(RideThroughError(format!("{key} = {value} is out of range: expected at least {minimum}")));
             }
         }
         let known_names: Vec<_> = description.setpoints.iter().map(|setpoint| setpoint.name.clone()).collect();
         if let Some(name) = ramped_setpoints.iter().flatten().find(|name| !known_names.contains(name)) {
-            return Err(RideThroughError::UnknownSetpoint { name: name.clone(), known_names });
+            return Err(RideThroughError(format!("ramped_setpoints lists {name:?}, expected one of {known_names:?}")));
         }
         let bits = description.setpoints.iter().enumerate().map(|(index, setpoint)| {
             let is_listed = ramped_setpoints.as_ref().map(|names| names.contains(&setpoint.name));

@@ -1,4 +1,4 @@
-//! A node's report in the Prometheus text format, and the HTTP endpoint for it.
+//! A node's report in the Prometheus text format.
 
 mod endpoint;
 mod families;
@@ -10,7 +10,6 @@ use crate::report::{Complaint, Deadlines, LATENCY_BUCKET_COUNT, LinkReport, Node
 use crate::{Configuration, NodeConfiguration, NodeKind, Site};
 use families::{Families, Labels};
 use quorumloop_controller::Condition;
-use quorumloop_engine::Device;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,22 +26,13 @@ impl Exposition<'_> {
         if self.node.kind != NodeKind::Replica {
             self.families.add_value("simulated", "1 if the node runs the simulated plant.", report.is_simulated);
             let counters = &report.counters;
-            self.families.add_value(
-                "device_successes_total",
-                "Successful polls or writes.",
-                counters.device_success_count as f64,
-            );
-            self.families.add_value(
-                "device_errors_total",
-                "Failed polls or writes.",
-                counters.device_error_count as f64,
-            );
+            let help = "Successful polls or writes.";
+            self.families.add_value("device_successes_total", help, counters.device_success_count as f64);
+            let help = "Failed polls or writes.";
+            self.families.add_value("device_errors_total", help, counters.device_error_count as f64);
         }
-        self.families.add_value(
-            "period_seconds",
-            "The period, which is the deadline.",
-            report.settings.period_ns as f64 / 1e9,
-        );
+        let help = "The period, which is the deadline.";
+        self.families.add_value("period_seconds", help, report.settings.period_ns as f64 / 1e9);
         let shifts =
             report.shards.iter().map(|(id, shard)| (vec![("shard", id.to_string())], shard.shift_ns as f64 / 1e9));
         self.families.add_family(
@@ -53,11 +43,8 @@ impl Exposition<'_> {
         let alarms = [("checkpoints", AlarmKind::CheckpointsUnsaved), ("recording", AlarmKind::RecordingFailed)];
         let alarms = alarms.map(|(data, kind)| (vec![("data", data.into())], report.has_alarm(kind).into()));
         self.families.add_family("disk_alarm", "1 while the disk is full, failing or too slow.", alarms);
-        self.families.add_value(
-            "lost_blocks_total",
-            "Blocks of records that were lost.",
-            report.counters.lost_block_count as f64,
-        );
+        let help = "Blocks of records that were lost.";
+        self.families.add_value("lost_blocks_total", help, report.counters.lost_block_count as f64);
         let help = "Log lines that standard error did not take.";
         self.families.add_value("dropped_log_lines_total", help, crate::log::count_dropped_lines() as f64);
     }
@@ -69,8 +56,8 @@ impl Exposition<'_> {
     }
 
     fn add_loop_labels<const N: usize>(&self, loop_id: LoopId, labels: [(&'static str, &str); N]) -> Labels {
-        let Configuration { sites, cluster, .. } = self.configuration;
-        let site = &sites[sites.partition_point(|site| site.loops.end <= loop_id)];
+        let cluster = &self.configuration.cluster;
+        let site = find_site(self.configuration, loop_id);
         let mut all_labels = self.add_site_label(site, [("loop", &cluster.get_loop_name(loop_id).to_string())]);
         all_labels.extend(labels.map(|(name, value)| (name, value.to_owned())));
         all_labels
@@ -118,22 +105,13 @@ impl Exposition<'_> {
     fn add_replica_metrics(&mut self, report: &NodeReport) {
         let counters = &report.counters;
         self.families.add_value("decisions_total", "Slots decided and executed.", counters.decision_count as f64);
-        self.families.add_value(
-            "recovered_slots_total",
-            "Slots that needed a recovery ballot.",
-            counters.recovery_count as f64,
-        );
+        let help = "Slots that needed a recovery ballot.";
+        self.families.add_value("recovered_slots_total", help, counters.recovery_count as f64);
         self.families.add_value("rejoins_total", "Times that a loop started to vote.", counters.rejoin_count as f64);
-        self.families.add_value(
-            "self_repairs_total",
-            "Restarts of a loop from its checkpoint.",
-            counters.self_repair_count as f64,
-        );
-        self.families.add_value(
-            "stalled_loops",
-            "Loops that have decided none of the last 128 periods.",
-            report.stalled_loops.len() as f64,
-        );
+        let help = "Restarts of a loop from its checkpoint.";
+        self.families.add_value("self_repairs_total", help, counters.self_repair_count as f64);
+        let help = "Loops that have decided none of the last 128 periods.";
+        self.families.add_value("stalled_loops", help, report.stalled_loops.len() as f64);
         let help = "Loops that started from their initial state in the last hour, and have had no command since.";
         self.families.add_value("initial_state_loops", help, report.initial_state_loops.len() as f64);
         let help = "1 if the process found its checkpoint file missing, corrupt or invalid.";
@@ -142,7 +120,7 @@ impl Exposition<'_> {
         for (&id, shard_report) in &report.shards {
             let devices = &self.configuration.cluster.shards[usize::from(id)].devices;
             for (device, counts) in devices.iter().zip(&shard_report.stale_device_loop_counts) {
-                let site = find_site(self.configuration, device);
+                let site = find_site(self.configuration, device.loops.start);
                 for (channel, count) in counts {
                     *stale_counts.entry(self.add_site_label(site, [("channel", channel)])).or_default() +=
                         *count as f64;
@@ -215,16 +193,10 @@ impl Exposition<'_> {
         self.add_vote_family("replica_absent_loops", help, report, |votes| votes.absent_loop_count);
         let help = "Loops on which the replica has recently signed another value than the applied one.";
         self.add_vote_family("replica_disagreeing_loops", help, report, |votes| votes.contradicting_loop_count);
-        self.families.add_value(
-            "applied_periods_total",
-            "Loop periods with setpoints in time.",
-            deadlines.applied_count as f64,
-        );
-        self.families.add_value(
-            "missed_periods_total",
-            "Loop periods signalled as missed.",
-            deadlines.missed_count as f64,
-        );
+        let help = "Loop periods with setpoints in time.";
+        self.families.add_value("applied_periods_total", help, deadlines.applied_count as f64);
+        let help = "Loop periods signalled as missed.";
+        self.families.add_value("missed_periods_total", help, deadlines.missed_count as f64);
         let mut samples = Vec::new();
         for (&loop_id, values) in &report.setpoints {
             for (setpoint, value) in self.configuration.cluster.program.get_description().setpoints.iter().zip(values) {
@@ -241,14 +213,14 @@ impl Exposition<'_> {
     }
 }
 
-fn find_site<'a>(configuration: &'a Configuration, device: &Device) -> &'a Site {
-    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= device.loops.start)]
+fn find_site(configuration: &Configuration, loop_id: LoopId) -> &Site {
+    &configuration.sites[configuration.sites.partition_point(|site| site.loops.end <= loop_id)]
 }
 
 /// The sites in which `node` has a role.
 fn list_sites<'a>(configuration: &'a Configuration, node: &NodeConfiguration) -> Vec<&'a Site> {
     let devices = configuration.cluster.get_shards_of(node.id).flat_map(|shard| &shard.devices);
-    let mut sites: Vec<_> = devices.map(|device| find_site(configuration, device)).collect();
+    let mut sites: Vec<_> = devices.map(|device| find_site(configuration, device.loops.start)).collect();
     sites.dedup_by_key(|site| site.loops.start);
     sites
 }

@@ -5,7 +5,6 @@ use crate::points::{Point, get_point};
 use crate::timer::Timer;
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::VecDeque;
-use std::fmt;
 use std::time::{Duration, Instant};
 use tokio_modbus::ExceptionCode;
 
@@ -29,14 +28,9 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The equipment does not show a value that was written, which is normal for a short time after the first write.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
 pub struct Unconfirmed(String);
-
-impl fmt::Display for Unconfirmed {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
 
 /// It is written in every cycle, which restarts its revert timer. The next cycle's read of the model is the read-back.
 #[derive(Clone)]

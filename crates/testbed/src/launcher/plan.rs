@@ -63,7 +63,7 @@ pub fn format_default_scenario(core_count: usize, registration: &Registration) -
     let (loop_count, controller) = (get_default_loop_count(core_count), &registration.program.get_description().name);
     let event_kind = registration.event_kinds.iter().find(|&kind| kind != TRACE_EVENT_KIND);
     let event = event_kind.map_or(String::new(), |kind| format!("\n[[event]]\nat_ms = 2000\nkind = {kind:?}\n"));
-    let faults = include_str!("../../../../scenarios/default.toml");
+    let faults = include_str!("default.toml");
     format!("loop_count = {loop_count}\ncontroller = {controller:?}\n{faults}{event}")
 }
 

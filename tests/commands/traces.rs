@@ -1,5 +1,6 @@
 //! Trace files, through the `quorumloop` binary.
 
+use crate::fixture::create_command;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -19,10 +20,7 @@ fn simulate_trace(csv: &str, keys: &str, duration_s: i64) -> (String, Option<f64
     );
     std::fs::write(directory.path().join("trace.csv"), csv).unwrap();
     std::fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
-    let run_binary = |arguments: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
-        command.args(arguments.split(' ')).current_dir(&directory).output().unwrap()
-    };
+    let run_binary = |arguments| create_command(directory.path(), arguments).output().unwrap();
     let output = run_binary("simulate scenario.toml --output-directory run");
     let messages = String::from_utf8(output.stderr).unwrap();
     if output.status.code() == Some(2) {
@@ -140,7 +138,7 @@ fn replay_pressure(command: &str, timing: &str) -> BTreeMap<i64, f64> {
 fn a_comtrade_record_and_then_a_csv_file_feed_a_c_controller_in_virtual_time() {
     let readings = replay_pressure("simulate", "period_us = 2500");
     // The record has 3 samples per period. The file holds what the Python package reads.
-    let rows = include_str!("data/comtrade/sample-2013-ascii.csv").lines().step_by(3);
+    let rows = include_str!("../data/comtrade/sample-2013-ascii.csv").lines().step_by(3);
     for (period, row) in (0..).zip(rows) {
         let expected = 2.0 * row.split(',').nth(1).unwrap().parse::<f64>().unwrap();
         assert!((readings[&period] - expected).abs() < 1e-5, "{} in period {period}", readings[&period]);

@@ -1,5 +1,6 @@
 //! Operator commands on a deployed cluster of real processes, with the C example as its controller.
 
+use crate::fixture::{EXAMPLE, compile_library, create_command, run_binary};
 use quorumloop::operations::Configuration;
 use quorumloop::operations::dispatch::{Outcome, SignedCommand, dispatch_command, read_period};
 use quorumloop::operations::keys::read_key_file;
@@ -7,7 +8,7 @@ use quorumloop::{Command as OperatorCommand, Registry};
 use quorumloop_operations::keys::draw_secret_key;
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 /// A node process that ends with the test.
@@ -20,20 +21,6 @@ impl Drop for NodeProcess {
     }
 }
 
-fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
-    command.args(arguments.split(' ')).current_dir(directory).env("QUORUMLOOP_CONFIG", "quorumloop.toml");
-    command
-}
-
-#[track_caller]
-fn run_binary(directory: &Path, arguments: &str, expected_status: i32) -> String {
-    let output = create_command(directory, arguments).output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert_eq!(output.status.code(), Some(expected_status), "{text}");
-    text
-}
-
 fn create_deployment(directory: &Path) -> Configuration {
     // A loopback address of its own keeps the default ports free of other tests.
     let [_, high, middle, low] = std::process::id().to_be_bytes();
@@ -43,12 +30,7 @@ fn create_deployment(directory: &Path) -> Configuration {
         &format!("init --period-us 20000 --loop-count 2 --replicas {host},{host},{host},{host} --site {host},{host}"),
         0,
     );
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let mut compiler = Command::new("cc");
-    compiler
-        .args(["-O2", "-ffp-contract=off", "-shared", "-fPIC", "-o", "libpressure.so", "-I"])
-        .current_dir(directory);
-    assert!(compiler.arg(root.join("include")).arg(root.join("examples/c/pressure.c")).status().unwrap().success());
+    compile_library(directory, EXAMPLE);
     let path = directory.join("quorumloop.toml");
     let keys =
         "'pressure'\ncontroller_library = 'libpressure.so'\nride_through = {}\nflight_recorder = { continuous = true }";

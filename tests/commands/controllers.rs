@@ -1,11 +1,10 @@
 //! A C controller and a recorded trace, through the `quorumloop` binary.
 
+use crate::fixture::{EXAMPLE, compile_library, run_binary};
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::process::Command;
 
-const EXAMPLE: &str = include_str!("../examples/c/pressure.c");
 const LYING_REPLICA: &str = r#"
     [[fault]]
     kind = "equivocate"
@@ -14,26 +13,6 @@ const LYING_REPLICA: &str = r#"
     kind = "false_output"
     node = "replica1"
 "#;
-
-/// Runs the binary in `directory`, checks its exit status, and returns its output and error streams.
-#[track_caller]
-fn run_binary(directory: &Path, arguments: &str, expected_status: i32) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_quorumloop"));
-    let output = command.args(arguments.split(' ')).current_dir(directory).output().unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert_eq!(output.status.code(), Some(expected_status), "{text}");
-    text
-}
-
-fn compile_library(directory: &Path, source: &str) {
-    std::fs::write(directory.join("pressure.c"), source).unwrap();
-    let status = Command::new("cc")
-        .args(["-O2", "-ffp-contract=off", "-shared", "-fPIC", "pressure.c", "-o", "libpressure.so", "-I"])
-        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("include"))
-        .current_dir(directory)
-        .status();
-    assert!(status.expect("this test needs a C compiler named cc").success());
-}
 
 /// Returns loop 0's applied setpoints by period.
 fn export_setpoints(directory: &Path, recording: &str) -> BTreeMap<i64, Vec<f64>> {
@@ -128,7 +107,7 @@ fn compute_containment_kw(frequency_hz: f64) -> f64 {
 #[test]
 fn the_gb_event_of_9_august_2019_gives_dynamic_containment_with_a_lying_replica() {
     const PERIODS_PER_ROW: usize = 20;
-    let (temporary, trace) = (tempfile::tempdir().unwrap(), include_str!("data/gb-2019-08-09-frequency.csv"));
+    let (temporary, trace) = (tempfile::tempdir().unwrap(), include_str!("../data/gb-2019-08-09-frequency.csv"));
     let directory = temporary.path();
     std::fs::write(directory.join("trace.csv"), trace).unwrap();
     let scenario = "loop_count = 1\nduration_ms = 359000\nperiod_us = 50000\ndelay_bound_us = 5000\nworker_count = 1\n\

@@ -1,0 +1,7 @@
+//! Commands of the `quorumloop` binary on users' controllers and files. These tests assert no deadline.
+
+mod controllers;
+mod crafted_recordings;
+mod dispatch;
+mod fixture;
+mod traces;
