@@ -75,11 +75,9 @@ impl Actuator {
         if clock.get_offset() != self.offset {
             // Periods that the timeline jumps over took no time, so the open period only gets a new number.
             let jump = clock.get_offset() - std::mem::replace(&mut self.offset, clock.get_offset());
-            self.open_period += self.timing.round_to_periods(jump);
-            // In either direction, rounding must not skip a period that has yet to begin, unless that one was applied.
-            if self.open_period != self.applied_period + 1 {
-                self.open_period = self.open_period.min(period + 1);
-            }
+            // Rounding must not skip a period that has yet to begin, and an applied one has begun.
+            let begun_period = period.max(self.applied_period);
+            self.open_period = (self.open_period + self.timing.round_to_periods(jump)).min(begun_period + 1);
         }
         let action_due_at = clock.monotonic + 2 * self.timing.period_ns;
         if period > self.open_period || clock.monotonic >= self.action_due_at {
