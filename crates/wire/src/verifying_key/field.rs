@@ -39,8 +39,8 @@ impl Elements {
     }
 
     #[inline(always)]
-    pub fn get_first_lane(&self) -> Limbs {
-        self.0.map(|limb| limb[0])
+    pub fn get_lane(&self, index: usize) -> Limbs {
+        self.0.each_ref().map(|limb| limb[index])
     }
 
     /// Returns the even lanes and the odd lanes, each in the lower half of a vector.
@@ -145,7 +145,7 @@ mod tests {
             let [a, b] = [left, right].map(|limbs| Elements::from_lanes(simd, [limbs; _]));
             let [x, y] = [*left, *right].map(join_limbs);
             let expected = [x.add_mod(y, PRIME), x.add_mod(PRIME - y, PRIME), x.mul_mod(y, PRIME)];
-            let results = [a + b, a - b, a * b].map(|elements| elements.get_first_lane());
+            let results = [a + b, a - b, a * b].map(|elements| elements.get_lane(0));
             assert_eq!(results.map(join_limbs), expected, "left={left:x?}, right={right:x?}");
             assert!(results.as_flattened().iter().all(|&limb| limb <= LIMB_MAX));
         }

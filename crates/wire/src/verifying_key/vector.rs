@@ -1,7 +1,7 @@
 //! Sums the terms of a verification in the 8 lanes of a vector.
 
 use super::field::{Elements, LANE_COUNT, Limbs, PRIME, join_limbs, split_integer};
-use super::multiples::{Multiples, Tables};
+use super::multiples::{Multiples, Tables, list_units};
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use fearless_simd::{Avx512, mask64x8, prelude::*};
@@ -31,6 +31,11 @@ fn gather_lanes(simd: Avx512, lanes: [&Lane; LANE_COUNT]) -> [Elements; 4] {
         *coordinate = Elements::from_lanes(simd, lanes.map(|lane| &lane[index]));
     }
     coordinates
+}
+
+#[inline(always)]
+fn get_lane(coordinates: &[Elements; 4], index: usize) -> Lane {
+    coordinates.each_ref().map(|coordinate| coordinate.get_lane(index))
 }
 
 impl Points {
@@ -67,7 +72,7 @@ impl Points {
             }
             self = self.add_points(simd, odd_lanes.to_addends(simd), 0);
         }
-        self.0.each_ref().map(Elements::get_first_lane)
+        get_lane(&self.0, 0)
     }
 }
 
@@ -97,14 +102,17 @@ fn create_table(simd: Avx512, point: EdwardsPoint) -> Multiples<Lane> {
             || left.add_points(simd, right.to_addends(simd), 0),
         )
     };
-    let create_entry = |points: Points| {
-        simd.vectorize(
+    let split_entries = |points: &Points| {
+        let Addends(addends) = simd.vectorize(
             #[inline(always)]
-            || points.to_addends(simd).0.each_ref().map(Elements::get_first_lane),
-        )
+            || points.to_addends(simd),
+        );
+        std::array::from_fn::<_, LANE_COUNT, _>(|index| get_lane(&addends, index))
     };
-    let [identity, unit] = [IDENTITY, convert_point(point)].map(|point| Points::splat_point(simd, &point));
-    Multiples::new((identity, unit), add_points, create_entry)
+    let units = list_units(Points::splat_point(simd, &convert_point(point)), add_points);
+    let units: Vec<_> = units.map(|unit| get_lane(&unit.0, 0)).collect();
+    let units = units.as_chunks().0.iter().map(|lanes| Points(gather_lanes(simd, lanes.each_ref())));
+    Multiples::new((Points::splat_point(simd, &IDENTITY), units), add_points, split_entries)
 }
 
 pub struct VectorTables {
