@@ -10,6 +10,7 @@ use arrayvec::ArrayVec;
 pub const BATCH_SIZE_MAX: usize = 128;
 /// The full batches that a [`BatchBuilder`] holds without allocating.
 pub const BUILDER_BATCH_COUNT: usize = 4;
+const BATCH_BYTE_COUNT_MAX: usize = BATCH_SIZE_MAX * u8::MAX as usize;
 const SIGNATURE_SIZE: usize = 64;
 /// Size of an encoded [`Proof`] of one statement.
 pub const PROOF_SIZE_MAX: usize = 2 + SIGNATURE_SIZE + DEPTH_MAX * Digest::SIZE;
@@ -185,20 +186,51 @@ impl<'a> SignedBatch<'a> {
     }
 }
 
+/// The last batch that a [`BatchBuilder`] has signed at one position. Signing is deterministic, so an equal batch can reuse it.
+struct SignedTree {
+    /// From [`Keyring::get_signer`].
+    signer: Option<(ClusterId, NodeId, [u8; 32])>,
+    statements: Vec<u8>,
+    tree: MerkleTree,
+    root: Root,
+}
+
+impl SignedTree {
+    fn new() -> Self {
+        let root = Root { leaf_count: 0, digest: Digest::ABSENT, signature: [0; _] };
+        Self { signer: None, statements: Vec::with_capacity(BATCH_BYTE_COUNT_MAX), tree: MerkleTree::default(), root }
+    }
+
+    /// Returns false if it already holds the signature.
+    fn sign_statements(&mut self, statements: &[u8], leaf_count: usize, keyring: &Keyring) -> bool {
+        let (signer, root) = (Some(keyring.get_signer()), &mut self.root);
+        if (self.signer, usize::from(root.leaf_count), &self.statements[..]) == (signer, leaf_count, statements) {
+            return false;
+        }
+        let digest = self.tree.compute_root(leaf_count, 0, statements.chunks_exact(statements.len() / leaf_count), &[]);
+        (root.leaf_count, root.digest) =
+            (leaf_count as u8, digest.expect("a batch has 1 to BATCH_SIZE_MAX statements"));
+        root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
+        self.signer = signer;
+        statements.clone_into(&mut self.statements);
+        true
+    }
+}
+
 /// Collects statements of equal size, signs them in batches and splits them into datagrams.
 pub struct BatchBuilder {
     statements: Vec<u8>,
     statement_count: usize,
-    tree: MerkleTree,
+    signed_trees: Box<[SignedTree; BUILDER_BATCH_COUNT]>,
     payload: Vec<u8>,
 }
 
 impl Default for BatchBuilder {
     fn default() -> Self {
         Self {
-            statements: Vec::with_capacity(BUILDER_BATCH_COUNT * BATCH_SIZE_MAX * usize::from(u8::MAX)),
+            statements: Vec::with_capacity(BUILDER_BATCH_COUNT * BATCH_BYTE_COUNT_MAX),
             statement_count: 0,
-            tree: MerkleTree::default(),
+            signed_trees: Box::new(std::array::from_fn(|_| SignedTree::new())),
             payload: Vec::with_capacity(PAYLOAD_SIZE_MAX),
         }
     }
@@ -217,7 +249,7 @@ impl BatchBuilder {
     }
 
     /// Signs each [`BATCH_SIZE_MAX`] statements, appends the datagrams to `output`, and empties the builder, which must
-    /// not be empty. Returns the number of signatures.
+    /// not be empty. Returns the number of signatures that it computed: a repeated call reuses those of the last.
     pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) -> usize {
         let mut total_count = 0;
         self.sign_groups(kind, keyring, output, |_| 0, |_, signature_count, _| total_count += signature_count);
@@ -239,17 +271,15 @@ impl BatchBuilder {
         let statement_size = self.statements.len() / statement_count;
         let get_recipient = |index: usize| get_recipient(&self.statements[index * statement_size..][..statement_size]);
         let is_boundary = |&index: &usize| index == statement_count || get_recipient(index - 1) != get_recipient(index);
-        let (mut first, mut signature_count) = (0, 0);
+        let (mut first, mut signature_count, mut batch_index) = (0, 0, 0);
         while first < statement_count {
             let limit = statement_count.min(first + BATCH_SIZE_MAX);
             let leaf_count = (first + 1..=limit).rfind(is_boundary).unwrap_or(limit) - first;
             let statements = &self.statements[first * statement_size..][..leaf_count * statement_size];
-            let digest = self.tree.compute_root(leaf_count, 0, statements.chunks_exact(statement_size), &[]);
-            let digest = digest.expect("a batch has 1 to BATCH_SIZE_MAX statements");
-            let mut root = Root { leaf_count: leaf_count as u8, digest, signature: [0; _] };
-            root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
-            signature_count += 1;
+            let signed_tree = &mut self.signed_trees[batch_index % BUILDER_BATCH_COUNT];
+            signature_count += usize::from(signed_tree.sign_statements(statements, leaf_count, keyring));
 
+            let SignedTree { tree, root, .. } = &*signed_tree;
             let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
             let batch = SignedBatch { statement_size, statements, proof };
             // The path of a range has up to two nodes per level.
@@ -260,7 +290,7 @@ impl BatchBuilder {
                 let is_group_end = is_boundary(&(first + end));
                 if is_group_end || end == leaf_count.min(start + capacity) {
                     self.payload.clear();
-                    batch.select_range(start..end, &self.tree, |part| part.encode(&mut self.payload));
+                    batch.select_range(start..end, tree, |part| part.encode(&mut self.payload));
                     output.push_datagram(kind, &self.payload);
                     start = end;
                 }
@@ -268,7 +298,7 @@ impl BatchBuilder {
                     finish_group(get_recipient(first + end - 1), std::mem::take(&mut signature_count), output);
                 }
             }
-            first += leaf_count;
+            (first, batch_index) = (first + leaf_count, batch_index + 1);
         }
         self.statements.clear();
     }

@@ -167,6 +167,11 @@ impl Keyring {
         &self.get_peer(peer_id).verifying
     }
 
+    /// Everything besides the statements that determines a batch's signature.
+    pub(crate) fn get_signer(&self) -> (ClusterId, NodeId, [u8; 32]) {
+        (self.cluster_id, self.node_id, self.signing.get_public_key())
+    }
+
     pub fn sign_bytes(&self, bytes: &[u8]) -> [u8; 64] {
         self.signing.sign_bytes(bytes)
     }

@@ -10,7 +10,7 @@ mod signatures;
 mod steps;
 
 use crate::lane::{InputClaim, Lane};
-use crate::output_sender::send_outputs;
+use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, create_workers};
 use crate::timeline::ClockOutbox;
@@ -115,6 +115,7 @@ enum Task {
     /// With the time at which the oldest output became ready.
     SignOutputs(Time),
     SignEarlyOutputs,
+    SignExpectedOutputs,
     SignCheckpoints,
     /// With the index of the link that they came from.
     VerifyCertificates(usize),
@@ -174,6 +175,9 @@ impl ReplicaService {
                 let header = (Kind::EarlyOutputs, clock.now);
                 return send_outputs(node, lane, header, &mut self.batch, &mut self.signed, sender, host);
             }
+            Task::SignExpectedOutputs => {
+                return prepare_outputs(node, &lane.shard, &mut self.batch, &mut self.signed, host);
+            }
             Task::SignCheckpoints => {
                 self.sign_batch(node, Kind::Checkpoints, host);
                 self.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
@@ -213,7 +217,8 @@ impl ReplicaService {
         let task = match purpose {
             Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
                 .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))
-                .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps)),
+                .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps))
+                .or_else(|| state.take_expected_outputs(batch, clock).then_some(Task::SignExpectedOutputs)),
             Purpose::SlowStep(priority) => state.take_slow_step(steps, priority, clock).then_some(Task::ExecuteSteps),
             Purpose::Background if state.answer_requests(lane, clock, effects) => None,
             Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))

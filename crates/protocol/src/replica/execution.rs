@@ -123,6 +123,16 @@ impl Replica {
         self.find_early_output(index)
     }
 
+    /// Returns the outputs of the undecided loops if this replica's commits of ballot 0 are decided, or `None` unless each has
+    /// one. They must not be sent.
+    pub fn find_expected_outputs(&self) -> Option<impl Iterator<Item = Output<'_>>> {
+        let loops = self.undecided_loops;
+        let is_committed = !loops.is_empty() && loops == self.agreement.get_committed_loops();
+        let outputs = move || loops.into_iter().map(|index| self.find_early_output(index));
+        (is_committed && outputs().all(|output| output.is_some()))
+            .then(|| outputs().flatten().map(|output| Output { early_slot: None, ..output }))
+    }
+
     fn find_early_output(&self, index: usize) -> Option<Output<'_>> {
         let (head, (value, period)) =
             (self.log.heads[index].position, self.agreement.find_initial_commit(self.agreement.get_open_slot(index))?);

@@ -7,6 +7,7 @@ mod delivery;
 mod devices;
 mod excess_input;
 mod execution;
+mod expected_outputs;
 mod failing_steps;
 mod fairness;
 mod first_step;

@@ -14,7 +14,7 @@ use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
 use crate::{Host, Node, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
-use quorumloop_wire::{LoopId, Time};
+use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -39,6 +39,9 @@ pub struct ReplicaShard {
     wake_at: Time,
     outputs: OutputQueue,
     early_outputs: OutputQueue,
+    /// The last period whose outputs were signed before their decision. `None` if a worker has several lanes: it keeps the
+    /// signatures of only one, and has other work meanwhile.
+    expected_period: Option<Period>,
     /// Visits in a row that found a backlog. While it is above 0, a visit stores input and applies no rule.
     deferral_count: u32,
     /// The peer whose certificates were verified last.
@@ -73,6 +76,7 @@ impl ReplicaShard {
             wake_at: clock.monotonic,
             outputs: OutputQueue::new(settings.timing),
             early_outputs: OutputQueue::new(settings.timing),
+            expected_period: (node.get_shards().count() <= node.worker_count).then_some(0),
             deferral_count: 0,
             certificate_sender: 0,
             commands: CommandOffers::new(node, shard),

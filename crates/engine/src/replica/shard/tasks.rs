@@ -101,6 +101,19 @@ impl ReplicaShard {
         !batch.is_empty()
     }
 
+    /// Takes, once per period, the outputs that will follow from the commits that are on their way.
+    pub fn take_expected_outputs(&mut self, batch: &mut BatchBuilder, clock: Clock) -> bool {
+        let period = self.timing.get_period(clock.now);
+        if self.expected_period.is_some_and(|expected_period| expected_period != period)
+            && self.outputs.get_loops().is_empty()
+            && let Some(outputs) = self.replica.find_expected_outputs()
+        {
+            outputs.for_each(|output| batch.add_statement(|bytes| output.encode(bytes)));
+            self.expected_period = Some(period);
+        }
+        !batch.is_empty()
+    }
+
     pub fn take_checkpoints(&mut self, batch: &mut BatchBuilder) -> bool {
         self.replica.take_unsigned_checkpoints(|checkpoint| batch.add_statement(|bytes| checkpoint.encode(bytes)));
         !batch.is_empty()
