@@ -3,13 +3,16 @@
 use super::condition::Condition;
 use super::timeline::{PeriodFacts, select_loop};
 use crate::report::Stage;
-use quorumloop_engine::{Decision, Shard, Timing};
-use quorumloop_wire::{NodeId, ReplicaSet, Time};
+use quorumloop_engine::{Milestones, Shard, Timing};
+use quorumloop_wire::{NodeId, Period, ReplicaSet, Time};
 
 /// Returns the duration of each stage that the replica took part in. A skipped stage counts toward the next one.
 #[inline]
-pub fn get_stage_durations(decision: &Decision, tick: Time, executed_at: Time) -> impl Iterator<Item = (Stage, Time)> {
-    let milestones = decision.milestones;
+pub fn get_stage_durations(
+    milestones: Milestones,
+    tick: Time,
+    executed_at: Time,
+) -> impl Iterator<Item = (Stage, Time)> {
     let end_times = [milestones.observed_at, milestones.committed_at, milestones.decided_at, executed_at];
     let stages = Stage::ALL.into_iter().zip(end_times).filter(|&(_, end_time)| end_time != 0);
     stages.scan(tick, |start_time, (stage, end_time)| Some((stage, end_time - std::mem::replace(start_time, end_time))))
@@ -17,17 +20,15 @@ pub fn get_stage_durations(decision: &Decision, tick: Time, executed_at: Time) -
 
 /// Returns how long before `executed_at` the replica sent the ballot 0 `COMMIT` that allows an early vote, or 0.
 #[inline]
-pub fn get_early_lead(decision: &Decision, executed_at: Time) -> Time {
-    let milestones = decision.milestones;
+pub fn get_early_lead(milestones: Milestones, executed_at: Time) -> Time {
     if milestones.committed_at == 0 || milestones.needed_recovery { 0 } else { executed_at - milestones.committed_at }
 }
 
 /// True if the output was too late for the last hop, and would have been even after the slowest timely decision.
 #[inline]
-pub fn is_slow_step(timing: Timing, decision: &Decision, executed_at: Time) -> bool {
-    let decided_at = decision.milestones.decided_at;
-    let timely_decided_at = decided_at.min(timing.get_hop_time(decision.period, 7));
-    decided_at == 0 || executed_at - decided_at > timing.get_hop_time(decision.period + 1, -1) - timely_decided_at
+pub fn is_slow_step(timing: Timing, period: Period, decided_at: Time, executed_at: Time) -> bool {
+    let timely_decided_at = decided_at.min(timing.get_hop_time(period, 7));
+    decided_at == 0 || executed_at - decided_at > timing.get_hop_time(period + 1, -1) - timely_decided_at
 }
 
 /// Finds the stage and the node that were last or absent in each of one loop's missed periods.

@@ -26,17 +26,22 @@ pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
 /// A binary search for keys that are mostly consecutive and mostly near the end.
 #[inline(always)]
 pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
-    let distance = items.back().map_or(-1, |last| get_key(last) - key);
-    let Ok(distance) = usize::try_from(distance) else { return Err(items.len()) };
-    match items.len().checked_sub(distance + 1) {
-        Some(index) if get_key(&items[index]) == key => Ok(index),
-        _ => search_whole_sequence(items, key, get_key),
+    match items.back().map_or(-1, |last| get_key(last) - key) {
+        ..0 => Err(items.len()),
+        0 => Ok(items.len() - 1),
+        distance => search_earlier_items(items, key, distance as usize, get_key),
     }
 }
 
-#[cold]
-fn search_whole_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
-    items.binary_search_by_key(&key, get_key)
+#[inline(never)]
+fn search_earlier_items<T>(
+    items: &VecDeque<T>,
+    key: i64,
+    distance: usize,
+    get_key: impl Fn(&T) -> i64,
+) -> Result<usize, usize> {
+    let index = items.len().checked_sub(distance + 1).filter(|&index| get_key(&items[index]) == key);
+    index.map_or_else(|| items.binary_search_by_key(&key, get_key), Ok)
 }
 
 #[derive(Clone, Copy)]
@@ -284,30 +289,25 @@ fn find_input<'a>(
     command: &'a mut CommandFrame,
     context: &mut Context,
 ) -> Option<[&'a [u8]; SOURCE_COUNT_MAX]> {
-    let mut input = [&[][..]; SOURCE_COUNT_MAX];
-    for (source, &digest) in outcome.frames[..COMMAND_SOURCE].iter().enumerate().filter(|(_, digest)| **digest != 0) {
-        let Some(readings) = frames.find_readings(outcome.period, source, digest) else {
-            if !frames.may_have_dropped(outcome.period) {
-                let detail = format_args!("source {source} never sent the decided frame {digest:016x}");
-                context.report_absence(Check::FrameOrigin, outcome.period, detail);
-            }
-            return None;
-        };
-        input[source] = readings;
+    let mut input = frames.find_frames(outcome.period, &outcome.frames);
+    if let Some(source) = (0..COMMAND_SOURCE).find(|&source| outcome.frames[source] != 0 && input[source].is_empty()) {
+        if !frames.may_have_dropped(outcome.period) {
+            let detail = format_args!("source {source} never sent the decided frame {:016x}", outcome.frames[source]);
+            context.report_absence(Check::FrameOrigin, outcome.period, detail);
+        }
+        return None;
     }
-    if outcome.frames[COMMAND_SOURCE] != 0 {
-        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], frames, context)?;
+    // For a deployment, a replica has recorded the command.
+    if outcome.frames[COMMAND_SOURCE] != 0 && input[COMMAND_SOURCE].is_empty() {
+        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
         input[COMMAND_SOURCE] = command;
     }
     Some(input)
 }
 
-/// A scenario gives the frame, so that a forged command is a violation. For a deployment, a replica recorded it.
+/// A scenario gives the frame, so that a forged command is a violation.
 #[cold]
-fn find_command(period: Period, digest: u64, frames: &FrameStore, context: &mut Context) -> Option<CommandFrame> {
-    if let Some(frame) = frames.find_readings(period, COMMAND_SOURCE, digest) {
-        return frame.try_into().ok();
-    }
+fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
     let first_periods = context.first_periods;
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
     let frame = (issued

@@ -30,11 +30,17 @@ impl FeedbackLayout {
         });
         Self(layouts.filter(|layout| !layout.channels.is_empty()).collect())
     }
+
+    #[inline]
+    pub fn find_feedback(&self, &Sample { period, source, values, .. }: &Sample) -> Option<Feedback> {
+        let channels = &self.0.iter().find(|layout| layout.source == source)?.channels;
+        Some(Feedback { period, source, hash: hash_values(values, channels.iter().map(|&(index, _)| index))? })
+    }
 }
 
 /// The feedback channels of one source in one period, as a frame has them or as a report implies them.
 #[derive(Clone, Copy)]
-struct Feedback {
+pub struct Feedback {
     period: Period,
     source: usize,
     hash: u64,
@@ -92,12 +98,7 @@ impl FeedbackCheck {
     }
 
     #[inline]
-    pub fn note_frame(&mut self, layout: &FeedbackLayout, sample: &Sample, context: &mut Context) {
-        let Some(SourceLayout { channels, .. }) = layout.0.iter().find(|layout| layout.source == sample.source) else {
-            return;
-        };
-        let Some(hash) = hash_values(sample.values, channels.iter().map(|&(index, _)| index)) else { return };
-        let frame = Feedback { period: sample.period, source: sample.source, hash };
+    pub fn note_frame(&mut self, frame: Feedback, context: &mut Context) {
         if frame.period < self.last_frame_period {
             // The timeline has moved back, so neither queue is in period order up to there.
             self.evicted_period = self.evicted_period.max(self.last_frame_period);
@@ -117,8 +118,15 @@ impl FeedbackCheck {
     fn check_frame(&mut self, frame: Feedback, context: &mut Context) {
         let first_period = frame.period - FRAME_PERIODS;
         while self.reports.pop_front_if(|report| report.period < first_period).is_some() {}
-        let mut recent = self.reports.iter().take_while(|report| report.period <= frame.period + 1);
-        if recent.any(|report| (report.source, report.hash) == (frame.source, frame.hash)) {
+        let is_match = |report: &Feedback| {
+            (report.hash, report.source) == (frame.hash, frame.source)
+                && (first_period..=frame.period + 1).contains(&report.period)
+        };
+        // A frame usually has the report of the previous period, and is checked after that of the next.
+        let usual_report = self.reports.get(self.reports.len().wrapping_sub(3));
+        if usual_report.is_some_and(is_match)
+            || self.reports.iter().take_while(|report| report.period <= frame.period + 1).any(is_match)
+        {
             return;
         }
         if self.evicted_period >= first_period {

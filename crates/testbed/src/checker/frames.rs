@@ -1,6 +1,6 @@
 //! The frames that one loop's sensors sent, in every variant, until their periods are decided.
 
-use quorumloop_wire::{Period, Sample, hash_frame, truncate_frame_digest};
+use quorumloop_wire::{Frames, Period, SOURCE_COUNT_MAX, Sample, hash_frame, truncate_frame_digest};
 use std::collections::VecDeque;
 
 /// Periods for which frames outlast their slot, so that re-execution can resume from a slightly older checkpoint.
@@ -13,6 +13,26 @@ struct PeriodFrames {
     /// For each frame: its readings, its source and its size.
     bytes: Vec<u8>,
     is_released: bool,
+}
+
+/// Adds the frames in `bytes` that have `names` to `frames`, and returns true if none is missing. The newest comes first,
+/// because a variant overrides the frame before it. So most variants of a divergent sensor are never hashed.
+#[inline(always)]
+fn select_frames<'a>(
+    mut bytes: &'a [u8],
+    names: &[u64; SOURCE_COUNT_MAX],
+    frames: &mut Frames<'a>,
+    name_frame: impl Fn(usize, &[u8]) -> u64,
+) -> bool {
+    while let Some((remainder, &[source, size])) = bytes.split_last_chunk() {
+        let source = usize::from(source);
+        let readings;
+        (bytes, readings) = remainder.split_at(remainder.len() - usize::from(size));
+        if names[source] != 0 && frames[source].is_empty() && name_frame(source, readings) == names[source] {
+            frames[source] = readings;
+        }
+    }
+    names.iter().zip(frames).all(|(&name, frame)| name == 0 || !frame.is_empty())
 }
 
 pub struct FrameStore {
@@ -48,7 +68,12 @@ impl FrameStore {
     pub fn store_frame(&mut self, sample: &Sample) {
         let index = self.search_period(sample.period).unwrap_or_else(|index| {
             let bytes = std::mem::take(&mut self.spare_buffer);
-            self.periods.insert(index, PeriodFrames { period: sample.period, bytes, is_released: false });
+            let frames = PeriodFrames { period: sample.period, bytes, is_released: false };
+            if index == self.periods.len() {
+                self.periods.push_back(frames)
+            } else {
+                self.periods.insert(index, frames)
+            }
             index
         });
         let bytes = &mut self.periods[index].bytes;
@@ -69,26 +94,17 @@ impl FrameStore {
         }
     }
 
-    /// `digest` is as in a decision's record. Frames are hashed only here, so most variants of a divergent sensor never are.
-    /// The newest comes first, because a variant overrides the frame before it.
+    /// Returns the readings of each frame that a decision names, or none if it is not here.
     #[inline]
-    pub fn find_readings(&self, period: Period, source: usize, digest: u64) -> Option<&[u8]> {
-        self.find_frame(period, source, |readings| hash_frame(period, source, readings) == digest).or_else(|| {
-            self.find_frame(period, source, |readings| truncate_frame_digest(period, source, readings) == digest)
-        })
-    }
-
-    #[inline]
-    fn find_frame(&self, period: Period, source: usize, is_match: impl Fn(&[u8]) -> bool) -> Option<&[u8]> {
-        let mut bytes = &self.periods[self.search_period(period).ok()?].bytes[..];
-        loop {
-            let (remainder, &[frame_source, size]) = bytes.split_last_chunk()?;
-            let readings;
-            (bytes, readings) = remainder.split_at(remainder.len() - usize::from(size));
-            if usize::from(frame_source) == source && is_match(readings) {
-                return Some(readings);
-            }
+    pub fn find_frames(&self, period: Period, names: &[u64; SOURCE_COUNT_MAX]) -> Frames<'_> {
+        let bytes = self.search_period(period).map_or(&[][..], |index| &self.periods[index].bytes);
+        let mut frames = Frames::default();
+        if !select_frames(bytes, names, &mut frames, |source, readings| hash_frame(period, source, readings)) {
+            select_frames(bytes, names, &mut frames, |source, readings| {
+                truncate_frame_digest(period, source, readings)
+            });
         }
+        frames
     }
 
     /// True if the sensors may have sent frames for `period` that the store no longer has.

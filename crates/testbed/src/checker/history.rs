@@ -35,7 +35,7 @@ pub struct Application {
 pub struct History {
     pub frames: FrameStore,
     /// In order. Only the unreplicated baseline, which starts anew in epoch 0, has several with one number.
-    epochs: VecDeque<EpochLog>,
+    epochs: Vec<EpochLog>,
     /// Each replica's last executed or installed slot.
     pub positions: [CheckpointId; REPLICA_COUNT],
     /// Hash and period of the states in recent certificates. One from a disk can be older than any slot in `epochs`.
@@ -59,7 +59,7 @@ impl History {
         cluster.program.write_initial_state(loop_id, &mut initial_state);
         Self {
             frames: FrameStore::new(capacity),
-            epochs: VecDeque::new(),
+            epochs: Vec::new(),
             positions: Default::default(),
             certified_states: VecDeque::new(),
             carried_slots: VecDeque::new(),
@@ -84,7 +84,7 @@ impl History {
                 return None;
             }
             self.close_epoch(0, context);
-            self.epochs.pop_front();
+            self.epochs.remove(0);
         }
         self.epochs.iter_mut().rev().skip(1).for_each(|log| log.evict_slots(OLD_EPOCH_SLOT_COUNT, |_| false));
         let mut log = EpochLog::new(epoch);
@@ -106,9 +106,14 @@ impl History {
         self.epochs.iter_mut().rfind(|log| log.epoch == position.epoch)?.find_slot(position.slot)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_voted_slot(&self, vote: Vote) -> Option<&Slot> {
-        self.epochs.iter().rev().filter(|log| log.epoch == vote.epoch).find_map(|log| log.find_period(vote.period))
+        for log in self.epochs.iter().rev().filter(|log| log.epoch == vote.epoch) {
+            if let Some(slot) = log.find_period(vote.period) {
+                return Some(slot);
+            }
+        }
+        None
     }
 
     fn is_vote_evicted(&self, vote: Vote) -> bool {
@@ -121,7 +126,7 @@ impl History {
         &mut self,
         replica: usize,
         position: CheckpointId,
-        outcome: Outcome,
+        outcome: &Outcome,
         context: &mut Context,
     ) -> Option<&mut Slot> {
         if position.slot == 1 && context.cluster.settings.replica_count == 1 {
@@ -129,14 +134,14 @@ impl History {
         }
         let index = self.open_epoch(position.epoch, context);
         if let Some(index) = index.filter(|&index| self.epochs[index].is_slot_new(position.slot)) {
-            self.insert_slot(index, position.slot, outcome, context);
+            self.insert_slot(index, position.slot, *outcome, context);
             return self.epochs[index].find_slot(position.slot);
         }
         let slot = index.and_then(|index| self.epochs[index].find_slot(position.slot));
         match &slot {
-            Some(slot) if slot.outcome == outcome => {}
+            Some(slot) if slot.outcome == *outcome => {}
             Some(Slot { index, outcome: expected, .. }) => {
-                let field = expected.name_difference(&outcome);
+                let field = expected.name_difference(outcome);
                 let detail = format_args!("replica {replica} has another {field} for slot {index} than the loop");
                 context.report_violation(Check::Agreement, outcome.period, detail);
             }
@@ -169,6 +174,9 @@ impl History {
     /// Checks the application that waits for the decision of `period` or of `position`.
     #[inline]
     pub fn match_application(&mut self, position: CheckpointId, period: Period, context: &mut Context) {
+        if self.unmatched.is_empty() {
+            return;
+        }
         let is_match = |Application { vote, early_slot, .. }: &Application| {
             vote.epoch == position.epoch && (vote.period == period || *early_slot == Some(position.slot))
         };
@@ -231,7 +239,7 @@ impl History {
         let Some(start_hash) = start_hash else {
             return context.report_absence(Check::EpochOrigin, epoch, format_args!("no replica started this epoch"));
         };
-        let earlier_slots = self.epochs.range(..index).flat_map(EpochLog::get_slots);
+        let earlier_slots = self.epochs[..index].iter().flat_map(EpochLog::get_slots);
         let mut states = earlier_slots.map(|slot| (slot.outcome.state_hash, slot.outcome.period)).rev().peekable();
         let last_period = states.peek().map(|&(_, period)| period);
         let initial_state = (hash_state(&self.initial_state), self.decided_periods.map_or(0, |(first, _)| first - 1));
@@ -255,17 +263,20 @@ impl History {
         }
     }
 
-    /// Checks that a correct replica signed only what it recorded as its output.
+    /// A correct replica signs only what it recorded as its output.
     #[inline]
-    pub fn check_vote(&self, replica: usize, vote: Vote, context: &mut Context) {
-        match self.find_voted_slot(vote) {
-            Some(slot) if slot.output_delays[replica].is_some() => {}
-            None if self.is_vote_evicted(vote) => context.count_unverified(),
-            _ => {
-                let detail = format_args!("replica {replica} signed an output for which it was not voting");
-                context.report_absence(Check::VoteBeforeRejoin, vote.period, detail);
-            }
+    pub fn is_vote_recorded(&self, replica: usize, vote: Vote) -> bool {
+        self.find_voted_slot(vote).is_some_and(|slot| slot.output_delays[replica].is_some())
+    }
+
+    /// Reports a vote that is not recorded.
+    #[cold]
+    pub fn reject_vote(&self, replica: usize, vote: Vote, context: &mut Context) {
+        if self.find_voted_slot(vote).is_none() && self.is_vote_evicted(vote) {
+            return context.count_unverified();
         }
+        let detail = format_args!("replica {replica} signed an output for which it was not voting");
+        context.report_absence(Check::VoteBeforeRejoin, vote.period, detail);
     }
 
     /// Checks that an applied value is the decided output, now or when its decision is recorded.
@@ -285,9 +296,10 @@ impl History {
             let statistics = &mut *context.statistics;
             statistics.stale_input_count += u64::from(is_stale);
             statistics.healthy_stale_input_count += u64::from(is_stale && self.has_healthy_sensors);
-            statistics.latency.add_sample(latency);
+            statistics.latency.add_samples(latency, 1);
             if let Some(delay) = voters.iter().filter_map(|replica| slot.output_delays[replica]).max() {
-                statistics.stage_latencies[Stage::Application as usize].add_sample(latency - Time::from(delay.get()));
+                statistics.stage_latencies[Stage::Application as usize]
+                    .add_samples(latency - Time::from(delay.get()), 1);
             }
         }
     }
@@ -323,7 +335,7 @@ impl History {
     fn reject_application(&self, application: Application, context: &mut Context) {
         let period = application.vote.period;
         if context.periods.contains(&period) {
-            context.statistics.latency.add_sample(application.latency);
+            context.statistics.latency.add_samples(application.latency, 1);
         }
         if self.is_slot_open(application) {
             if self.is_slot_carried(application) {

@@ -29,7 +29,7 @@ const MISSED_PERIOD_COUNT_MAX: usize = 2000;
 pub struct Durations {
     histogram: Histogram<u64>,
     /// The last value and how often it has repeated, not yet in `histogram`. The loops of a block share their times.
-    run: (Time, u64),
+    run: (u64, u64),
 }
 
 impl Default for Durations {
@@ -40,16 +40,16 @@ impl Default for Durations {
 
 impl Durations {
     #[inline]
-    pub fn add_sample(&mut self, duration: Time) {
-        if duration != self.run.0 {
+    pub fn add_samples(&mut self, duration: Time, count: u64) {
+        let duration_us = duration.clamp(0, 1 << 50) as u64 / 1000;
+        if duration_us != self.run.0 {
             self.flush_run();
         }
-        self.run = (duration, self.run.1 + 1);
+        self.run = (duration_us, self.run.1 + count);
     }
 
     fn flush_run(&mut self) {
-        if let (duration, count @ 1..) = std::mem::take(&mut self.run) {
-            let duration_us = duration.clamp(0, 1 << 50) as u64 / 1000;
+        if let (duration_us, count @ 1..) = std::mem::take(&mut self.run) {
             self.histogram.record_n(duration_us, count).expect("the histogram resizes itself");
         }
     }

@@ -50,6 +50,13 @@ struct StoredVote<Proof> {
     proof: Proof,
 }
 
+impl<Proof> StoredVote<Proof> {
+    #[inline(always)]
+    fn supports_vote(&self, vote: Vote, early_slot: Option<SlotIndex>) -> bool {
+        self.vote == vote && (self.early_slot.is_none() || self.early_slot == early_slot)
+    }
+}
+
 /// Holds a `Proof` of the caller's choice with each vote.
 pub struct VoteStore<Proof>(Vec<StoredVote<Proof>>);
 
@@ -90,19 +97,17 @@ impl<Proof> VoteStore<Proof> {
     /// Returns the final vote of `replica`, or its early one for `early_slot`.
     #[inline]
     pub fn find_vote(&self, replica: usize, vote: Vote, early_slot: Option<SlotIndex>) -> Option<&Proof> {
-        let is_match = |stored: &&StoredVote<Proof>| {
-            (stored.replica, stored.vote) == (replica, vote)
-                && (stored.early_slot.is_none() || stored.early_slot == early_slot)
-        };
-        self.0.iter().find(is_match).map(|stored| &stored.proof)
+        let stored = self.0.iter().find(|stored| stored.replica == replica && stored.supports_vote(vote, early_slot));
+        stored.map(|stored| &stored.proof)
     }
 
     /// Counts the final votes of `voters` and, if those are too few, the early ones for the slot that has the most.
     #[inline]
     pub fn find_support(&self, vote: Vote, voters: ReplicaSet, final_quorum: usize) -> Support {
         let get_support = |early_slot| {
-            let signers = voters.iter().filter(|&replica| self.find_vote(replica, vote, early_slot).is_some());
-            Support { signers: signers.collect(), early_slot }
+            let counted = self.0.iter().filter(|stored| stored.supports_vote(vote, early_slot));
+            let bits = counted.fold(0, |bits, stored| bits | 1 << stored.replica);
+            Support { signers: ReplicaSet::from_bits(bits & voters.to_bits()), early_slot }
         };
         let support = get_support(None);
         if support.signers.len() >= final_quorum {
@@ -114,6 +119,9 @@ impl<Proof> VoteStore<Proof> {
 
     #[inline]
     pub fn discard_through(&mut self, period: Period) {
-        self.0.retain(|stored| stored.vote.period > period);
+        match self.0.iter().all(|stored| stored.vote.period <= period) {
+            true => self.0.clear(),
+            false => self.0.retain(|stored| stored.vote.period > period),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Stops;
 use crate::manifest::Setup;
-use quorumloop_engine::{Cluster, Record, Timing};
+use quorumloop_engine::{Cluster, Item, Record, Timing};
 use quorumloop_wire::{LoopId, NodeId, Period, SOURCE_COUNT_MAX, Sample, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -136,28 +136,32 @@ impl TimeSeries {
         }
     }
 
-    /// `time` is that of the record's block, on a timeline that is `period_shift` periods ahead of true time.
-    #[inline]
-    pub fn note_record(&mut self, node: NodeId, time: Time, period_shift: Period, record: &Record) {
-        let timing = self.timing;
-        match *record {
-            Record::Frame { sample, .. } if sample.loop_id == self.loop_id => {
-                self.note_frame(Sample { period: sample.period - period_shift, ..sample })
+    /// `time` is that of the item's block, on a timeline that is `period_shift` periods ahead of true time.
+    pub fn note_item(&mut self, node: NodeId, time: Time, period_shift: Period, item: &Item) {
+        let (timing, plotted_loop) = (self.timing, self.loop_id);
+        match *item {
+            Item::Frames(run) => {
+                for sample in run.flatten().filter(|sample| sample.loop_id == plotted_loop) {
+                    self.note_frame(Sample { period: sample.period - period_shift, ..sample })
+                }
             }
-            Record::Applied { loop_id, period, delay, setpoints, .. } => {
-                let true_period = period - period_shift;
+            Item::Applications(run) => {
+                let (true_period, tick) = (run.period - period_shift, timing.get_tick(run.period));
                 self.update_bucket(true_period, |bucket| {
-                    bucket.latency_us.add_value((time.saturating_add(delay) - timing.get_tick(period)) as f64 / 1e3)
+                    run.for_each(|row| {
+                        bucket.latency_us.add_value((time.saturating_add(row.delay) - tick) as f64 / 1e3)
+                    })
                 });
-                self.note_setpoints(loop_id, true_period..true_period + 1, setpoints);
+                run.for_each(|row| self.note_setpoints(row.loop_id, true_period..true_period + 1, row.setpoints));
             }
-            Record::Missed { loop_id, first_period, period_count, setpoints } => {
+            Item::Record(Record::Missed { loop_id, first_period, period_count, setpoints }) => {
                 let first_period = first_period - period_shift;
                 self.note_setpoints(loop_id, first_period..first_period + period_count, setpoints)
             }
-            Record::Rejoined { .. } => self.update_bucket(timing.get_period(time) - period_shift, |bucket| {
-                *bucket.rejoin_counts.entry(node).or_default() += 1
-            }),
+            Item::Record(Record::Rejoined { .. }) => self
+                .update_bucket(timing.get_period(time) - period_shift, |bucket| {
+                    *bucket.rejoin_counts.entry(node).or_default() += 1
+                }),
             _ => {}
         }
     }

@@ -4,11 +4,12 @@ use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
-use crate::checker::votes::{Support, Vote};
+use crate::checker::votes::{Support, Vote, hash_output};
 use crate::report::Check;
 use anyhow::{Result, bail};
-use quorumloop_engine::Record;
-use quorumloop_wire::{LoopId, OutputStatement, Period, ReplicaSet, SignedBatch, Time};
+use quorumloop_engine::{ApplicationRow, ApplicationRun, Record};
+use quorumloop_protocol::LoopSet;
+use quorumloop_wire::{LoopId, Period, ReplicaSet, SignedBatch};
 use std::ops::Range;
 
 impl ShardChecker {
@@ -22,10 +23,6 @@ impl ShardChecker {
         match *record {
             Record::Votes { replica, payload } => {
                 self.check_votes(visit, replica, SignedBatch::parse(payload)?, statistics)
-            }
-            Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
-                let statement = OutputStatement { loop_id, epoch, period, early_slot: None, setpoints };
-                self.check_application(visit, &statement, voters, delay, statistics)?
             }
             Record::Missed { loop_id, first_period, period_count, setpoints } => {
                 self.check_miss(visit, loop_id, first_period..first_period + period_count, setpoints, statistics)?
@@ -43,12 +40,13 @@ impl ShardChecker {
             self.verify_queued_votes(statistics);
         }
         let current_period = self.timing.get_period(visit.clock.now);
+        let (indexes, is_always_correct) = (self.get_loop_indexes(visit.role), self.nodes[replica].is_always_correct);
         for statement in batch.get_votes() {
-            let Some(index) = self.shard.find_loop_index(statement.loop_id) else { continue };
-            let state = &mut self.loops[index];
-            if state.actuator_role != visit.role {
+            let Some(index) = self.shard.find_loop_index(statement.loop_id).filter(|index| indexes.contains(index))
+            else {
                 continue;
-            }
+            };
+            let state = &mut self.loops[index];
             let vote = state.actuation.votes.store_vote(replica, &statement, (), current_period);
             if statement.early_slot.is_some() {
                 // A correct replica can vote early for a value that is never decided.
@@ -59,8 +57,12 @@ impl ShardChecker {
             {
                 facts.votes[replica].add_member(index);
             }
-            if self.nodes[replica].is_always_correct {
-                state.history.check_vote(replica, vote, &mut self.reporter.open_context(statement.loop_id, statistics));
+            if is_always_correct && !state.history.is_vote_recorded(replica, vote) {
+                state.history.reject_vote(
+                    replica,
+                    vote,
+                    &mut self.reporter.open_context(statement.loop_id, statistics),
+                );
             }
         }
     }
@@ -78,39 +80,38 @@ impl ShardChecker {
         context.report_violation(Check::VoteSignature, period, detail);
     }
 
-    #[inline]
-    fn check_application(
+    pub(super) fn check_applications(
         &mut self,
         visit: &Visit,
-        statement: &OutputStatement,
-        voters: ReplicaSet,
-        delay: Time,
+        run: ApplicationRun,
         statistics: &mut Statistics,
     ) -> Result<()> {
-        let (index, period, vote) =
-            (self.get_own_loop_index(visit, statement.loop_id)?, statement.period, Vote::new(statement));
-        let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(statement.loop_id, statistics));
-        let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
-        let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
-        state.actuation.check_application(
-            period,
-            statement.setpoints,
-            self.knows_deadlines.then_some(latency),
-            context,
-        );
+        let (ApplicationRun { period, voters, .. }, get_index) = (run, self.create_loop_indexer(visit));
         // The actuator's timeline may be behind, so the elapsed time counts from the tick of the voters.
         let voter_offsets = voters.iter().map(|voter| self.nodes[voter].get_output_offset(period));
         let lag = voter_offsets.min().filter(|_| self.knows_deadlines).map_or(0, |offset| offset - visit.clock_offset);
-        state.actuation.check_elapsed_time(period, latency, lag, context);
-        if let Some(feedback) = &mut state.feedback {
-            feedback.note_report(&self.feedback_layout, period, statement.setpoints, context);
+        let possible_liars = ReplicaSet::from_predicate(|replica| !self.nodes[replica].is_always_correct);
+        let (mut loops, mut count, mut early_count) = (LoopSet::EMPTY, 0, 0);
+        for ApplicationRow { loop_id, epoch, delay, setpoints } in run {
+            let (index, vote) = (get_index(loop_id)?, Vote { period, epoch, output_hash: hash_output(setpoints) });
+            let (state, context) = (&mut self.loops[index], &mut self.reporter.open_context(loop_id, statistics));
+            let latency = (visit.clock.now + delay).saturating_sub(self.timing.get_tick(period));
+            let Support { signers, early_slot } = state.actuation.check_quorum(vote, voters, context);
+            state.actuation.check_application(period, setpoints, self.knows_deadlines.then_some(latency), context);
+            state.actuation.check_elapsed_time(period, latency, lag, context);
+            if let Some(feedback) = &mut state.feedback {
+                feedback.note_report(&self.feedback_layout, period, setpoints, context);
+            }
+            let has_correct_voter = signers.is_empty() || signers.to_bits() & !possible_liars.to_bits() != 0;
+            let application = Application { vote, voters, early_slot, latency, has_correct_voter };
+            state.history.check_application(application, context);
+            loops.add_member(index);
+            (count, early_count) = (count + 1, early_count + u64::from(early_slot.is_some()));
         }
-        let has_correct_voter = signers.is_empty() || signers.iter().any(|signer| self.nodes[signer].is_always_correct);
-        state.history.check_application(Application { vote, voters, early_slot, latency, has_correct_voter }, context);
         if let Some(facts) = self.timeline.find_facts(period - visit.period_shift) {
-            facts.applied.add_member(index);
-            statistics.progress.applied_count += 1;
-            statistics.early_applied_count += u64::from(early_slot.is_some());
+            facts.applied |= loops;
+            statistics.progress.applied_count += count;
+            statistics.early_applied_count += early_count;
         }
         Ok(())
     }
@@ -123,7 +124,7 @@ impl ShardChecker {
         setpoints: &[u8],
         statistics: &mut Statistics,
     ) -> Result<()> {
-        let (index, Range { start, end }) = (self.get_own_loop_index(visit, loop_id)?, periods);
+        let (index, Range { start, end }) = (self.create_loop_indexer(visit)(loop_id)?, periods);
         let context = &mut self.reporter.open_context(loop_id, statistics);
         let is_latched = self.loops[index].actuation.is_latched();
         self.loops[index].actuation.check_miss(start, end - start, setpoints, context);

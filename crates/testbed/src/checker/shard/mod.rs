@@ -1,6 +1,7 @@
 //! Checks the entries of one shard.
 
 mod actuator_records;
+mod decisions;
 mod nodes;
 mod replica_records;
 mod sensor_records;
@@ -22,8 +23,8 @@ use super::timeline::Timeline;
 use super::timing_evidence::TimingEvidence;
 use crate::manifest::Setup;
 use crate::scenario::{Fault, FaultKind};
-use anyhow::{Context as _, Result, bail, ensure};
-use quorumloop_engine::{Block, Clock, Record, Shard, Timing};
+use anyhow::{Context as _, Error, Result, anyhow, bail};
+use quorumloop_engine::{Block, Clock, Item, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
 use std::collections::BTreeMap;
@@ -84,6 +85,11 @@ impl Reporter {
             statistics,
         }
     }
+}
+
+#[cold]
+fn reject_loop(loop_id: LoopId, is_in_shard: bool) -> Error {
+    anyhow!("loop {loop_id} {}", if is_in_shard { "belongs to another device" } else { "is not in the shard" })
 }
 
 pub struct ShardChecker {
@@ -187,15 +193,17 @@ impl ShardChecker {
 
     #[inline]
     fn get_loop_index(&self, loop_id: LoopId) -> Result<usize> {
-        self.shard.find_loop_index(loop_id).with_context(|| format!("loop {loop_id} is not in the shard"))
+        self.shard.find_loop_index(loop_id).ok_or_else(|| reject_loop(loop_id, false))
     }
 
-    /// As [`Self::get_loop_index`], but a sensor or actuator node may name only the loops of its device.
+    /// Returns a function like [`Self::get_loop_index`], but a sensor or actuator node may name only the loops of its device.
     #[inline]
-    fn get_own_loop_index(&self, visit: &Visit, loop_id: LoopId) -> Result<usize> {
-        let index = self.get_loop_index(loop_id)?;
-        ensure!(self.get_loop_indexes(visit.role).contains(&index), "loop {loop_id} belongs to another device");
-        Ok(index)
+    fn create_loop_indexer(&self, visit: &Visit) -> impl Fn(LoopId) -> Result<usize> + use<> {
+        let (loops, indexes) = (self.shard.loops.clone(), self.get_loop_indexes(visit.role));
+        move |loop_id| match loop_id.wrapping_sub(loops.start) as usize {
+            index if indexes.contains(&index) => Ok(index),
+            _ => Err(reject_loop(loop_id, loops.contains(&loop_id))),
+        }
     }
 
     /// The loops in which the node of `role` takes part.
@@ -215,18 +223,19 @@ impl ShardChecker {
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
         let visit = self.start_visit(role, &block, time);
-        for record in block {
-            // A record has over 100 bytes, so it is borrowed where it was decoded.
-            let record = record.as_ref().map_err(|&error| error)?;
+        for item in block.read_items() {
+            let item = item?;
             if let Some(time_series) = &mut statistics.time_series {
-                time_series.note_record(node, block.clock.now, visit.period_shift, record);
+                time_series.note_item(node, block.clock.now, visit.period_shift, &item);
             }
-            match record {
-                Record::Frame { sample, .. } if split_role(role).0 == SENSOR_ROLE => {
-                    self.get_own_loop_index(&visit, sample.loop_id)?;
-                    self.check_sensor_frame(sample, statistics)?
-                }
-                _ => self.check_record(&visit, record, statistics)?,
+            match (item, split_role(role).0) {
+                (Item::Frames(run), ..ACTUATOR_ROLE) => self.check_frames(&visit, run, statistics)?,
+                (Item::Decisions(run), ..REPLICA_COUNT) => self.check_decisions(&visit, run, statistics)?,
+                (Item::Applications(run), ACTUATOR_ROLE) => self.check_applications(&visit, run, statistics)?,
+                (Item::Record(record), _) => self.check_record(&visit, &record, statistics)?,
+                (Item::Frames(_), _) => bail!("an actuator node cannot record a frame"),
+                (Item::Decisions(_), _) => bail!("only a replica node can record a decision"),
+                (Item::Applications(_), _) => bail!("only an actuator node can record an application"),
             }
         }
         if role < REPLICA_COUNT {

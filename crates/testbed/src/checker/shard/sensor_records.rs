@@ -1,31 +1,27 @@
-//! The frames of a sensor node.
+//! The frames of a sensor node, and those that a replica on another timeline has renumbered.
 
-use super::ShardChecker;
+use super::{ShardChecker, Visit};
 use crate::checker::statistics::Statistics;
 use anyhow::Result;
-use quorumloop_wire::Sample;
+use quorumloop_engine::FrameRun;
+use quorumloop_wire::REPLICA_COUNT;
 
 impl ShardChecker {
-    #[inline]
-    pub(super) fn check_sensor_frame(&mut self, sample: &Sample, statistics: &mut Statistics) -> Result<()> {
-        if statistics.probe.excludes_loop(sample.loop_id) {
-            return Ok(());
+    pub(super) fn check_frames(&mut self, visit: &Visit, run: FrameRun, statistics: &mut Statistics) -> Result<()> {
+        let get_index = self.create_loop_indexer(visit);
+        for sample in run {
+            let sample = sample?;
+            let state = &mut self.loops[get_index(sample.loop_id)?];
+            if statistics.probe.excludes_loop(sample.loop_id) {
+                continue;
+            }
+            if let Some(feedback) = state.feedback.as_mut().filter(|_| visit.role >= REPLICA_COUNT)
+                && let Some(frame) = self.feedback_layout.find_feedback(&sample)
+            {
+                feedback.note_frame(frame, &mut self.reporter.open_context(sample.loop_id, statistics));
+            }
+            state.history.frames.store_frame(&sample);
         }
-        let index = self.get_loop_index(sample.loop_id)?;
-        if let Some(feedback) = &mut self.loops[index].feedback {
-            feedback.note_frame(
-                &self.feedback_layout,
-                sample,
-                &mut self.reporter.open_context(sample.loop_id, statistics),
-            );
-        }
-        self.store_frame(sample)
-    }
-
-    #[inline]
-    pub(super) fn store_frame(&mut self, sample: &Sample) -> Result<()> {
-        let index = self.get_loop_index(sample.loop_id)?;
-        self.loops[index].history.frames.store_frame(sample);
         Ok(())
     }
 }
