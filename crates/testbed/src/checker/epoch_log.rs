@@ -12,7 +12,8 @@ use arrayvec::ArrayVec;
 use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
 use quorumloop_engine::hash_state;
 use quorumloop_wire::{
-    CheckpointId, Epoch, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, hash_frame, truncate_frame_digest,
+    CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, hash_frame,
+    truncate_frame_digest,
 };
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -44,7 +45,7 @@ fn search_earlier_items<T>(
     index.map_or_else(|| items.binary_search_by_key(&key, get_key), Ok)
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Slot {
     pub index: SlotIndex,
     pub outcome: Outcome,
@@ -88,12 +89,18 @@ pub struct EpochLog {
 }
 
 impl EpochLog {
-    pub fn new(epoch: Epoch) -> Self {
+    /// Each loop starts at another offset. Otherwise the newest slots of all loops would share a few sets of the cache.
+    pub fn new(epoch: Epoch, capacity: usize, loop_id: LoopId) -> Self {
+        let mut slots = VecDeque::with_capacity(capacity + 1);
+        for _ in 0..loop_id % 128 {
+            slots.push_back(Slot::default());
+            slots.pop_front();
+        }
         Self {
             epoch,
             start_hash: None,
             is_origin_checked: false,
-            slots: VecDeque::new(),
+            slots,
             retained: Vec::new(),
             evicted_slot: 0,
             executed: Snapshot { slot: 0, period: epoch, state: None },

@@ -2,6 +2,7 @@
 
 use quorumloop_wire::{Frames, Period, SOURCE_COUNT_MAX, Sample, hash_frame, truncate_frame_digest};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// Periods for which frames outlast their slot, so that re-execution can resume from a slightly older checkpoint.
 const RETENTION_PERIODS: Period = 48;
@@ -45,6 +46,8 @@ pub struct FrameStore {
     /// The last period whose frames were dropped because the store was full.
     evicted_period: Period,
     next_discard_period: Period,
+    /// Consecutive periods that were released and have left `periods`.
+    released_periods: Range<Period>,
 }
 
 impl FrameStore {
@@ -56,6 +59,7 @@ impl FrameStore {
             discarded_period: 0,
             evicted_period: 0,
             next_discard_period: 0,
+            released_periods: 0..0,
         }
     }
 
@@ -109,10 +113,11 @@ impl FrameStore {
 
     /// True if the sensors may have sent frames for `period` that the store no longer has.
     pub fn may_have_dropped(&self, period: Period) -> bool {
-        match self.search_period(period) {
-            Ok(index) => self.periods[index].is_released,
-            Err(_) => period <= self.discarded_period.max(self.evicted_period),
-        }
+        self.released_periods.contains(&period)
+            || match self.search_period(period) {
+                Ok(index) => self.periods[index].is_released,
+                Err(_) => period <= self.discarded_period.max(self.evicted_period),
+            }
     }
 
     /// Drops the frames of `period`, so that the next period reuses their buffer while it is in the cache.
@@ -122,6 +127,21 @@ impl FrameStore {
             self.periods[index].is_released = true;
             let bytes = std::mem::take(&mut self.periods[index].bytes);
             self.recycle_buffer(bytes);
+        }
+        while let Some(&PeriodFrames { period: oldest, is_released: true, .. }) = self.periods.front() {
+            if oldest != self.released_periods.end {
+                if self.released_periods.end > period - RETENTION_PERIODS {
+                    break;
+                }
+                self.discarded_period = self.discarded_period.max(self.released_periods.end - 1);
+                self.released_periods.start = oldest;
+            }
+            self.released_periods.end = oldest + 1;
+            self.periods.pop_front();
+        }
+        if self.periods.is_empty() {
+            // The next period then uses the start of the ring, which is in the cache.
+            self.periods.clear();
         }
     }
 

@@ -87,7 +87,7 @@ impl History {
             self.epochs.remove(0);
         }
         self.epochs.iter_mut().rev().skip(1).for_each(|log| log.evict_slots(OLD_EPOCH_SLOT_COUNT, |_| false));
-        let mut log = EpochLog::new(epoch);
+        let mut log = EpochLog::new(epoch, self.capacity, context.loop_id);
         if epoch == 0 {
             log.store_checkpoint(0, 0, &self.initial_state, context);
         }

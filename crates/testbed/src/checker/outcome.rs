@@ -5,7 +5,7 @@ use quorumloop_engine::Decision;
 use quorumloop_wire::{Period, SOURCE_COUNT_MAX};
 
 /// What all correct replicas must have in common for a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     pub period: Period,
     pub frames: [u64; SOURCE_COUNT_MAX],
