@@ -41,6 +41,11 @@ impl<const WORD_COUNT: usize> BitSet<WORD_COUNT> {
         self.0.iter().fold(0, |bits, word| bits | word) == 0
     }
 
+    #[inline]
+    pub fn count_members(&self) -> usize {
+        if self.is_empty() { 0 } else { self.0.iter().map(|word| word.count_ones() as usize).sum() }
+    }
+
     /// Returns a mask whose bit `i` is set if `first_index + i` is a member.
     #[inline]
     pub fn get_mask(&self, first_index: usize) -> u64 {

@@ -44,7 +44,7 @@ impl FetchWindow {
 
     /// Returns false if the window is full, also for an admitted loop: repeating its request would repeat the reply.
     pub fn admit_request(&mut self, index: usize) -> bool {
-        let has_room = self.admitted_loops.into_iter().count() < TRANSFER_COUNT_MAX;
+        let has_room = self.admitted_loops.count_members() < TRANSFER_COUNT_MAX;
         if has_room && !self.admitted_loops.contains(index) {
             self.admitted_loops.add_member(index);
             (self.has_moved, self.next_index) = (true, index + 1);

@@ -186,7 +186,7 @@ impl<'a> SignedBatch<'a> {
     }
 }
 
-/// The last batch that a [`BatchBuilder`] has signed at one position. Signing is deterministic, so an equal batch can reuse it.
+/// One of the last batches that a [`BatchBuilder`] has signed. Signing is deterministic, so an equal batch can reuse it.
 struct SignedTree {
     /// From [`Keyring::get_signer`].
     signer: Option<(ClusterId, NodeId, [u8; 32])>,
@@ -201,19 +201,19 @@ impl SignedTree {
         Self { signer: None, statements: Vec::with_capacity(BATCH_BYTE_COUNT_MAX), tree: MerkleTree::default(), root }
     }
 
-    /// Returns false if it already holds the signature.
-    fn sign_statements(&mut self, statements: &[u8], leaf_count: usize, keyring: &Keyring) -> bool {
+    fn has_signature(&self, statements: &[u8], leaf_count: usize, keyring: &Keyring) -> bool {
+        (usize::from(self.root.leaf_count), &self.statements[..], self.signer)
+            == (leaf_count, statements, Some(keyring.get_signer()))
+    }
+
+    fn sign_statements(&mut self, statements: &[u8], leaf_count: usize, keyring: &Keyring) {
         let (signer, root) = (Some(keyring.get_signer()), &mut self.root);
-        if (self.signer, usize::from(root.leaf_count), &self.statements[..]) == (signer, leaf_count, statements) {
-            return false;
-        }
         let digest = self.tree.compute_root(leaf_count, 0, statements.chunks_exact(statements.len() / leaf_count), &[]);
         (root.leaf_count, root.digest) =
             (leaf_count as u8, digest.expect("a batch has 1 to BATCH_SIZE_MAX statements"));
         root.signature = keyring.sign_bytes(&root.get_signed_bytes(&keyring.cluster_id, keyring.node_id));
         self.signer = signer;
         statements.clone_into(&mut self.statements);
-        true
     }
 }
 
@@ -222,6 +222,7 @@ pub struct BatchBuilder {
     statements: Vec<u8>,
     statement_count: usize,
     signed_trees: Box<[SignedTree; BUILDER_BATCH_COUNT]>,
+    newest_index: usize,
     payload: Vec<u8>,
 }
 
@@ -231,6 +232,7 @@ impl Default for BatchBuilder {
             statements: Vec::with_capacity(BUILDER_BATCH_COUNT * BATCH_BYTE_COUNT_MAX),
             statement_count: 0,
             signed_trees: Box::new(std::array::from_fn(|_| SignedTree::new())),
+            newest_index: 0,
             payload: Vec::with_capacity(PAYLOAD_SIZE_MAX),
         }
     }
@@ -271,15 +273,18 @@ impl BatchBuilder {
         let statement_size = self.statements.len() / statement_count;
         let get_recipient = |index: usize| get_recipient(&self.statements[index * statement_size..][..statement_size]);
         let is_boundary = |&index: &usize| index == statement_count || get_recipient(index - 1) != get_recipient(index);
-        let (mut first, mut signature_count, mut batch_index) = (0, 0, 0);
+        let (mut first, mut signature_count) = (0, 0);
         while first < statement_count {
             let limit = statement_count.min(first + BATCH_SIZE_MAX);
             let leaf_count = (first + 1..=limit).rfind(is_boundary).unwrap_or(limit) - first;
             let statements = &self.statements[first * statement_size..][..leaf_count * statement_size];
-            let signed_tree = &mut self.signed_trees[batch_index % BUILDER_BATCH_COUNT];
-            signature_count += usize::from(signed_tree.sign_statements(statements, leaf_count, keyring));
-
-            let SignedTree { tree, root, .. } = &*signed_tree;
+            let index = self.signed_trees.iter().position(|tree| tree.has_signature(statements, leaf_count, keyring));
+            if index.is_none() {
+                self.newest_index = (self.newest_index + 1) % BUILDER_BATCH_COUNT;
+                self.signed_trees[self.newest_index].sign_statements(statements, leaf_count, keyring);
+                signature_count += 1;
+            }
+            let SignedTree { tree, root, .. } = &self.signed_trees[index.unwrap_or(self.newest_index)];
             let proof = Proof { leaf_count: root.leaf_count, first_index: 0, signature: &root.signature, path: &[] };
             let batch = SignedBatch { statement_size, statements, proof };
             // The path of a range has up to two nodes per level.
@@ -298,7 +303,7 @@ impl BatchBuilder {
                     finish_group(get_recipient(first + end - 1), std::mem::take(&mut signature_count), output);
                 }
             }
-            (first, batch_index) = (first + leaf_count, batch_index + 1);
+            first += leaf_count;
         }
         self.statements.clear();
     }

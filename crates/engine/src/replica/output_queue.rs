@@ -1,13 +1,16 @@
 //! The loops of a shard whose outputs wait to share one signature.
 
+use crate::Shard;
 use crate::constants::IMMEDIATE_BATCH_COUNT;
 use quorumloop_protocol::{Clock, LoopSet, Timing};
-use quorumloop_wire::{Period, Time};
+use quorumloop_wire::{BATCH_SIZE_MAX, Period, Time};
 
 /// Times are monotonic.
 pub struct OutputQueue {
     timing: Timing,
     loops: LoopSet,
+    /// The first loop of each device.
+    device_starts: LoopSet,
     /// When the oldest of the waiting outputs became ready.
     pub oldest_at: Time,
     /// The period of the last batch, and the batches signed in it.
@@ -16,8 +19,10 @@ pub struct OutputQueue {
 }
 
 impl OutputQueue {
-    pub fn new(timing: Timing) -> Self {
-        Self { timing, loops: LoopSet::EMPTY, oldest_at: 0, batches: (0, 0), next_batch_at: Time::MIN }
+    pub fn new(timing: Timing, shard: &Shard) -> Self {
+        let device_starts =
+            shard.devices.iter().map(|device| (device.loops.start - shard.loops.start) as usize).collect();
+        Self { timing, loops: LoopSet::EMPTY, device_starts, oldest_at: 0, batches: (0, 0), next_batch_at: Time::MIN }
     }
 
     #[inline]
@@ -32,22 +37,37 @@ impl OutputQueue {
         }
     }
 
-    /// `get_delay` returns how long the oldest output may wait for others.
+    /// `get_delay` returns how long the oldest output may wait for others. A full batch gains nothing from waiting.
     #[inline]
     pub fn get_flush_time(&self, get_delay: impl FnOnce() -> Time) -> Time {
-        if self.loops.is_empty() {
-            return Time::MAX;
+        match self.loops.count_members() {
+            0 => Time::MAX,
+            BATCH_SIZE_MAX.. => self.oldest_at,
+            _ => (self.oldest_at + get_delay()).max(self.next_batch_at),
         }
-        (self.oldest_at + get_delay()).max(self.next_batch_at)
     }
 
-    /// Empties the queue.
+    /// Takes the loops of one signature, so that the actuator verifies it while the next is made. A device's outputs are not
+    /// split if they fit into one.
+    fn take_full_batch(&mut self) -> Option<LoopSet> {
+        let (first, end) = (self.loops.into_iter().next()?, self.loops.into_iter().nth(BATCH_SIZE_MAX)?);
+        let end =
+            self.device_starts.into_iter().filter(|start| (first + 1..=end).contains(start)).last().unwrap_or(end);
+        let loops = self.loops.select_members(|index| index < end);
+        self.loops -= loops;
+        Some(loops)
+    }
+
+    /// Takes a full batch, or else empties the queue.
     ///
     /// A faulty replica can time the decision of each loop, and a signature for each would overload the actuator. So after
     /// [`IMMEDIATE_BATCH_COUNT`], the next batch waits for half of the time that is left until a vote must be sent to meet its
     /// deadline. No output is held past that time, and the number of batches is logarithmic in the period.
     #[inline]
     pub fn take_loops(&mut self, clock: Clock) -> LoopSet {
+        if let Some(loops) = self.take_full_batch() {
+            return loops;
+        }
         let period = self.timing.get_period(clock.now);
         self.batches = (period, if self.batches.0 == period { self.batches.1 + 1 } else { 1 });
         let slack = self.timing.get_tick(period + 1) - self.timing.delay_bound_ns - clock.now;

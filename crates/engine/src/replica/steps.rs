@@ -110,8 +110,8 @@ impl ClaimedStep {
 type Outcome = (Result<(), StepError>, Option<Time>, Option<Box<dyn Suspension>>);
 
 #[inline]
-fn take_outcome(step: Step) -> Outcome {
-    (step.result, step.duration, step.suspension)
+fn take_outcome(step: &mut Step) -> Outcome {
+    (std::mem::replace(&mut step.result, Ok(())), step.duration, step.suspension.take())
 }
 
 #[inline]
@@ -256,7 +256,9 @@ impl StepBatch {
         };
         let is_pending = |step: &&mut ClaimedStep| step.job.failure.is_none();
         let mut steps = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
-        steps.extend(claimed_steps.iter_mut().filter(is_pending).map(|step| create_step(&mut step.job, node)));
+        for step in claimed_steps.iter_mut().filter(is_pending) {
+            steps.push(create_step(&mut step.job, node));
+        }
         let started_at = host.read_clock().monotonic;
         host.execute_steps(&node.cluster.program, &limits, &mut steps);
         let total = host.read_clock().monotonic - started_at;
@@ -264,7 +266,7 @@ impl StepBatch {
         let duration =
             Some(total / steps.len().max(1) as Time).filter(|&mean| mean <= SHORT_STEP_DURATION).unwrap_or(total);
         let mut outcomes = ArrayVec::<_, STEP_BATCH_SIZE_MAX>::new();
-        outcomes.extend(steps.drain(..).map(take_outcome));
+        steps.iter_mut().for_each(|step| outcomes.push(take_outcome(step)));
         drop(steps);
         claimed_steps
             .iter_mut()
@@ -294,7 +296,8 @@ impl StepBatch {
             ((timing.delay_bound_ns / 2).max(timing.period_ns / 20), claimed.suspension.take());
         let mut step = create_step(&mut claimed.job, node);
         host.note_work(Work::TimeSlice(suspension.expect("the step is suspended").resume_step(&mut step, time_slice)));
-        let outcome = take_outcome(step);
+        let outcome = take_outcome(&mut step);
+        drop(step);
         claimed.store_outcome(outcome, 0);
         *slice_count += 1;
         if claimed.is_retry {
