@@ -1,7 +1,7 @@
 //! Rule N: the value of the open slot that a new epoch carries forward, because some replica may have decided it.
 //!
 //! Any 3 signers of a `RESET` include a correct replica that committed the decided value. Such a replica gives up its
-//! own commit only on evidence that it was not decided.
+//! own commit only on evidence that it was not decided. `CarriedStates` in `verification/model/Protocol.tla` specifies it.
 
 use super::Agreement;
 use super::tally::DECIDED_BALLOT;

@@ -1,4 +1,5 @@
 //! The value that a recovery ballot may prepare, given a vector of statuses (V.1 and V.2).
+//! `IsChoice` in `verification/model/Protocol.tla` specifies it.
 
 use crate::quorum::filter_repeated;
 use arrayvec::ArrayVec;

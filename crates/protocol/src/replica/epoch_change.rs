@@ -1,5 +1,6 @@
 //! The way out of a stall in which too few replicas can vote: 3 of them sign one state as the start of a new epoch.
-//! These rules run once per period, and only for the loops that have stalled. See `journal/epoch-change.md`.
+//! These rules run once per period, and only for the loops that have stalled. See `journal/epoch-change.md`, and
+//! `SignReset` in `verification/model/Protocol.tla`.
 
 use super::Replica;
 use super::recomputation::report_carried_step;

@@ -1,6 +1,6 @@
 //! Rule L: a stalled replica accepts a peer's later state once it has computed the same state from frames that it has
 //! itself received. The peer's tags only say which frames to try, so nothing depends on their truth.
-//! See `journal/later-states.md`.
+//! `LaterStates` in `verification/model/Protocol.tla` specifies it. See `journal/later-states.md`.
 
 use super::Replica;
 use crate::executor::EagerResult;
