@@ -100,8 +100,36 @@ discarding. The campaign's seed passes with that, but by chance. Its first 90 ms
 | 3 variants, after it | 20 of 20 |
 
 A link is first in, first out, so a large enough flood delays its sender's true votes in any design that shares a link among loops. `docs/promises.md` now says that a replica
-that floods is faulty in all loops of the shard. The generator already gives `budget_flood` only to a single liar, but it still draws 64 variants for one of several. It was left so, and
-such a seed can fail.
+that floods is faulty in all loops of the shard. The generator already gives `budget_flood` only to a single liar, but it still draws 64 variants for one of several. It was left so at
+first, and such a seed could fail.
+
+#### Whether the flood can be isolated
+
+Each of these was built as an experiment on b3eb0c8, and run on the same 90 ms:
+
+| Change | Variants | Runs without a miss | Why it was not kept |
+|---|---|---|---|
+| None | 64 | 46 of 100 | |
+| Excess is served before background work | 64 | 57 of 100 | A flood would starve checkpoints and rejoins |
+| A link may lead by Δ instead of Δ/4 | 64 | 89 of 100 | A single flooder would take Δ from the correct peers, and a contested period has 2Δ to spare |
+| No shares at all | 64 | 98 of 100 | A single flooder could take everything |
+| A group of repeated observations or readings costs as much as one row. That is the best that a queue per loop could do | 64 | 88 of 100 | It only moves the limit |
+| The same | 256 | 0 of 30 | |
+| The same, and no shares | 256 | 2 of 30 | |
+| The same, and no shares | 1,024 | 0 of 30 | |
+
+The last rows show the limit itself. A receiver learns which loops a datagram concerns only by reading it, and the sender chooses how many precede its true votes. A socket per loop
+would not help, because the flooder's one worker and one interface send both. So a replica is correct in a loop only while its votes there can be read in time. Within that, isolation between loops holds.
+
+The assumption is therefore the one that `fair_queue.rs` enforces: a replica floods when a peer spends over Δ/4 longer on it in a period than on any other. In the simulator, a variant with its readings
+costs about 0.4 us, so Δ/4 is 125 of them per peer, or 21 variants in this scenario's 17 loops. The measurements agree:
+
+| Variants | 21 | 27 | 36 | 64 |
+|---|---|---|---|---|
+| Runs without a miss, of 100 | 100 | 99 | 97 | 46 |
+
+**The generator changed.** One of several liars now sends the most variants that stay within that limit, where it would have drawn more. A single liar is not limited, and no other draw has changed.
+`a_liar_just_below_a_flood_delays_no_loop_of_another_liar` runs seed 2250 at the limit.
 
 ### Tests
 

@@ -38,6 +38,21 @@ fn the_most_loaded_large_shards_miss_nothing() {
     });
 }
 
+/// One of the case's 4 liars sends as many variants as a replica can without flooding, and all 64 loops run ballots.
+#[test]
+fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
+    let generate_case = |simulator_seed| {
+        let case = Case::generate(Family::SelectiveLiar, 2250);
+        let (old_keys, new_keys) =
+            ("seed = 2250\nduration_ms = 714", format!("seed = {simulator_seed}\nduration_ms = 90"));
+        assert!(case.text.contains(old_keys) && case.text.contains("variant_count = 21,"), "{}", case.text);
+        let lines = case.text.lines().filter(|line| !["'pause'", "at_ms = 347"].iter().any(|late| line.contains(late)));
+        Case { text: Vec::from_iter(lines).join("\n").replace(old_keys, &new_keys), ..case }
+    };
+    let summary = run_generated_cases(generate_case, 0..3, 2);
+    assert_eq!((summary.case_count, summary.failures.values().next()), (3, None));
+}
+
 /// The flooding replica's true vote follows false ones that the actuator has ignored, and is part of the quorum.
 #[test]
 fn the_checker_keeps_a_timely_vote_that_follows_a_flood() {

@@ -11,9 +11,13 @@ pub fn format_replica(replica: usize) -> String {
 
 /// A fault that only lies, and that `loops` can restrict.
 pub fn draw_loop_lie(random: &mut Random, node: &str) -> String {
+    draw_limited_lie(random, node, usize::MAX)
+}
+
+fn draw_limited_lie(random: &mut Random, node: &str, variant_count_max: usize) -> String {
     let kind = match random.draw_index(6) {
         choice @ (0 | 1) => {
-            let variant_count = random.draw_item(&[1, 2, 3, 3, 7, 64]);
+            let variant_count = random.draw_item(&[1, 2, 3, 3, 7, 64]).min(variant_count_max);
             format!("'equivocate', variant_count = {variant_count}, withholds_commits = {}", choice == 1)
         }
         2 => "'withhold'".into(),
@@ -25,7 +29,7 @@ pub fn draw_loop_lie(random: &mut Random, node: &str) -> String {
 }
 
 /// A lie to some peers about some of `loops`, or another lie for each peer and loop.
-pub fn draw_selective_lie(random: &mut Random, node: &str, loops: &[usize]) -> String {
+pub fn draw_selective_lie(random: &mut Random, node: &str, loops: &[usize], variant_count_max: usize) -> String {
     let percent = random.draw_item(&[30, 70, 100, 100]);
     let loops: Vec<_> = loops.iter().filter(|_| random.draw_chance(percent)).collect();
     let keys = match random.draw_index(3) {
@@ -40,7 +44,7 @@ pub fn draw_selective_lie(random: &mut Random, node: &str, loops: &[usize]) -> S
             let classes: Vec<_> = classes.into_iter().filter(|_| random.draw_chance(60)).collect();
             format!("kind = 'omit', node = {node}, messages = {classes:?}")
         }
-        _ => draw_loop_lie(random, node),
+        _ => draw_limited_lie(random, node, variant_count_max),
     };
     format!("{keys}, loops = {loops:?}, to = [{}, 'actuators']", draw_replica_list(random))
 }

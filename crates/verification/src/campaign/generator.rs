@@ -13,6 +13,9 @@ const PERIOD_US: i64 = 2000;
 /// The loops per shard and [`PERIOD_US`] for which `docs/scenarios.md` says that the simulated workers suffice.
 const LOOP_CAPACITY: usize = 128;
 const LOOP_CAPACITY_WITHOUT_OFFLOAD: usize = 80;
+/// A simulated replica reads this many variants with their readings in Δ/4. A liar that sends one peer more in a period is a
+/// flooder by `docs/promises.md`, and so faulty in all loops of its shard. See `journal/campaign.md`.
+const FLOOD_VARIANT_COUNT: i64 = 125;
 /// Periods without a fault at the start of some scenarios, so that their faults meet a steady state.
 const LEAD_PERIODS: Period = 264;
 /// Between the end of one replica's fault and the start of another's.
@@ -326,6 +329,9 @@ impl Generator {
             let loops: Vec<_> = (0..self.loop_count).filter(|&loop_id| liar_indexes[loop_id] == index).collect();
             let (interval_us, node) = (self.draw_interval_us(0..20), format_replica(replica));
             let times = self.format_times(interval_us.start..interval_us.end + 20 * PERIOD_US);
+            let variants_per_peer = self.scale_time(FLOOD_VARIANT_COUNT) as usize / loops.len().max(1);
+            let variant_count_max =
+                if liar_count == 1 { usize::MAX } else { (REPLICA_COUNT - 1) * variants_per_peer.max(1) };
             for _ in 0..=self.random.draw_index(5) {
                 let keys = match liar_count == 1 && self.random.draw_chance(20) {
                     true => format!(
@@ -333,7 +339,7 @@ impl Generator {
                         draw_budget_flood(&mut self.random, &node),
                         draw_replica_list(&mut self.random)
                     ),
-                    false => draw_selective_lie(&mut self.random, &node, &loops),
+                    false => draw_selective_lie(&mut self.random, &node, &loops, variant_count_max),
                 };
                 self.faults.push(format!("{keys}, {times}"));
             }
