@@ -10,7 +10,7 @@ use crate::unused_votes::UnusedVotes;
 use crate::vote_verifier::{SharedLane, VoteVerifier};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, Record, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use quorumloop_controller::HeldSetpoints;
-use quorumloop_protocol::{Action, Actuator, Clock, Timeline, Timing, allocate_vector};
+use quorumloop_protocol::{Action, Actuator, Clock, LoopSet, Timeline, Timing, allocate_vector};
 use quorumloop_wire::{
     DatagramBuffer, FRAME_SIZE_MAX, Kind, LoopId, OutputStatement, Period, Sample, SignedBatch, Time, decode_floats,
     encode_floats,
@@ -156,8 +156,10 @@ impl ActuatorService {
         }
         let is_refusing = self.shared[lane_index].simulation_guard.is_refusing(period, clock.monotonic);
         let is_verified = |datagram: &Datagram| self.verified.contains(&datagram.index);
+        let mut ready_loops = if is_due { LoopSet::ALL } else { LoopSet::EMPTY };
         inbox.serve_datagrams(lane, host, is_verified, |datagram, host| {
-            if let Err(reason) = store_votes(lane, (loops, timeline), datagram, clock, (block, admit_unused), host) {
+            let state = (&mut loops[..], &mut ready_loops, &mut *timeline);
+            if let Err(reason) = store_votes(lane, state, datagram, clock, (block, admit_unused), host) {
                 lane.count_drops(&lane.links[datagram.link_index], reason, 1);
             }
         });
@@ -166,12 +168,10 @@ impl ActuatorService {
             let missing_loops = loops.iter().filter(|state| state.actuator.get_applied_period() < period - 1);
             node.cluster.program.prepare_safe_setpoints(missing_loops.map(|state| state.held.get_values()));
         }
-        if is_due || !self.verified.is_empty() {
-            for ((loop_index, state), loop_id) in loops.iter_mut().enumerate().zip(lane.shard.loops.clone()) {
-                if is_due || state.actuator.has_quorum() {
-                    self.poll_loop(loop_id, state, visit);
-                    self.shared[lane_index].demand.publish_loop(loop_index, &state.actuator);
-                }
+        if !ready_loops.is_empty() {
+            for loop_index in ready_loops.into_iter().take(loops.len()) {
+                self.poll_loop(lane.shard.loops.start + loop_index as LoopId, &mut loops[loop_index], visit);
+                self.shared[lane_index].demand.publish_loop(loop_index, &loops[loop_index].actuator);
             }
             self.shared[lane_index].demand.publish_needed_replicas(period);
         }
@@ -338,10 +338,10 @@ impl Visit<'_> {
     }
 }
 
-/// Stores the votes of a verified batch.
+/// Stores the votes of a verified batch, and adds the loops that then have a quorum to `ready_loops`.
 fn store_votes(
     lane: &Lane<ActuatorShard>,
-    (loops, timeline): (&mut [Loop], &mut Timeline),
+    (loops, ready_loops, timeline): (&mut [Loop], &mut LoopSet, &mut Timeline),
     datagram: Datagram,
     clock: Clock,
     (block, admit_unused): (&mut BlockWriter, &mut impl FnMut(usize, &[u8]) -> bool),
@@ -356,7 +356,11 @@ fn store_votes(
     let result = statements.try_for_each(|statement| {
         let vote = OutputStatement::parse(statement)?;
         let loop_index = lane.shard.find_loop_index(vote.loop_id).ok_or(DropReason::OutOfRange)?;
-        is_used |= loops[loop_index].actuator.store_vote(replica, &vote, clock)?;
+        let actuator = &mut loops[loop_index].actuator;
+        is_used |= actuator.store_vote(replica, &vote, clock)?;
+        if actuator.has_quorum() {
+            ready_loops.add_member(loop_index);
+        }
         Ok(())
     });
     if is_used || admit_unused(replica, datagram.payload) {

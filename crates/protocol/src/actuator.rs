@@ -55,11 +55,10 @@ impl Actuator {
     /// `replica` must have signed `vote`. Returns false if the vote is repeated or for another period, and so has no effect.
     #[inline]
     pub fn store_vote(&mut self, replica: usize, vote: &OutputStatement, clock: Clock) -> Result<bool, Rejection> {
-        let current_period = self.timing.get_period(clock.now);
         let tally = &mut self.tallies[vote.period as usize % 2];
         tally.check_vote(vote)?;
-        let is_timely = (current_period.max(self.open_period)..=current_period + 1).contains(&vote.period);
-        Ok(is_timely && tally.store_vote(replica, vote))
+        let times = self.timing.get_tick(vote.period - 1)..self.timing.get_tick(vote.period + 1);
+        Ok(vote.period >= self.open_period && times.contains(&clock.now) && tally.store_vote(replica, vote))
     }
 
     /// If this is false, [`Self::poll_action`] applies nothing, so its clock reading need not be fresh.
