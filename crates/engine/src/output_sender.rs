@@ -23,7 +23,7 @@ pub fn send_outputs<State>(
 }
 
 /// As [`send_outputs`], but sends nothing. `batch` keeps the signatures, which leave this process only if the same outputs
-/// are sent next.
+/// are decided.
 pub fn prepare_outputs(
     node: &Node,
     shard: &Shard,

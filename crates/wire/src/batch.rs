@@ -251,7 +251,7 @@ impl BatchBuilder {
     }
 
     /// Signs each [`BATCH_SIZE_MAX`] statements, appends the datagrams to `output`, and empties the builder, which must
-    /// not be empty. Returns the number of signatures that it computed: a repeated call reuses those of the last.
+    /// not be empty. Returns the number of signatures that it computed. It reuses its last [`BUILDER_BATCH_COUNT`].
     pub fn sign_batch(&mut self, kind: Kind, keyring: &Keyring, output: &mut DatagramBuffer) -> usize {
         let mut total_count = 0;
         self.sign_groups(kind, keyring, output, |_| 0, |_, signature_count, _| total_count += signature_count);

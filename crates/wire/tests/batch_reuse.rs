@@ -17,10 +17,11 @@ fn a_used_builder_gives_the_datagrams_of_a_new_one() {
     let (original, mut changed) = ([1; 400], [1; 400]);
     changed[399] = 2;
     let mut builder = BatchBuilder::default();
-    // Each case differs from the one before in at most one respect. 200 statements are 2 batches.
+    // Each case differs from an earlier one in at most one respect. 200 statements are 2 batches.
     for (case_index, (bytes, statement_size, keyring_index, expected_count)) in [
         (&original[..], 2, 0, 2),
         (&original, 2, 0, 0),
+        (&original[256..], 2, 0, 0),
         (&changed, 2, 0, 1),
         (&changed[..100], 2, 0, 1),
         (&changed[..100], 4, 0, 1),
