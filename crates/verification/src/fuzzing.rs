@@ -224,9 +224,9 @@ impl ReplicaFuzzer {
         ValueTag::from_value(&value).encode(&mut self.status_buffer);
         history.encode(&mut self.status_buffer);
         let (tags, known) = self.status_buffer.split_at(ValueTag::ENCODED_SIZE);
-        let known = Status::from_bytes(known);
-        let status =
-            script.take_item(&[known, known, known, Status::UNKNOWN, Status::from_bytes(&[1; STATUS_SIZE_MAX])]);
+        let (known, largest) = (Status::from_bytes(known), Status::from_bytes(&[1; STATUS_SIZE_MAX]));
+        let [plain, committed] = [false, true].map(Status::create_reference);
+        let status = script.take_item(&[known, known, known, Status::UNKNOWN, largest, plain, committed]);
         let (index, is_voting) = (script.take_item(&[0, 0, 1, 255]), script.take_index(2) == 0);
         let base = CheckpointId { slot: head.slot + script.take_item(&[0, 1]), ..head };
         let proposal = Some(EpochProposal { base, state_digest: Digest::compute(&[&STATE]) });
@@ -238,6 +238,8 @@ impl ReplicaFuzzer {
             Body::Prepare(ballot, value),
             Body::Commit(0, value),
             Body::CommitObserved,
+            Body::PrepareShared(ballot),
+            Body::CommitShared(ballot),
             Body::Commit(ballot, value),
             Body::Decided(value),
             Body::DecidedObserved,

@@ -45,7 +45,7 @@ pub use message::{
 pub use replica_set::ReplicaSet;
 pub use report::{EpochProposal, REPORT_CHECKPOINT_COUNT_MAX, REPORT_TAG_COUNT_MAX, Report, ValueTag};
 pub use sample::Sample;
-pub use status::{Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
+pub use status::{ExpansionBuffer, Field, History, PreparedTable, STATUS_SIZE_MAX, Status};
 pub use value::{Frames, Input, Value, ValueDigest};
 pub use verifying_key::VerifyingKey;
 

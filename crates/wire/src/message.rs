@@ -30,7 +30,11 @@ pub enum Body<'a> {
     Prepare(Ballot, Value),
     /// The sender's observation, for a recipient that holds the same frames. Its period takes the place of the ballot in the header.
     Observed(ValueDigest),
+    /// `PREPARE` of a recovery ballot for the recipient's observation.
+    PrepareShared(Ballot),
     Commit(Ballot, Value),
+    /// `COMMIT` of a recovery ballot for the recipient's observation.
+    CommitShared(Ballot),
     /// `COMMIT` of ballot 0 for the sender's observation.
     CommitObserved,
     Decided(Value),
@@ -97,10 +101,12 @@ pub enum MessageType {
     Checkpoint,
     Report,
     Observed,
+    PrepareShared,
+    CommitShared,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::Prepare,
         Self::Commit,
         Self::CommitObserved,
@@ -115,6 +121,8 @@ impl MessageType {
         Self::Checkpoint,
         Self::Report,
         Self::Observed,
+        Self::PrepareShared,
+        Self::CommitShared,
     ];
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -137,7 +145,9 @@ impl<'a> Body<'a> {
         match self {
             Self::Prepare(..) => MessageType::Prepare,
             Self::Observed(_) => MessageType::Observed,
+            Self::PrepareShared(_) => MessageType::PrepareShared,
             Self::Commit(..) => MessageType::Commit,
+            Self::CommitShared(_) => MessageType::CommitShared,
             Self::CommitObserved => MessageType::CommitObserved,
             Self::Decided(_) => MessageType::Decided,
             Self::DecidedObserved => MessageType::DecidedObserved,
@@ -157,6 +167,7 @@ impl<'a> Body<'a> {
     pub fn get_ballot(&self) -> Option<Ballot> {
         match *self {
             Self::Prepare(ballot, _) | Self::Commit(ballot, _) => Some(ballot),
+            Self::PrepareShared(ballot) | Self::CommitShared(ballot) => Some(ballot),
             Self::Status(ballot, _) | Self::Relay(ballot, _) => Some(ballot),
             Self::Observed(_) | Self::CommitObserved => Some(0),
             _ => None,
@@ -187,6 +198,7 @@ impl<'a> Body<'a> {
                 output.extend_from_slice(&digest.0);
             }
             Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
+            Self::PrepareShared(_) | Self::CommitShared(_) => {}
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
             Self::Relay(_, statuses) => statuses.iter().for_each(|&status| Status::encode(status, output)),
@@ -222,6 +234,8 @@ impl<'a> Body<'a> {
             }),
             MessageType::Commit => Self::Commit(ballot, Value::decode(reader)?),
             MessageType::CommitObserved => Self::CommitObserved,
+            MessageType::PrepareShared => Self::PrepareShared(ballot),
+            MessageType::CommitShared => Self::CommitShared(ballot),
             MessageType::Decided => Self::Decided(Value::decode(reader)?),
             MessageType::DecidedObserved => Self::DecidedObserved,
             MessageType::Logged => Self::Logged(Input::decode(reader)?),

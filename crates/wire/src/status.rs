@@ -17,6 +17,8 @@ const OBSERVED_FORM: u8 = 8;
 const ABSENT_FORM: u8 = 16;
 
 type Commit = (Ballot, Value);
+/// Room for a status with an observation and a commit.
+pub type ExpansionBuffer = [u8; 1 + 2 * Value::ENCODED_SIZE_MAX + size_of::<Ballot>()];
 
 /// One part of a [`Value`], with its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,13 +139,54 @@ pub struct Status<'a>(&'a [u8]);
 impl<'a> Status<'a> {
     pub const UNKNOWN: Self = Self(&[0]);
 
+    /// Returns a *reference*, which stands for the history of a replica that has observed what the recipient of the `STATUS` or
+    /// `RELAY` has, and has cast no other vote or, with `has_commit`, only its commit in ballot 0. It decodes as unknown.
+    #[inline]
+    pub const fn create_reference(has_commit: bool) -> Self {
+        Self(if has_commit { &[4] } else { &[3] })
+    }
+
+    /// Returns `has_commit` if this is a reference.
+    #[inline]
+    pub fn find_reference(self) -> Option<bool> {
+        if let [form @ (3 | 4)] = self.0 { Some(*form == 4) } else { None }
+    }
+
+    /// Returns the status that this one stands for if it is a reference to `observation`, and otherwise itself.
+    #[inline]
+    pub fn expand_reference<'b>(
+        self,
+        observation: impl FnOnce() -> &'b Value,
+        buffer: &'b mut ExpansionBuffer,
+    ) -> Status<'b>
+    where
+        'a: 'b,
+    {
+        let Some(has_commit) = self.find_reference() else { return self };
+        let size = 1 + observation().encode_into(&mut buffer[1..]);
+        buffer[0] = 1 + u8::from(has_commit);
+        if !has_commit {
+            return Status(&buffer[..size]);
+        }
+        let commit_offset = size + size_of::<Ballot>();
+        buffer[size..commit_offset].fill(0);
+        buffer.copy_within(1..size, commit_offset);
+        Status(&buffer[..commit_offset + size - 1])
+    }
+
+    /// Returns the observation, unless this is a reference or its start is malformed.
+    #[inline]
+    pub fn decode_observation(self) -> Option<Value> {
+        let [1 | 2, bytes @ ..] = self.0 else { return None };
+        Value::decode(&mut Reader::new(bytes)).ok()
+    }
+
     /// Returns the status, or [`Self::UNKNOWN`] if it is larger than that of a correct replica which has prepared in at most
     /// `ballot_count` recovery ballots. Each of those adds at most one entry per field.
     #[inline]
     pub fn limit_size(self, ballot_count: i64) -> Self {
         let entry_count = FIELD_COUNT * ballot_count.clamp(0, CONTENT_COUNT_MAX as i64) as usize;
-        let votes_size = 1 + 2 * Value::ENCODED_SIZE_MAX + size_of::<Ballot>();
-        if self.0.len() <= votes_size + entry_count * (1 + size_of::<Ballot>() + Digest::SIZE) {
+        if self.0.len() <= size_of::<ExpansionBuffer>() + entry_count * (1 + size_of::<Ballot>() + Digest::SIZE) {
             self
         } else {
             Self::UNKNOWN
@@ -187,6 +230,9 @@ impl<'a> Status<'a> {
 
 impl std::fmt::Debug for Status<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.decode_history().fmt(formatter)
+        match self.find_reference() {
+            Some(has_commit) => write!(formatter, "Reference {{ has_commit: {has_commit} }}"),
+            None => self.decode_history().fmt(formatter),
+        }
     }
 }

@@ -78,10 +78,23 @@ impl Value {
 
     #[inline(always)]
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        output.reserve(Self::ENCODED_SIZE_MAX);
-        encode_fields(self.period, &self.frames, output, Digest::is_absent, |digest, output| {
-            output.extend_from_slice(&digest.0);
-        });
+        let offset = output.len();
+        output.extend([0; Self::ENCODED_SIZE_MAX]);
+        let size = self.encode_into(&mut output[offset..]);
+        output.truncate(offset + size);
+    }
+
+    /// As [`Self::encode`]. Returns the size.
+    #[inline]
+    pub(crate) fn encode_into(&self, output: &mut [u8]) -> usize {
+        let (mut mask, mut size) = (0, size_of::<Period>() + 1);
+        for (source, frame) in self.frames.iter().enumerate().filter(|(_, frame)| !frame.is_absent()) {
+            output[size..size + Digest::SIZE].copy_from_slice(&frame.0);
+            (mask, size) = (mask | 1 << source, size + Digest::SIZE);
+        }
+        output[..size_of::<Period>()].copy_from_slice(&self.period.to_le_bytes());
+        output[size_of::<Period>()] = mask;
+        size
     }
 
     #[inline(always)]
@@ -111,13 +124,9 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        encode_fields(
-            self.period,
-            &self.frames,
-            output,
-            |frame| frame.is_empty(),
-            |frame, output| write_sized_bytes(frame, output),
-        );
+        output.extend(self.period.to_le_bytes());
+        output.push(self.frames.iter().rev().fold(0, |mask, frame| mask << 1 | u8::from(!frame.is_empty())));
+        self.frames.iter().filter(|frame| !frame.is_empty()).for_each(|frame| write_sized_bytes(frame, output));
     }
 
     #[inline]
@@ -134,28 +143,7 @@ pub(crate) fn read_readings<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Dec
     DecodeError::check_field(is_valid, "frame_size", readings.len()).map(|()| readings)
 }
 
-/// Writes the period, a bit mask of the sources that are present, and their frames.
-#[inline(always)]
-fn encode_fields<T>(
-    period: Period,
-    frames: &[T; SOURCE_COUNT_MAX],
-    output: &mut Vec<u8>,
-    is_absent: impl Fn(&T) -> bool,
-    write_frame: impl Fn(&T, &mut Vec<u8>),
-) {
-    output.extend(period.to_le_bytes());
-    let mask_offset = output.len();
-    output.push(0);
-    let mut mask = 0;
-    for (source, frame) in frames.iter().enumerate() {
-        if !is_absent(frame) {
-            mask |= 1 << source;
-            write_frame(frame, output);
-        }
-    }
-    output[mask_offset] = mask;
-}
-
+/// Reads the period, a bit mask of the sources that are present, and their frames.
 #[inline(always)]
 fn decode_fields<'a, T: Copy + Default>(
     reader: &mut Reader<'a>,

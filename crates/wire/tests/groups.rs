@@ -101,7 +101,7 @@ fn the_mask_must_have_one_bit_per_row() {
 
 #[test]
 fn an_unknown_type_ends_the_payload() {
-    for message_type in [0, 15, 30, 255] {
+    for message_type in [0, 15, 32, 255] {
         let mut payload = write_groups(&[create_message(0, Body::Contested); 3]).concat();
         payload[GROUP_HEADER_SIZE] = message_type;
         assert_eq!(MessageGroup::decode_all(&payload).count(), 1, "message_type={message_type}");

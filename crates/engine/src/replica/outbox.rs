@@ -4,9 +4,7 @@ use crate::lane::Lane;
 use crate::link::Sender;
 use crate::{Host, Node};
 use quorumloop_protocol::{Settings, allocate_vector};
-use quorumloop_wire::{
-    Body, DatagramBuffer, GroupWriter, Kind, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time,
-};
+use quorumloop_wire::{DatagramBuffer, GroupWriter, Kind, Message, PAYLOAD_SIZE_MAX, REPLICA_COUNT, ReplicaSet, Time};
 
 /// A worker's unsent messages.
 pub struct Outbox {
@@ -51,15 +49,7 @@ impl Outbox {
 
     #[inline(always)]
     pub fn push_message(&mut self, recipients: ReplicaSet, message: &Message) {
-        self.is_urgent |= matches!(
-            message.body,
-            Body::Observed(_)
-                | Body::Prepare(..)
-                | Body::Commit(..)
-                | Body::CommitObserved
-                | Body::Status(..)
-                | Body::Relay(..)
-        );
+        self.is_urgent |= message.body.get_ballot().is_some();
         if recipients != self.recipients {
             self.finish_group();
             self.recipients = recipients;

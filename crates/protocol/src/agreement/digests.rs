@@ -3,12 +3,12 @@
 //!
 //! A peer that holds other frames gets the whole value with the readings, or in reply to its `FETCH`.
 
-use super::tally::unite_slots;
+use super::tally::{get_peer_indexes, select_majority, unite_slots};
 use super::{Agreement, get_loop_index};
 use crate::SlotSet;
 use crate::frame_layout::Row;
 use crate::memory::Column;
-use quorumloop_wire::{Period, REPLICA_COUNT, ValueDigest, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{Period, ValueDigest, WEAK_QUORUM_SIZE};
 
 /// True if the local frames give both digests the same value.
 #[inline(always)]
@@ -146,9 +146,7 @@ impl Agreement {
     /// The slots in which 2 peers have observed something else than this replica.
     #[inline]
     pub(super) fn get_outvoted_slots(&self) -> SlotSet {
-        let [first, second, third] =
-            [1, 2, 3].map(|offset| self.get_differing_slots((self.replica_index + offset) % REPLICA_COUNT));
-        first & (second | third) | second & third
+        select_majority(get_peer_indexes(self.replica_index).map(|peer| self.get_differing_slots(peer)))
     }
 
     /// Returns whether the observations of two replicas are equal, or `None` if one is missing or that is unknown.

@@ -2,10 +2,14 @@
 
 use super::choice::choose_value;
 use super::statuses::VersionId;
-use super::tally::{OBSERVED_ID, ReplicaSlots, Vote, unite_slots};
+use super::tally::{
+    OBSERVED_ID, ReplicaSlots, Tally, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
+};
 use super::{Agreement, Context, MessageSink};
 use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
-use quorumloop_wire::{Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins};
+use quorumloop_wire::{
+    Ballot, Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins,
+};
 
 impl Agreement {
     /// The slots in whose recovery ballots this replica takes part.
@@ -40,8 +44,8 @@ impl Agreement {
     #[inline]
     pub fn get_history(&self, slot: usize) -> History {
         let (own, mut history) = (self.replica_index, History::default());
-        // The last status holds every prepare but that of its own ballot.
-        if self.masks.recovering.contains(slot) {
+        // The last status holds every prepare but that of its own ballot. A reference has none.
+        if self.masks.recovering.contains(slot) && self.statuses.get_own_status(slot).find_reference().is_none() {
             assert!(self.statuses.get_own_status(slot).decode_into(&mut history), "the own status must decode");
         }
         if let Some(Vote { ballot, value_id }) = self.prepares.find_vote(own, slot) {
@@ -63,19 +67,18 @@ impl Agreement {
         let abandoned = unite_slots(self.get_peers().iter(), |peer| self.statuses.has_status[peer]);
         let waiting = if has_passed(BALLOT_START_HOP_COUNT) { late - abandoned } else { SlotSet::ALL };
         let waiting = slots & waiting & self.masks.observed_now;
-        // A quorum is impossible once this replica is outvoted, and two peers differ as well.
-        let peers = [1, 2, 3].map(|offset| (self.replica_index + offset) % REPLICA_COUNT);
+        // A quorum is impossible once this replica is outvoted, and two observations of its peers differ as well.
         let split = (waiting & self.get_outvoted_slots()).select_members(|slot| {
-            (0..peers.len()).any(|index| {
-                self.compare_observations(slot, [peers[index], peers[(index + 1) % peers.len()]]) == Some(false)
-            })
+            let mut pairs = self.get_peers().iter().map(|peer| get_relayed_origins(self.replica_index, peer));
+            pairs.any(|pair| self.compare_observations(slot, pair) == Some(false))
         });
         waiting - split
     }
 
     /// Rule S.
     fn send_statuses(&mut self, slots: SlotSet, now: Time, send: &mut impl MessageSink) -> SlotSet {
-        let pending = slots - self.statuses.has_status[self.replica_index];
+        let own = self.replica_index;
+        let pending = slots - self.statuses.has_status[own];
         if pending.is_empty() {
             return pending;
         }
@@ -83,11 +86,15 @@ impl Agreement {
             let ballot = self.statuses.get_due_ballot(slot);
             let is_enabled = ballot > self.slots[slot].ballot && ballot >= self.get_value_period(slot, OBSERVED_ID);
             if is_enabled {
-                self.statuses.store_own_status(slot, &self.get_history(slot));
                 self.slots[slot].ballot = ballot;
             }
             is_enabled
         });
+        let has_rows = self.prepares.present[own] | (self.commits.present[own] - self.commits.matching[own]);
+        for slot in started & has_rows {
+            self.statuses.store_own_status(slot, &self.get_history(slot));
+        }
+        self.statuses.store_own_references(started - has_rows, self.commits.present[own]);
         self.masks.recovering |= started;
         self.masks.changed |= started;
         self.masks.committed -= started;
@@ -95,9 +102,19 @@ impl Agreement {
         started
     }
 
+    /// A peer that has observed the same gets a reference as it is stored. A correct replica has one observation per slot.
     fn send_own_statuses(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
         let create_body = |slot: usize| Body::Status(self.slots[slot].ballot, self.statuses.get_own_status(slot));
-        self.send_messages(recipients, slots, send, create_body);
+        for (recipients, slots) in group_recipients(recipients, |peer| slots & self.observations.matching[peer]) {
+            self.send_messages(recipients, slots, send, create_body);
+        }
+        let buffer = &mut [0; _];
+        for (recipients, slots) in group_recipients(recipients, |peer| slots - self.observations.matching[peer]) {
+            for slot in slots {
+                let status = self.statuses.get_own_status(slot).expand_reference(|| self.get_observation(slot), buffer);
+                send(recipients, &self.create_message(slot, Body::Status(self.slots[slot].ballot, status)));
+            }
+        }
     }
 
     /// Timeouts are absolute, so that a faulty replica cannot make one replica's timer expire before another's.
@@ -110,9 +127,9 @@ impl Agreement {
 
     /// The slots in which `round` has the messages of 2 peers, and has either timed out or waits for no other.
     fn get_complete_rounds(&self, received: &ReplicaSlots, round: i64, context: &Context) -> SlotSet {
-        let [first, second, third] = [1, 2, 3].map(|offset| received[(self.replica_index + offset) % REPLICA_COUNT]);
+        let majority = select_majority(get_peer_indexes(self.replica_index).map(|peer| received[peer]));
         let waiting = unite_slots(context.awaited_peers.iter(), |peer| SlotSet::ALL - received[peer]);
-        (first & (second | third) | second & third) - (waiting - self.get_timed_out_slots(round, context.now))
+        majority - (waiting - self.get_timed_out_slots(round, context.now))
     }
 
     /// Rule R.
@@ -130,19 +147,26 @@ impl Agreement {
     }
 
     fn send_own_relays(&self, recipient: usize, slots: SlotSet, send: &mut impl MessageSink) {
-        let (own, origins) = (self.replica_index, get_relayed_origins(self.replica_index, recipient));
-        self.send_messages(ReplicaSet::from_replica(recipient), slots, send, |slot| {
-            let find_status =
-                |origin| Some(self.statuses.get_status(origin, slot, self.statuses.find_version(own, origin, slot)?));
-            Body::Relay(self.slots[slot].ballot, origins.map(find_status))
-        });
+        let (origins, [first, second]) = (get_relayed_origins(self.replica_index, recipient), &mut [[0; _]; 2]);
+        for slot in slots {
+            let mut statuses = origins.map(|origin| self.statuses.find_relayed_status(origin, slot));
+            if !self.observations.matching[recipient].contains(slot) {
+                let get_observation = || self.get_observation(slot);
+                statuses[0] = statuses[0].map(|status| status.expand_reference(get_observation, first));
+                statuses[1] = statuses[1].map(|status| status.expand_reference(get_observation, second));
+            }
+            send(
+                ReplicaSet::from_replica(recipient),
+                &self.create_message(slot, Body::Relay(self.slots[slot].ballot, statuses)),
+            );
+        }
     }
 
     /// The status of the peer `origin` on which 2 of the other 3 replicas agree.
     #[inline]
     fn find_agreed_status(&self, origin: usize, slot: usize) -> Option<VersionId> {
         let [first, second, third] =
-            [1, 2, 3].map(|offset| self.statuses.find_version((origin + offset) % REPLICA_COUNT, origin, slot));
+            get_peer_indexes(origin).map(|sender| self.statuses.find_version(sender, origin, slot));
         first.filter(|_| first == second || first == third).or_else(|| second.filter(|_| second == third))
     }
 
@@ -156,13 +180,44 @@ impl Agreement {
         (copies.peek().is_none() || copies.any(|copy| copy.is_none_or(|copy| copy == status))).then_some(status)
     }
 
-    #[inline]
-    fn choose_from(&self, slot: usize, find_status: impl Fn(usize) -> Option<VersionId>) -> Option<Value> {
-        let vector = std::array::from_fn(|origin| match origin == self.replica_index {
-            true => Some(self.statuses.get_own_status(slot)),
-            false => find_status(origin).map(|id| self.statuses.get_status(origin, slot, id)),
+    /// Chooses the observation in those of `slots` whose vector has 3 references to it. That is the result of [`choose_value`]
+    /// whatever the fourth status is: it shares no other field with them, and they support no other commit.
+    fn choose_observations(&mut self, slots: SlotSet) {
+        let (own, statuses) = (self.replica_index, &self.statuses);
+        let peers @ [first, second, third] = get_peer_indexes(own).map(|origin| {
+            let copies = get_peer_indexes(origin).map(|sender| statuses.select_references(sender, origin));
+            unite_slots(0..2, |form| select_majority(copies.map(|forms| forms[form])))
         });
-        choose_value(&vector, self.ids[slot].previous_period)
+        let has_own = unite_slots(statuses.select_references(own, own), |slots| slots);
+        let chosen = (slots - statuses.has_choice) & (has_own & select_majority(peers) | first & second & third);
+        chosen.into_iter().for_each(|slot| self.slots[slot].chosen_id = Some(OBSERVED_ID));
+        self.statuses.has_choice |= chosen;
+        self.statuses.unprepared |= chosen;
+    }
+
+    /// Chooses from this replica's status and the version of each peer's that `find_version` returns for the peer and the slot.
+    #[inline(always)]
+    fn choose_from_vectors(&mut self, slots: SlotSet, find_version: impl Fn(&Self, usize, usize) -> Option<VersionId>) {
+        let slots = slots - self.statuses.has_choice;
+        if slots.is_empty() {
+            return;
+        }
+        let peers = get_peer_indexes(self.replica_index);
+        for (sender, origin) in peers.into_iter().flat_map(|sender| peers.map(|origin| (sender, origin))) {
+            for slot in slots & unite_slots(self.statuses.select_references(sender, origin), |slots| slots) {
+                let observation = *self.get_observation(slot);
+                self.statuses.expand_reference(sender, origin, slot, &observation);
+            }
+        }
+        self.store_choices(slots, |this, slot| {
+            let (own_status, buffer) = (this.statuses.get_own_status(slot), &mut [0; _]);
+            let mut vector = [Some(own_status.expand_reference(|| this.get_observation(slot), buffer)); REPLICA_COUNT];
+            for origin in peers {
+                vector[origin] =
+                    find_version(this, origin, slot).and_then(|id| this.statuses.find_status(origin, slot, id));
+            }
+            choose_value(&vector, this.ids[slot].previous_period)
+        });
     }
 
     /// Makes the value that `choose` returns, if any, the choice in each of `slots` that has none.
@@ -180,7 +235,10 @@ impl Agreement {
         let complete = self.get_complete_rounds(&self.statuses.has_relay, 2, context);
         let due = (running & complete & self.statuses.has_relay[self.replica_index]) - self.statuses.has_vector;
         self.statuses.has_vector |= due;
-        self.store_choices(due, |this, slot| this.choose_from(slot, |origin| this.find_agreed_status(origin, slot)));
+        if !due.is_empty() {
+            self.choose_observations(due);
+            self.choose_from_vectors(due, Self::find_agreed_status);
+        }
 
         // No other value was committed in ballot 0, and 2 correct observers took part in no ballot in between. This waits
         // for the timeout, because a timely vector may yield another value, which all replicas must then choose.
@@ -194,9 +252,7 @@ impl Agreement {
         // basis, and with the late one they usually save the period.
         let changed = due | (running & self.statuses.has_vector & self.statuses.has_new_status);
         self.statuses.has_new_status -= changed;
-        self.store_choices(changed, |this, slot| {
-            this.choose_from(slot, |origin| this.find_undisputed_status(origin, slot))
-        });
+        self.choose_from_vectors(changed, Self::find_undisputed_status);
     }
 
     /// The end of rule V. Only a replica that holds the readings prepares, so a decided value can always be executed.
@@ -228,10 +284,33 @@ impl Agreement {
     }
 
     fn send_own_prepares(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
-        self.send_messages(recipients, slots, send, |slot| {
-            let vote = self.prepares.find_vote(self.replica_index, slot).expect("the replica has prepared");
-            Body::Prepare(vote.ballot, *self.get_value(slot, vote.value_id))
-        });
+        self.send_own_votes(&self.prepares, recipients, slots, send, Body::PrepareShared, Body::Prepare);
+    }
+
+    /// Sends this replica's votes of `tally`. One for its observation has no row if the recipient has observed the same.
+    #[inline(always)]
+    pub(super) fn send_own_votes(
+        &self,
+        tally: &Tally,
+        recipients: ReplicaSet,
+        slots: SlotSet,
+        send: &mut impl MessageSink,
+        create_shared: impl Fn(Ballot) -> Body<'static>,
+        create_whole: impl Fn(Ballot, Value) -> Body<'static>,
+    ) {
+        if slots.is_empty() {
+            return;
+        }
+        let get_vote = |slot| tally.find_vote(self.replica_index, slot).expect("the replica has voted");
+        let observed = slots.select_members(|slot| get_vote(slot).value_id == OBSERVED_ID);
+        let select_shared = |peer: usize| observed & self.observations.matching[peer];
+        for (recipients, slots) in group_recipients(recipients, select_shared) {
+            self.send_messages(recipients, slots, send, |slot| create_shared(get_vote(slot).ballot));
+        }
+        let create_body = |slot| create_whole(get_vote(slot).ballot, *self.get_value(slot, get_vote(slot).value_id));
+        for (recipients, slots) in group_recipients(recipients, |peer| slots - select_shared(peer)) {
+            self.send_messages(recipients, slots, send, create_body);
+        }
     }
 
     pub(super) fn resend_recovery_votes(

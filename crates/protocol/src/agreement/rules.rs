@@ -1,6 +1,6 @@
 //! The order of the rules, and those of ballot 0 (D, K, O, C).
 
-use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, unite_slots};
+use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, group_recipients, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
 use crate::{FRAME_PERIODS, LoopSet, SlotSet};
 use quorumloop_wire::{
@@ -18,9 +18,13 @@ impl Agreement {
         create_body: impl Fn(usize) -> Body<'a>,
     ) {
         for slot in slots {
-            let loop_id = self.first_loop_id + get_loop_index(slot) as LoopId;
-            send(recipients, &Message { loop_id, slot: self.ids[slot], body: create_body(slot) });
+            send(recipients, &self.create_message(slot, create_body(slot)));
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn create_message<'a>(&self, slot: usize, body: Body<'a>) -> Message<'a> {
+        Message { loop_id: self.first_loop_id + get_loop_index(slot) as LoopId, slot: self.ids[slot], body }
     }
 
     /// Updates the masks that follow from the stored votes.
@@ -88,8 +92,9 @@ impl Agreement {
             return voted;
         }
         self.announce_contests(send);
+        let recovering = self.masks.recovering;
         let voted = voted | self.advance_recovery(context, send);
-        self.send_readings(context.now, send);
+        self.send_readings(context.now, self.masks.recovering - recovering, send);
         voted
     }
 
@@ -133,23 +138,25 @@ impl Agreement {
         earlier.select_members(|slot| self.period - self.get_value_period(slot, OBSERVED_ID) >= FRAME_PERIODS)
     }
 
-    /// Sends the whole observation and its readings to each peer that has observed something else.
+    /// Sends the whole observation and its readings to each peer that has observed something else. In `started`, the first
+    /// `STATUS` has just carried the observation.
     ///
     /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
     /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
     /// them even without a contest, which such a peer would otherwise start. No peer lags before its observation is due, or a
     /// faulty replica could make the first correct one that decides send all readings to the last.
-    fn send_readings(&mut self, now: Time, send: &mut impl MessageSink) {
+    fn send_readings(&mut self, now: Time, started: SlotSet, send: &mut impl MessageSink) {
         let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
         let early = self.masks.observed_now.keep_if(now <= self.timing.get_hop_time(self.period, 2));
-        for peer in self.get_peers().iter() {
-            let lagging = (self.masks.decided | self.masks.recovering) - self.get_observing_slots(peer) - early;
-            let lacking = contested & (self.get_differing_slots(peer) | lagging);
-            let lacking = lacking | (outdated - self.get_observing_slots(peer));
-            let (recipient, unsent) = (ReplicaSet::from_replica(peer), lacking - self.masks.sent_readings[peer]);
-            self.send_messages(recipient, unsent, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
-            self.send_messages(recipient, unsent, send, |slot| self.create_readings(slot, self.get_observation(slot)));
-            self.masks.sent_readings[peer] |= lacking;
+        let finished = (self.masks.decided - early) | self.masks.recovering;
+        let shares = group_recipients(self.get_peers(), |peer| {
+            let lacking = contested & (self.get_differing_slots(peer) | (finished - self.get_observing_slots(peer)));
+            (lacking | (outdated - self.get_observing_slots(peer))) - self.masks.sent_readings[peer]
+        });
+        for (recipients, slots) in shares {
+            self.send_messages(recipients, slots - started, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+            self.send_messages(recipients, slots, send, |slot| self.create_readings(slot, self.get_observation(slot)));
+            recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
         }
     }
 
@@ -276,12 +283,9 @@ impl Agreement {
     }
 
     fn send_own_commits(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
-        let get_commit = |slot| self.commits.find_vote(self.replica_index, slot).expect("the replica has committed");
         let observed = slots & self.commits.matching[self.replica_index];
         self.send_messages(recipients, observed, send, |_| Body::CommitObserved);
-        let create_body =
-            |slot| Body::Commit(get_commit(slot).ballot, *self.get_value(slot, get_commit(slot).value_id));
-        self.send_messages(recipients, slots - observed, send, create_body);
+        self.send_own_votes(&self.commits, recipients, slots - observed, send, Body::CommitShared, Body::Commit);
     }
 
     /// Returns a value of the open `slot` that a rule is waiting for the readings of. `carried_value` is that of rule N.

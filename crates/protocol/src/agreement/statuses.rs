@@ -2,12 +2,15 @@
 //!
 //! Ballots follow the clock, so replicas enter the same one without exchanging messages, and whatever belongs to a
 //! ballot is dropped at once when it ends. See `journal/recovery-ballots.md`.
+//!
+//! A status that is a [reference](Status::create_reference) to this replica's observation stays two bits, unless rule V has to
+//! compare it with one that is not. See `journal/references.md`.
 
 use super::tally::ReplicaSlots;
 use crate::memory::Column;
 use crate::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, SlotSet, allocate_vector};
 use arrayvec::ArrayVec;
-use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, STATUS_SIZE_MAX, Status, get_relayed_origins};
+use quorumloop_wire::{Ballot, History, Period, REPLICA_COUNT, STATUS_SIZE_MAX, Status, Value, get_relayed_origins};
 
 type StatusBytes = ArrayVec<u8, STATUS_SIZE_MAX>;
 
@@ -44,6 +47,10 @@ pub struct StatusStore {
     /// By sender, this replica included.
     pub has_status: ReplicaSlots,
     pub has_relay: ReplicaSlots,
+    /// By sender and origin: the status is a reference, and one with a commit. They are written with every status or relay, and
+    /// never cleared. This replica's own pair is about its last status, of whatever ballot.
+    references: [ReplicaSlots; REPLICA_COUNT],
+    committed: [ReplicaSlots; REPLICA_COUNT],
     /// By origin: its status was in this replica's relay. One that arrives later is no part of the agreed vector.
     pub relayed: ReplicaSlots,
     /// Rule V has been tried on the vector.
@@ -59,7 +66,7 @@ pub struct StatusStore {
     has_versions: ReplicaSlots,
     /// By the origin's distance from this replica, less 1.
     versions: [Column<Versions>; REPLICA_COUNT - 1],
-    /// This replica's last status, of whatever ballot.
+    /// This replica's last status, of whatever ballot, unless it is a reference.
     own_statuses: Column<StatusBytes>,
     scratch: Vec<u8>,
 }
@@ -77,6 +84,8 @@ impl StatusStore {
             long: SlotSet::EMPTY,
             has_status: Default::default(),
             has_relay: Default::default(),
+            references: Default::default(),
+            committed: Default::default(),
             relayed: Default::default(),
             has_vector: SlotSet::EMPTY,
             has_choice: SlotSet::EMPTY,
@@ -144,27 +153,35 @@ impl StatusStore {
         (origin + REPLICA_COUNT - 1 - self.replica_index) % REPLICA_COUNT
     }
 
-    /// Returns false if the bytes of `status` have not been kept.
     #[inline]
-    fn store_version(&mut self, sender: usize, origin: usize, slot: usize, status: Option<Status>) -> bool {
+    fn store_version(&mut self, sender: usize, origin: usize, slot: usize, status: Status) {
         let versions = &mut self.versions[self.get_column_index(origin)][slot];
         if !self.has_versions[origin].contains(slot) {
             self.has_versions[origin].add_member(slot);
             versions.statuses.iter_mut().for_each(ArrayVec::clear);
         }
-        versions.ids[sender] = status.map(|status| versions.intern_status(status));
+        versions.ids[sender] = Some(versions.intern_status(status));
+    }
+
+    /// Stores what `sender` reports as the status of `origin`.
+    #[inline]
+    fn store_copy(&mut self, sender: usize, origin: usize, slot: usize, status: Option<Status>) {
+        let reference = status.and_then(Status::find_reference);
+        self.references[sender][origin].set_member(slot, reference.is_some());
+        match (status, reference) {
+            (_, Some(has_commit)) => self.committed[sender][origin].set_member(slot, has_commit),
+            (Some(status), None) => self.store_version(sender, origin, slot, status),
+            (None, None) => self.versions[self.get_column_index(origin)][slot].ids[sender] = None,
+        }
         self.has_new_status.add_member(slot);
         self.is_in_use = true;
-        versions.ids[sender].is_some_and(|id| usize::from(id) < versions.statuses.len())
     }
 
     /// Keeps the first status of `sender` in the ballot that is due.
     #[inline]
     pub fn store_status(&mut self, sender: usize, slot: usize, ballot: Ballot, status: Status) {
-        if ballot == self.get_due_ballot(slot)
-            && !self.has_status[sender].contains(slot)
-            && self.store_version(sender, sender, slot, Some(status))
-        {
+        if ballot == self.get_due_ballot(slot) && !self.has_status[sender].contains(slot) {
+            self.store_copy(sender, sender, slot, Some(status));
             self.has_status[sender].add_member(slot);
         }
     }
@@ -174,10 +191,27 @@ impl StatusStore {
     pub fn store_relay(&mut self, sender: usize, slot: usize, ballot: Ballot, statuses: [Option<Status>; 2]) {
         if ballot == self.get_due_ballot(slot) && !self.has_relay[sender].contains(slot) {
             for (origin, status) in get_relayed_origins(sender, self.replica_index).into_iter().zip(statuses) {
-                self.store_version(sender, origin, slot, status);
+                self.store_copy(sender, origin, slot, status);
             }
             self.has_relay[sender].add_member(slot);
         }
+    }
+
+    /// Replaces the reference that `sender` has sent as the status of `origin` by its bytes. `observation` is this replica's.
+    #[inline]
+    pub fn expand_reference(&mut self, sender: usize, origin: usize, slot: usize, observation: &Value) {
+        let reference = Status::create_reference(self.committed[sender][origin].contains(slot));
+        self.store_version(sender, origin, slot, reference.expand_reference(|| observation, &mut [0; _]));
+        self.references[sender][origin].set_member(slot, false);
+    }
+
+    /// Stores references as this replica's statuses for the ballot that is due. Those in `committed` have a commit.
+    pub fn store_own_references(&mut self, slots: SlotSet, committed: SlotSet) {
+        let own = self.replica_index;
+        self.references[own][own] |= slots;
+        self.committed[own][own] = (self.committed[own][own] - slots) | (committed & slots);
+        self.has_status[own] |= slots;
+        self.is_in_use = true;
     }
 
     /// Stores this replica's status for the ballot that is due.
@@ -189,30 +223,61 @@ impl StatusStore {
         self.own_statuses[slot]
             .try_extend_from_slice(&self.scratch)
             .expect("a status has at most STATUS_SIZE_MAX bytes");
+        self.references[self.replica_index][self.replica_index].set_member(slot, false);
         self.has_status[self.replica_index].add_member(slot);
         self.is_in_use = true;
+    }
+
+    #[inline(always)]
+    fn find_reference(&self, origin: usize, slot: usize) -> Option<Status<'static>> {
+        let create_reference = || Status::create_reference(self.committed[origin][origin].contains(slot));
+        self.references[origin][origin].contains(slot).then(create_reference)
     }
 
     /// The replica must have sent a status in `slot`.
     #[inline]
     pub fn get_own_status(&self, slot: usize) -> Status<'_> {
-        Status::from_bytes(&self.own_statuses[slot])
+        self.find_reference(self.replica_index, slot).unwrap_or_else(|| Status::from_bytes(&self.own_statuses[slot]))
     }
 
-    /// Returns the version of the status of the peer `origin` that `sender` reports. This replica reports what it has relayed.
+    /// Returns the status of the peer `origin` in this replica's relay.
     #[inline(always)]
-    pub fn find_version(&self, sender: usize, origin: usize, slot: usize) -> Option<VersionId> {
-        let (present, sender) = match sender {
+    pub fn find_relayed_status(&self, origin: usize, slot: usize) -> Option<Status<'_>> {
+        let find_bytes = || self.find_status(origin, slot, self.find_version(origin, origin, slot)?);
+        self.relayed[origin].contains(slot).then(|| self.find_reference(origin, slot).or_else(find_bytes)).flatten()
+    }
+
+    /// Returns the slots in which `sender` reports on the status of `origin`, and the sender under which that is stored. This
+    /// replica reports what it has relayed.
+    #[inline(always)]
+    fn find_copies(&self, sender: usize, origin: usize) -> (&SlotSet, usize) {
+        match sender {
             _ if sender == origin => (&self.has_status[origin], origin),
             _ if sender == self.replica_index => (&self.relayed[origin], origin),
             _ => (&self.has_relay[sender], sender),
-        };
+        }
+    }
+
+    /// Returns the slots in which `sender` reports the status of `origin` as a reference to this replica's observation: without
+    /// a commit, and with one.
+    #[inline]
+    pub fn select_references(&self, sender: usize, origin: usize) -> [SlotSet; 2] {
+        let (present, sender) = self.find_copies(sender, origin);
+        let references = *present & self.references[sender][origin];
+        [references - self.committed[sender][origin], references & self.committed[sender][origin]]
+    }
+
+    /// Returns the version of the status of the peer `origin` that `sender` reports, which must be no reference.
+    #[inline(always)]
+    pub fn find_version(&self, sender: usize, origin: usize, slot: usize) -> Option<VersionId> {
+        let (present, sender) = self.find_copies(sender, origin);
         present.contains(slot).then(|| self.versions[self.get_column_index(origin)][slot].ids[sender]).flatten()
     }
 
-    /// `id` must be a version that the origin itself has sent, or that two senders report.
+    /// Returns `None` for a third version.
     #[inline(always)]
-    pub fn get_status(&self, origin: usize, slot: usize, id: VersionId) -> Status<'_> {
-        Status::from_bytes(&self.versions[self.get_column_index(origin)][slot].statuses[usize::from(id)])
+    pub fn find_status(&self, origin: usize, slot: usize, id: VersionId) -> Option<Status<'_>> {
+        let bytes = self.versions[self.get_column_index(origin)][slot].statuses.get(usize::from(id))?;
+        Some(Status::from_bytes(bytes))
     }
 }

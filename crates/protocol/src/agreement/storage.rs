@@ -81,6 +81,8 @@ impl Agreement {
             Body::CommitObserved | Body::DecidedObserved | Body::Contested => {
                 self.store_rowless_votes(sender, SlotSet::from_iter([slot]), body)
             }
+            Body::PrepareShared(ballot) => self.store_shared_vote(sender, slot, ballot, false),
+            Body::CommitShared(ballot) => self.store_shared_vote(sender, slot, ballot, true),
             Body::Readings(ref input) => _ = self.store_readings(sender, slot, input)?,
             Body::Logged(ref input) => {
                 let value = match self.store_readings(sender, slot, input)? {
@@ -93,6 +95,11 @@ impl Agreement {
             Body::Status(ballot, status) => {
                 // This replica relays the status, so a faulty peer would otherwise choose how much it sends.
                 let earlier_ballot_count = ballot.saturating_sub(self.ids[slot].previous_period + 1);
+                if !self.observations.present[sender].contains(slot)
+                    && let Some(observation) = status.decode_observation()
+                {
+                    self.store_prepare(sender, slot, 0, &observation);
+                }
                 self.masks.contested.add_member(slot);
                 self.statuses.store_status(sender, slot, ballot, status.limit_size(earlier_ballot_count));
             }
@@ -125,6 +132,19 @@ impl Agreement {
                 self.masks.unresolved[sender].set_member(slot, false);
                 self.masks.untried[sender].set_member(slot, false);
             }
+        }
+    }
+
+    /// Stores a vote of a recovery ballot for this replica's observation. One that it has forgotten names no value.
+    #[inline(always)]
+    fn store_shared_vote(&mut self, sender: usize, slot: usize, ballot: Ballot, is_commit: bool) {
+        let tally = if is_commit { &mut self.commits } else { &mut self.prepares };
+        if ballot > 0
+            && self.observations.present[self.replica_index].contains(slot)
+            && tally.accepts_vote(sender, slot, ballot)
+        {
+            tally.store_vote(sender, slot, Vote { ballot, value_id: OBSERVED_ID });
+            self.masks.changed.add_member(slot);
         }
     }
 

@@ -5,6 +5,7 @@
 
 use crate::SlotSet;
 use crate::memory::Column;
+use arrayvec::ArrayVec;
 use quorumloop_wire::{Ballot, REPLICA_COUNT, ReplicaSet};
 
 /// The ballot of a `DECIDED`, which counts as a `COMMIT` of every ballot.
@@ -58,6 +59,39 @@ pub fn unite_slots<T>(items: impl IntoIterator<Item = T>, get_slots: impl Fn(T) 
         union |= get_slots(item);
     }
     union
+}
+
+/// Returns the 3 replicas other than `replica`.
+#[inline(always)]
+pub fn get_peer_indexes(replica: usize) -> [usize; REPLICA_COUNT - 1] {
+    [1, 2, 3].map(|offset| (replica + offset) % REPLICA_COUNT)
+}
+
+/// Returns the slots that are in at least 2 of `sets`.
+#[inline(always)]
+pub fn select_majority([first, second, third]: [SlotSet; 3]) -> SlotSet {
+    first & (second | third) | second & third
+}
+
+/// Partitions the slots that `get_slots` returns for each of `recipients` by who gets them, so that each row is encoded once.
+#[inline(always)]
+pub fn group_recipients(
+    recipients: ReplicaSet,
+    get_slots: impl Fn(usize) -> SlotSet,
+) -> ArrayVec<(ReplicaSet, SlotSet), 7> {
+    let mut groups = ArrayVec::<(ReplicaSet, SlotSet), 7>::new();
+    for peer in recipients.iter() {
+        let mut slots = get_slots(peer);
+        for index in 0..groups.len() {
+            let common = groups[index].1 & slots;
+            groups[index].1 -= common;
+            groups.extend((!common.is_empty()).then(|| (groups[index].0.add_replica(peer), common)));
+            slots -= common;
+        }
+        groups.extend((!slots.is_empty()).then_some((ReplicaSet::from_replica(peer), slots)));
+    }
+    groups.retain(|group| !group.1.is_empty());
+    groups
 }
 
 impl Tally {

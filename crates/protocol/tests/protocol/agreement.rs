@@ -147,6 +147,7 @@ fn a_late_status_repeats_the_choice() {
     });
     let [first, third] = [&true_status, &false_status].map(|bytes| Status::from_bytes(bytes));
     node.set_time(ballot, 5);
+    node.receive_message(&[3], 1, Body::Prepare(0, forged));
     for (sender, status, copies) in [(1, first, [None, Some(third)]), (3, third, [Some(first), None])] {
         node.receive_message(&[sender], 1, Body::Status(ballot, status));
         node.receive_message(&[sender], 1, Body::Relay(ballot, copies));

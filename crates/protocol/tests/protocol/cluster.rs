@@ -66,6 +66,17 @@ fn get_first_value(readings: &[u8; 4]) -> Value {
     create_input(EPOCH + 1, readings).compute_value()
 }
 
+fn is_prepare_or_commit(body: Body) -> bool {
+    matches!(
+        body,
+        Body::Prepare(1.., _)
+            | Body::PrepareShared(_)
+            | Body::Commit(..)
+            | Body::CommitObserved
+            | Body::CommitShared(_)
+    )
+}
+
 #[test]
 fn conflicting_locks_are_resolved_without_the_faulty_replica() {
     let mut cluster = Cluster::new([b"left", b"left", b"rite", b"rite"]);
@@ -73,9 +84,7 @@ fn conflicting_locks_are_resolved_without_the_faulty_replica() {
     cluster.nodes[0].receive_observation(&[3], 1, create_input(EPOCH + 1, b"left"));
     cluster.run_hops(2, |_, _, _| true);
     cluster.run_hops(6, |sender, recipient, body| {
-        sender != 0
-            && recipient != 0
-            && (recipient == 1 || !matches!(body, Body::Prepare(1.., _) | Body::Commit(..) | Body::CommitObserved))
+        sender != 0 && recipient != 0 && (recipient == 1 || !is_prepare_or_commit(body))
     });
     assert_eq!(cluster.find_first_commit(0), Some((0, get_first_value(b"left"))));
     assert_eq!(cluster.find_first_commit(1), Some((EPOCH + 1, get_first_value(b"rite"))));

@@ -6,7 +6,7 @@ use quorumloop_protocol::{
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, Digest, GroupWriter, History, Input, LoopId, Message, MessageGroup,
-    Period, ReplicaSet, Request, Sample, SlotId, SlotIndex, Time, Value,
+    Period, ReplicaSet, Request, Sample, SlotId, SlotIndex, Time, Value, ValueDigest,
 };
 use std::ops::Range;
 
@@ -81,6 +81,7 @@ pub fn decode_message(bytes: &[u8]) -> Message<'_> {
 #[derive(Default)]
 pub struct Recorder {
     pub sent: Vec<(ReplicaSet, Vec<u8>)>,
+    observations: Vec<(LoopId, SlotId, ValueDigest)>,
     /// Slot, period and the state after it.
     pub executions: Vec<(SlotIndex, Period, i64)>,
     pub output_periods: Vec<Period>,
@@ -96,6 +97,9 @@ impl Effects for Recorder {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
         self.sent.push((recipients, bytes));
+        if let Body::Observed(digest) = message.body {
+            self.observations.push((message.loop_id, message.slot, digest));
+        }
     }
 
     fn report_execution(&mut self, execution: &Execution) {
@@ -118,6 +122,8 @@ pub struct Node {
     pub step_count: usize,
     /// The loops that get the frames and messages, and whose messages are inspected. At first, all.
     pub loop_ids: Range<LoopId>,
+    /// The frames that it has received.
+    frames: Vec<(Period, [u8; 4])>,
     clock: Clock,
     writer: GroupWriter,
 }
@@ -135,7 +141,7 @@ impl Node {
             replica.store_certificate(None, OpenedCertificate::parse(&certificate).unwrap()).unwrap();
         }
         let (recorder, writer) = Default::default();
-        let mut node = Self { replica, recorder, step_count: 0, loop_ids, clock, writer };
+        let mut node = Self { replica, recorder, step_count: 0, loop_ids, frames: Vec::new(), clock, writer };
         node.apply_rules();
         node
     }
@@ -167,6 +173,7 @@ impl Node {
     }
 
     pub fn receive_frame(&mut self, period: Period, values: &[u8; 4]) {
+        self.frames.push((period, *values));
         for loop_id in self.loop_ids.clone() {
             self.replica.store_frame(&Sample { loop_id, period, source: 0, values }).unwrap();
         }
@@ -248,7 +255,35 @@ impl Node {
         }
     }
 
+    /// Returns the messages with the values that the votes of recovery ballots refer to. Each such vote comes once, whatever
+    /// forms the peers got.
     pub fn get_sent_messages(&self) -> impl Iterator<Item = Message<'_>> {
+        let mut votes = Vec::new();
+        let messages =
+            self.get_encoded_messages().map(|message| Message { body: self.expand_vote(message), ..message });
+        messages.filter(move |message| {
+            let is_repeated = votes.contains(message);
+            votes.extend(matches!(message.body, Body::Prepare(1.., _) | Body::Commit(1.., _)).then_some(*message));
+            !is_repeated
+        })
+    }
+
+    fn expand_vote<'a>(&self, Message { loop_id, slot, body }: Message<'a>) -> Body<'a> {
+        let get_observation = || {
+            let mut inputs = self.frames.iter().map(|(period, readings)| create_input(*period, readings));
+            let is_observed =
+                |input: &Input| self.recorder.observations.contains(&(loop_id, slot, input.compute_digest()));
+            inputs.find(is_observed).expect("the replica has observed a frame that it received").compute_value()
+        };
+        match body {
+            Body::PrepareShared(ballot) => Body::Prepare(ballot, get_observation()),
+            Body::CommitShared(ballot) => Body::Commit(ballot, get_observation()),
+            _ => body,
+        }
+    }
+
+    /// Returns the messages in the form in which they were sent.
+    pub fn get_encoded_messages(&self) -> impl Iterator<Item = Message<'_>> {
         let messages = self.recorder.sent.iter().map(|(_, bytes)| decode_message(bytes));
         messages.filter(|message| self.loop_ids.contains(&message.loop_id))
     }

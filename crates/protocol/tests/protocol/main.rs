@@ -19,6 +19,7 @@ mod leftovers;
 mod observed_votes;
 mod overload;
 mod readings;
+mod references;
 mod rejoin;
 mod shard;
 mod state_transfer;

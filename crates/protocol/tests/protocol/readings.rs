@@ -60,8 +60,10 @@ fn a_reply_omits_what_the_fetch_lists_as_stored() {
     ] {
         let mut node = Node::start_voting(0);
         node.observe_slot(1);
-        let status = encode_status(get_value(1, b"else"));
-        node.receive_message(&[1, 2, 3], 1, Body::Status(EPOCH + 1, Status::from_bytes(&status)));
+        for (senders, readings) in [(&[1, 2][..], b"else"), (&[3], b"more")] {
+            let status = encode_status(get_value(1, readings));
+            node.receive_message(senders, 1, Body::Status(EPOCH + 1, Status::from_bytes(&status)));
+        }
         node.advance_time(EPOCH + 1, 3);
         let stored_votes = StoredVotes { observations, statuses, relays };
         let request = Request { certified: create_checkpoint(0).id, stored_votes, ..Request::default() };

@@ -48,8 +48,8 @@ pub fn alter_input<'a>(input: Input, masks: Masks, storage: &'a mut Vec<u8>) -> 
 fn classify_message(body: &Body) -> MessageClass {
     match body {
         Body::Observed(_) | Body::Prepare(0, _) => MessageClass::Observation,
-        Body::Prepare(..) => MessageClass::Prepare,
-        Body::Commit(..) | Body::CommitObserved => MessageClass::Commit,
+        Body::Prepare(..) | Body::PrepareShared(_) => MessageClass::Prepare,
+        Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) => MessageClass::Commit,
         Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => MessageClass::Decision,
         Body::Status(..) => MessageClass::Status,
         Body::Relay(..) => MessageClass::Relay,
@@ -183,7 +183,7 @@ impl Equivocator {
     ) {
         let (loop_index, slot) = (outgoing.get_loop_index(message.loop_id), message.slot);
         match message.body {
-            Body::Commit(..) | Body::CommitObserved if lie.withholds_commits => return,
+            Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) if lie.withholds_commits => return,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
             Body::Observed(digest) => store.store_observation(loop_index, slot, digest.period, digest.sources),
             Body::Prepare(0, value) => store.store_observation(loop_index, slot, value.period, value.get_sources()),
@@ -192,6 +192,7 @@ impl Equivocator {
         let (period, is_focus) = (store.get_observed_period(loop_index, slot), lie.focus_loops.contains(loop_index));
         let masks = plan.get_masks(loop_index, period, lie.first_variant);
         let mut compute_claim = || store.compute_claim(loop_index, slot, plan.peer, masks, &mut self.readings);
+        let mut keeps_references = || !is_focus || outgoing.random.u8(..4) == 0;
         let body = match message.body {
             Body::Observed(digest) => {
                 let is_whole = is_focus && (!lie.withholds_commits || lie.focus_loops == LoopSet::ALL);
@@ -211,6 +212,13 @@ impl Equivocator {
             Body::Prepare(ballot, _) => Body::Prepare(ballot, compute_claim()),
             Body::Commit(ballot, _) => Body::Commit(ballot, compute_claim()),
             Body::Decided(_) => Body::Decided(compute_claim()),
+            // A reference says that the liar, or in a relay a correct replica, has observed the same as the peer.
+            Body::Status(_, status) if status.find_reference().is_some() && keeps_references() => message.body,
+            Body::Relay(_, statuses)
+                if statuses.iter().flatten().all(|status| status.find_reference().is_some()) && keeps_references() =>
+            {
+                message.body
+            }
             Body::Status(ballot, _) => {
                 self.status_bytes.clear();
                 append_forged_status(ballot, &compute_claim(), is_focus, outgoing, &mut self.status_bytes);
@@ -225,7 +233,7 @@ impl Equivocator {
                 let statuses: [_; 2] = self.status_bytes.split_at(first_size).into();
                 Body::Relay(ballot, statuses.map(|bytes| Some(Status::from_bytes(bytes))))
             }
-            // To the peer, `CommitObserved` and `DecidedObserved` name the claim.
+            // To the peer, a vote without a row names the claim or, against it, the peer's own observation.
             body => body,
         };
         outgoing.push_message(&Message { body, ..*message });

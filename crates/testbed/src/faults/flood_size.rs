@@ -29,9 +29,7 @@ pub fn compute_payload_cost(kind: Kind, payload: &[u8]) -> usize {
         let message_count = group.mask.count_ones() as usize;
         GROUP_COST
             + match group.header.message_type {
-                MessageType::CommitObserved | MessageType::DecidedObserved | MessageType::Contested => {
-                    MASK_BIT_COST * message_count
-                }
+                _ if group.rows.is_empty() => MASK_BIT_COST * message_count,
                 MessageType::Logged => HASH_COST * message_count + group.rows.len() / HASHED_SIZE_PER_UNIT,
                 _ => ROW_COST * message_count,
             }

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use quorumloop_engine::{Record, RestartCause};
 use quorumloop_testbed::scenario::get_replica_node;
-use quorumloop_wire::{Body, LoopId, Period, SlotId};
+use quorumloop_wire::{Body, Kind, LoopId, Period, SlotId};
 
 fn get_self_restarts(run: &Run, replica: usize) -> Vec<(Period, LoopId, RestartCause)> {
     let restarts = run.get_records(get_replica_node(replica)).filter_map(|(period, record)| match record {
@@ -45,8 +45,15 @@ fn a_restarted_replica_sends_no_vote_before_it_has_caught_up() {
     let (first_delivery, first_message) = messages().next().unwrap();
     assert!(matches!(first_message.body, Body::Fetch(_)));
 
-    // The slots that follow these periods may hold votes of the old process.
-    let fence = first_delivery.arrived_at / PERIOD_NS + 2;
+    // The slots that follow these periods may hold votes of the old process. The fence moves until 2 peers have told their time.
+    let find_answer_time = |peer| {
+        let datagrams = run.get_datagrams(get_replica_node(peer)).filter(|&(_, _, kind, _)| kind == Kind::Clock);
+        let deliveries = datagrams.map(|(delivery, ..)| delivery).filter(|x| x.recipient == get_replica_node(1));
+        deliveries.map(|x| x.arrived_at).filter(|&time| time > first_delivery.arrived_at).min().unwrap()
+    };
+    let mut answer_times = [0, 2, 3].map(find_answer_time);
+    answer_times.sort();
+    let fence = answer_times[1] / PERIOD_NS + 2;
     let (_, last_fenced) =
         run.get_decisions(0).find(|(_, decision)| decision.period == run.first_period + fence).unwrap();
     let is_vote = |body: &Body| body.get_ballot().is_some();

@@ -125,10 +125,15 @@ impl Participant {
                         assert_eq!(votes.observation, Proposal::from_value(value), "a second observation")
                     }
                     Body::Prepare(ballot, value) => votes.prepares.push((*ballot, Proposal::from_value(value))),
+                    Body::PrepareShared(ballot) => votes.prepares.push((*ballot, votes.observation)),
                     Body::Commit(ballot, value) => votes.commits.push((*ballot, Proposal::from_value(value))),
+                    Body::CommitShared(ballot) => votes.commits.push((*ballot, votes.observation)),
                     Body::CommitObserved => votes.commits.push((0, votes.observation)),
                     _ => {}
                 }
+                // Peers may get one vote in different forms.
+                votes.prepares.dedup();
+                votes.commits.dedup();
                 sent.push(Envelope::new(index, recipients, message.body));
             });
             if voted.is_empty() {

@@ -53,11 +53,14 @@ fn advance_participant(participant: &Participant, now: Time, batch: &[&Delivery]
     (successor, sent)
 }
 
-/// The ways in which `sender` can have committed `value`, in the messages that it really sends.
-fn list_commits(sender: &Participant, value: Proposal) -> Vec<Delivery> {
+/// The ways in which `sender` can have committed `value`, in the shortest messages that it can send to `recipient`.
+fn list_commits(sender: &Participant, recipient: &Participant, value: Proposal) -> Vec<Delivery> {
     let commits = sender.votes.commits.iter().filter(|commit| commit.1 == value).map(|&(ballot, _)| {
         let bodies = match ballot == 0 && value == sender.votes.observation {
             true => vec![Body::CommitObserved, Body::Prepare(0, value.to_value())],
+            false if [sender, recipient].iter().all(|x| x.votes.observation == value) => {
+                vec![Body::CommitShared(ballot)]
+            }
             false => vec![Body::Commit(ballot, value.to_value())],
         };
         bodies.into_iter().map(|body| Envelope::new(sender.index, ReplicaSet::ALL, body)).collect()
@@ -80,14 +83,25 @@ impl Rounds {
     /// Rule C. The prepares are those of `prepare_ballot`, which may be older than the replicas' own ballot.
     pub fn run_commit_round(&self, state: &State, prepare_ballot: Ballot, now: Time, successors: &mut StateSet) {
         let create_prepare = |sender, value: Proposal| {
-            Envelope::new(sender, ReplicaSet::ALL, Body::Prepare(prepare_ballot, value.to_value()))
+            let has_observed = |index: usize| state.get(index).is_some_and(|x| x.votes.observation == value);
+            let sharers = ReplicaSet::from_predicate(|index| prepare_ballot > 0 && has_observed(index));
+            vec![
+                Envelope::new(sender, sharers, Body::PrepareShared(prepare_ballot)),
+                Envelope::new(
+                    sender,
+                    ReplicaSet::ALL.remove_replicas(sharers),
+                    Body::Prepare(prepare_ballot, value.to_value()),
+                ),
+            ]
         };
         let sent = state.each_ref().map(|participant| {
             let Participant { index, votes, .. } = &**participant;
             let prepares = votes.prepares.iter().copied().chain([(0, votes.observation)]);
-            Vec::from_iter(prepares.filter(|x| x.0 == prepare_ballot).map(|(_, value)| create_prepare(*index, value)))
+            Vec::from_iter(
+                prepares.filter(|x| x.0 == prepare_ballot).flat_map(|(_, value)| create_prepare(*index, value)),
+            )
         });
-        let lies = self.values.iter().map(|&value| vec![create_prepare(BYZANTINE, value)]);
+        let lies = self.values.iter().map(|value| vec![forge_message(Body::Prepare(prepare_ballot, value.to_value()))]);
         let lies: Vec<Delivery> = std::iter::once(Vec::new()).chain(lies).collect();
         let outcomes = state.each_ref().map(|participant| {
             let [first, second] = list_deliveries(participant.index, sent.each_ref().map(Vec::as_slice));
@@ -102,12 +116,13 @@ impl Rounds {
         combine_choices(outcomes.each_ref().map(Vec::as_slice)).for_each(|state| insert_state(successors, state));
     }
 
-    /// Every status over `values`: any observation, any commit, and a table that supports none, one or all values.
+    /// Every status over `values`: any observation, any commit, and a table that supports none, one or all values. Also both references.
     fn list_false_statuses(&self, ballot: Ballot) -> Vec<Delivery> {
         let values = Vec::from_iter(self.values.iter().map(|value| value.to_value()));
         let ballots = std::iter::once(0).chain(FIRST_BALLOT..=ballot);
         let commits = ballots.flat_map(|ballot| values.iter().map(move |&value| Some((ballot, value))));
-        let mut statuses = vec![vec![forge_message(Body::Status(ballot, Status::UNKNOWN))]];
+        let short_statuses = [Status::UNKNOWN, Status::create_reference(false), Status::create_reference(true)];
+        let mut statuses = Vec::from(short_statuses.map(|status| vec![forge_message(Body::Status(ballot, status))]));
         for commit in commits.chain([None]) {
             for &observation in &values {
                 for supported in values.chunks(1).chain([&[][..], &values]) {
@@ -157,8 +172,8 @@ impl Rounds {
             let create_commit = |&ballot| vec![forge_message(Body::Commit(ballot, value.to_value())), readings.clone()];
             let logged = vec![forge_message(Body::Logged(value.to_input()))];
             let lies = Vec::from_iter(ballots.iter().map(create_commit).chain([logged]));
-            let commits = state.each_ref().map(|sender| list_commits(sender, value));
             for participant in state {
+                let commits = state.each_ref().map(|sender| list_commits(sender, participant, value));
                 let [first, second] = [1, 2].map(|distance| &commits[(participant.index + distance) % 3][..]);
                 decisions.extend(
                     combine_choices([first, second, &lies]).filter_map(|batch| {
@@ -188,7 +203,8 @@ impl VectorRound {
     fn new(state: &State, ballot: Ballot, statuses: [&[Envelope]; 3]) -> Self {
         let false_relays = std::array::from_fn(|recipient| {
             let [first, second] = get_relayed_origins(BYZANTINE, recipient).map(|origin| {
-                let Body::Status(_, status) = statuses[origin][0].decode_body() else { unreachable!() };
+                let envelope = statuses[origin].iter().find(|envelope| envelope.recipients.contains(recipient));
+                let Some(Body::Status(_, status)) = envelope.map(Envelope::decode_body) else { unreachable!() };
                 [None, Some(status)]
             });
             let pairs =

@@ -58,7 +58,9 @@ impl<'a> EpochChecker<'a> {
         match &message.body {
             Body::Prepare(_, value) => votes.prepares.entry(slot).or_default().push(*value),
             Body::Commit(_, value) => _ = votes.commits.insert(slot, *value),
-            Body::CommitObserved => votes.commits.extend(votes.prepares.get(&slot).map(|values| (slot, values[0]))),
+            Body::CommitObserved | Body::CommitShared(_) => {
+                votes.commits.extend(votes.prepares.get(&slot).map(|values| (slot, values[0])))
+            }
             _ => {}
         }
     }

@@ -42,8 +42,8 @@ impl Class {
     fn from_body(body: &Body) -> Self {
         match body {
             Body::Observed(_) | Body::Prepare(0, _) => Self::Observation,
-            Body::Prepare(..) => Self::Prepare,
-            Body::Commit(..) | Body::CommitObserved => Self::Commit,
+            Body::Prepare(..) | Body::PrepareShared(_) => Self::Prepare,
+            Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) => Self::Commit,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => Self::Decided,
             Body::Contested => Self::Contested,
             Body::Status(..) => Self::Status,
@@ -125,11 +125,11 @@ pub fn decode_group(bytes: &[u8]) -> MessageGroup<'_> {
     MessageGroup::decode(&mut Reader::new(bytes)).expect("an encoded group decodes")
 }
 
-/// Returns the observation and the commit, unless the status is unknown.
-fn summarize_status(status: Status) -> Option<(Proposal, Option<(i64, Proposal)>)> {
-    let history = status.decode_history()?;
+/// Returns the observation and the commit, unless the status is unknown or a reference.
+fn summarize_status(status: Status) -> Result<(Proposal, Option<(i64, Proposal)>), Status> {
+    let history = status.decode_history().ok_or(status)?;
     let commit = history.commit.map(|(ballot, value)| (ballot, Proposal::from_value(&value)));
-    Some((Proposal::from_value(&history.observation), commit))
+    Ok((Proposal::from_value(&history.observation), commit))
 }
 
 pub fn encode_certificate(checkpoint: &Checkpoint, signers: ReplicaSet, state: &[u8]) -> Vec<u8> {

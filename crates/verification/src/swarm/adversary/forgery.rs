@@ -45,6 +45,8 @@ impl Forger<'_> {
             }
             (Body::CommitObserved, Some(proposal)) if !keeps_form => Body::Commit(0, proposal.to_value()),
             (Body::DecidedObserved, Some(proposal)) if !keeps_form => Body::Decided(proposal.to_value()),
+            (Body::PrepareShared(ballot), Some(proposal)) if !keeps_form => Body::Prepare(ballot, proposal.to_value()),
+            (Body::CommitShared(ballot), Some(proposal)) if !keeps_form => Body::Commit(ballot, proposal.to_value()),
             _ => body,
         };
         vec![self.create_packet(body)]
@@ -54,8 +56,10 @@ impl Forger<'_> {
         let proposal = self.draw_proposal();
         let body = match class {
             Class::Observation => return self.forge_observation(proposal),
+            Class::Prepare if self.random.draw_chance(20) => Body::PrepareShared(self.draw_ballot()),
             Class::Prepare => Body::Prepare(self.draw_ballot(), proposal.to_value()),
             Class::Commit if self.random.draw_chance(30) => Body::CommitObserved,
+            Class::Commit if self.random.draw_chance(20) => Body::CommitShared(self.draw_ballot()),
             Class::Commit => {
                 let ballots = [0, self.draw_ballot()];
                 let own_commit = self.knowledge.find_votes(self.slot, self.recipient).and_then(|votes| votes.commit);
@@ -189,10 +193,13 @@ impl Forger<'_> {
         proposal
     }
 
-    /// May report an invented or stale commit, and supports it in its own prepared table. May be undecodable.
+    /// May report an invented or stale commit, and supports it in its own prepared table. May be undecodable, or a reference.
     pub fn draw_status(&mut self) -> Vec<u8> {
         if self.random.draw_chance(8) {
             return Status::UNKNOWN.as_bytes().to_vec();
+        }
+        if self.random.draw_chance(20) {
+            return Status::create_reference(self.random.draw_chance(40)).as_bytes().to_vec();
         }
         let ballot = self.get_ballot();
         let ballots = [0, 0, ballot - 2, ballot - 1, ballot - 1, ballot];

@@ -44,7 +44,12 @@ impl Knowledge {
             Body::CommitObserved => votes.commit = votes.observation.map(|proposal| (0, proposal)),
             Body::Prepare(_, value) => votes.prepare = Some(Proposal::from_value(value)),
             Body::Commit(ballot, value) => votes.commit = Some((*ballot, Proposal::from_value(value))),
-            Body::Status(ballot, status) => votes.status = Some((*ballot, status.as_bytes().to_vec())),
+            Body::PrepareShared(_) => votes.prepare = votes.observation,
+            Body::CommitShared(ballot) => votes.commit = votes.observation.map(|proposal| (*ballot, proposal)),
+            Body::Status(ballot, status) => {
+                let (observation, buffer) = (votes.observation.unwrap_or_default().to_value(), &mut [0; _]);
+                votes.status = Some((*ballot, status.expand_reference(|| &observation, buffer).as_bytes().to_vec()));
+            }
             Body::Relay(ballot, _) => return std::mem::replace(&mut votes.relay_ballot, *ballot) != *ballot,
             Body::Readings(_) => return !std::mem::replace(&mut votes.has_sent_readings, true),
             _ => {}
