@@ -6,7 +6,7 @@
 that uses its parent's type is one. Most cycles were a type or a constant in a `mod.rs`, and ended when it moved to a file of its own.
 
 In `controller`, a `Program` held its step processes, which held the `Program`. `ControlLaw` is now the part that executes on the
-calling thread, `Isolation` runs one in step processes, and `Program` holds both. That adds about 140 lines of imports and forwarding.
+calling thread, `Isolation` runs one in step processes, and `Program` holds both. That adds about 120 lines of imports and forwarding.
 The controller's other rules and its fingerprint are unchanged. `Command::get_order` keeps its signature, in `program/commands.rs`.
 
 ## A build without the liars
@@ -21,7 +21,8 @@ reported destructors of the injector's types, which were only further names of f
 
 ## Libraries
 
-`hyper` answers the metrics requests, `rayon` overlaps the requests to many nodes, and `thiserror` derives the remaining error types. A
+`hyper` answers the metrics requests, `rayon` overlaps the requests to many nodes, `parking_lot` replaces the
+wrappers around poisoned locks, and `thiserror` derives the remaining error types. A
 malformed HTTP request now gets status 400 instead of a closed connection. `status` no longer adapts to reports of 0.1.0 and 0.2.0, whose
 nodes refuse this version anyway.
 

@@ -9,10 +9,9 @@ use crate::command_history::{self, accept_command, find_values_in_force};
 use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::panics::{catch_panic, silence_panics};
-use crate::trial::{compute_trial_digest, iterate_first_steps};
 use crate::{
     AGE_UNKNOWN, COMMAND_SOURCE, CommandValues, Conditions, ControllerRevision, Description, DescriptionError, Input,
-    StepContext, StepError, math,
+    StepContext, StepError,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
@@ -32,7 +31,7 @@ pub struct ControlLaw {
     command_offset: usize,
     pub state_size: usize,
     /// Computed on first use, because it takes a trial run.
-    revision: OnceLock<ControllerRevision>,
+    pub revision: OnceLock<ControllerRevision>,
 }
 
 impl ControlLaw {
@@ -63,24 +62,6 @@ impl ControlLaw {
     #[inline]
     pub fn get_command_range(&self) -> Range<usize> {
         self.command_offset..self.state_size - BINDING_SIZE
-    }
-
-    pub fn get_revision(&self) -> &ControllerRevision {
-        let Self { controller, description, plausible_ranges, safe_values, revision, .. } = self;
-        revision.get_or_init(|| {
-            let identity = [
-                description.compute_hash(plausible_ranges),
-                controller.get_state_size() as u64,
-                controller.get_parameter_hash(),
-                compute_trial_digest(&**controller, description, safe_values),
-            ];
-            describe_revision(description, math::hash_bytes(identity.map(u64::to_le_bytes).as_flattened()))
-        })
-    }
-
-    /// Executes one of the first steps of the trial run for each item.
-    pub fn iterate_trial_steps(&self) -> impl Iterator {
-        iterate_first_steps(&*self.controller, &self.description, &self.safe_values)
     }
 
     pub fn execute_step(
@@ -161,19 +142,6 @@ impl ControlLaw {
         let (rest, failed_steps) = state[..self.command_offset].split_last_chunk_mut().expect("the size is checked");
         let (held, controller_state) = HeldChannels::split_state(rest, self.description.channels.len());
         (held, controller_state, failed_steps)
-    }
-}
-
-fn describe_revision(description: &Description, fingerprint: u64) -> ControllerRevision {
-    let hash_texts = |texts: Vec<&str>| math::hash_bytes(texts.join("\0").as_bytes());
-    let Description { version, channels, command_fields, .. } = description;
-    ControllerRevision {
-        version: *version,
-        fingerprint,
-        channel_count: channels.len() as u16,
-        channel_hash: hash_texts(channels.iter().flat_map(|channel| [&*channel.name, &channel.unit]).collect()),
-        command_field_count: command_fields.len() as u8,
-        command_field_hash: hash_texts(command_fields.iter().map(|field| &*field.name).collect()),
     }
 }
 

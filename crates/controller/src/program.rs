@@ -18,7 +18,7 @@ use crate::isolation::{Function, Isolation};
 use crate::panics::{silence_panics, wrap_panic_hook};
 use crate::{
     AGE_UNKNOWN, AcceptedCommand, COMMAND_FIELD_COUNT_MAX, COMMAND_SOURCE, CommandHistory, Conditions, Controller,
-    ControllerRevision, Description, DescriptionError, Step, StepContext, StepError,
+    Description, DescriptionError, Step, StepContext, StepError,
 };
 
 /// A validated controller with run-time sizes. Clones share one controller.
@@ -159,16 +159,6 @@ impl Program {
     /// Returns the operator commands that `state` holds.
     pub fn get_command_history(&self, state: &[u8]) -> CommandHistory {
         CommandHistory::decode_state(&state[self.law.get_command_range()], &self.law.description.command_fields)
-    }
-
-    /// Returns a hash of the description, the state size, the controller's parameters and the results of a trial run.
-    pub fn get_fingerprint(&self) -> u64 {
-        self.get_revision().fingerprint
-    }
-
-    /// Returns what identifies this build of the controller. The first call makes the trial run.
-    pub fn get_revision(&self) -> &ControllerRevision {
-        self.law.get_revision()
     }
 
     /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.

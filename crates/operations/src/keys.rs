@@ -1,13 +1,14 @@
 //! Key files, and the text form of public keys.
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use quorumloop_node::draw_random_bytes;
 use quorumloop_wire::{PublicKey, SecretKey, VerifyingKey};
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 /// The name of the key that signs operator commands. No node may have it.
 pub const OPERATOR_NAME: &str = "operator";
@@ -15,25 +16,7 @@ pub const OPERATOR_NAME: &str = "operator";
 const KEY_PREFIX: &str = "quorumloop-key-1 ";
 
 /// The key that verifies commands now. Clones share it, so a reload reaches every thread.
-#[derive(Clone)]
-pub struct OperatorKey(Arc<Mutex<PublicKey>>);
-
-impl OperatorKey {
-    /// Starts with `key`.
-    pub fn new(key: PublicKey) -> Self {
-        Self(Arc::new(key.into()))
-    }
-
-    /// Returns the present key.
-    pub fn get_key(&self) -> PublicKey {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Changes the key for all clones.
-    pub fn replace_key(&self, key: PublicKey) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = key;
-    }
-}
+pub type OperatorKey = Arc<Mutex<PublicKey>>;
 
 /// Where `init` puts the key of `name`, given the directory of the configuration file.
 pub fn get_key_path(directory: &Path, name: &str) -> PathBuf {

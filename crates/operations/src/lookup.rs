@@ -2,9 +2,10 @@
 //! be cancelled.
 
 use anyhow::{Context, Result, anyhow};
+use parking_lot::{Condvar, Mutex};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, ToSocketAddrs};
-use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// A name that is in use is looked up again after this time.
@@ -34,10 +35,6 @@ struct State {
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
 static LOOKUP_FINISHED: Condvar = Condvar::new();
 
-fn lock_state() -> MutexGuard<'static, State> {
-    STATE.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Of a name's addresses, every node must choose the same: the lowest, with loopback last and IPv4 before IPv6.
 fn resolve_name(name: &str) -> Result<IpAddr> {
     let addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
@@ -46,11 +43,11 @@ fn resolve_name(name: &str) -> Result<IpAddr> {
 }
 
 fn resolve_queued_names() {
-    let mut state = lock_state();
+    let mut state = STATE.lock();
     while let Some(name) = state.queued_names.pop_front() {
         drop(state);
         let result = resolve_name(&name).map_err(|error| format!("{error:#}"));
-        state = lock_state();
+        state = STATE.lock();
         let lookup = state.lookups.entry(name).or_default();
         let ip = result.clone().ok().or(lookup.ip);
         let valid_until = Some(Instant::now() + if ip.is_some() { LOOKUP_INTERVAL } else { RETRY_INTERVAL });
@@ -65,7 +62,7 @@ pub fn poll_lookup(host: &str) -> Lookup {
     if let Ok(ip) = host.parse() {
         return Lookup { ip: Some(ip), result: Some(Ok(())), ..Lookup::default() };
     }
-    let State { lookups, queued_names, thread_count } = &mut *lock_state();
+    let State { lookups, queued_names, thread_count } = &mut *STATE.lock();
     let lookup = lookups.entry(host.into()).or_default();
     if !lookup.is_pending && lookup.valid_until.is_none_or(|time| time <= Instant::now()) {
         lookup.is_pending = true;
@@ -83,8 +80,9 @@ pub fn resolve_host_within(host: &str, timeout: Duration) -> Result<IpAddr> {
     if let Some(ip) = poll_lookup(host).ip {
         return Ok(ip);
     }
-    let result = LOOKUP_FINISHED.wait_timeout_while(lock_state(), timeout, |state| state.lookups[host].is_pending);
-    match &result.unwrap_or_else(PoisonError::into_inner).0.lookups[host] {
+    let mut state = STATE.lock();
+    LOOKUP_FINISHED.wait_while_for(&mut state, |state| state.lookups[host].is_pending, timeout);
+    match &state.lookups[host] {
         Lookup { ip: Some(ip), .. } => Ok(*ip),
         Lookup { result: Some(Err(reason)), .. } => Err(anyhow!(reason.clone())),
         _ => Err(anyhow!("cannot resolve {host}: DNS has not answered within {timeout:?}")),
@@ -94,22 +92,22 @@ pub fn resolve_host_within(host: &str, timeout: Duration) -> Result<IpAddr> {
 /// Returns when no lookup is pending, or after `timeout`.
 pub fn wait_for_lookups(timeout: Duration) {
     let is_pending = |state: &mut State| state.lookups.values().any(|lookup| lookup.is_pending);
-    drop(LOOKUP_FINISHED.wait_timeout_while(lock_state(), timeout, is_pending));
+    LOOKUP_FINISHED.wait_while_for(&mut STATE.lock(), is_pending, timeout);
 }
 
 /// Makes the next [`poll_lookup`] of each name start a lookup.
 pub fn expire_lookups() {
-    lock_state().lookups.values_mut().for_each(|lookup| lookup.valid_until = None);
+    STATE.lock().lookups.values_mut().for_each(|lookup| lookup.valid_until = None);
 }
 
 /// Gives `name` an address until a lookup finds another.
 pub fn add_known_address(name: &str, ip: IpAddr) {
-    lock_state().lookups.entry(name.into()).or_default().ip.get_or_insert(ip);
+    STATE.lock().lookups.entry(name.into()).or_default().ip.get_or_insert(ip);
 }
 
 /// Returns the address of each name that this process has asked for.
 pub fn list_known_addresses() -> BTreeMap<String, IpAddr> {
-    let state = lock_state();
+    let state = STATE.lock();
     let lookups = state.lookups.iter().filter(|(_, lookup)| lookup.is_pending || lookup.result.is_some());
     lookups.filter_map(|(name, lookup)| Some((name.clone(), lookup.ip?))).collect()
 }

@@ -1,12 +1,13 @@
 //! Finds the operator's command in force on a loop. Setpoints do not show it: those after a trip that has cleared by
 //! itself equal those after a command.
 
+use parking_lot::Mutex;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::status::{CommandState, fetch_commands};
 use quorumloop_wire::{LoopId, Period};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,19 +36,15 @@ impl CommandMonitor {
         Ok(monitor)
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn query_replicas(&self, configuration: &Configuration) {
-        let loops = std::mem::take(&mut self.lock_state().requested_loops);
+        let loops = std::mem::take(&mut self.0.lock().requested_loops);
         if loops.is_empty() {
             return;
         }
         for group in fetch_commands(configuration, loops.into_iter()) {
             if let CommandState::InForce { effect_period, expiry_period, .. } = group.state {
                 let periods = effect_period..expiry_period.unwrap_or(Period::MAX);
-                self.lock_state().command_periods.extend(group.loops.iter().map(|&id| (id, periods.clone())));
+                self.0.lock().command_periods.extend(group.loops.iter().map(|&id| (id, periods.clone())));
             }
         }
     }
@@ -55,7 +52,7 @@ impl CommandMonitor {
     /// Returns the periods from the effect to the expiry of the command that 2 replicas last reported, and requests a
     /// new query.
     pub fn find_command_periods(&self, loop_id: LoopId) -> Option<Range<Period>> {
-        let mut state = self.lock_state();
+        let mut state = self.0.lock();
         state.requested_loops.insert(loop_id);
         state.command_periods.get(&loop_id).cloned()
     }

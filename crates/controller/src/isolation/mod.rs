@@ -20,5 +20,5 @@ mod zygote;
 pub(crate) use calls::Isolation;
 pub(crate) use function::Function;
 pub use step_runner::StepRunner;
-pub(crate) use system::detach_from_parent;
+pub(crate) use system::{detach_from_parent, set_timeouts};
 pub(crate) use zygote::INITIALIZATION_TIMEOUT;

@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::null_mut;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 pub const FAULT_SIGNALS: [(c_int, &str); 6] = [
     (libc::SIGSEGV, "SIGSEGV (invalid memory access or stack overflow)"),
@@ -39,5 +40,14 @@ pub fn detach_from_parent(first_closed: i32, kept: Option<BorrowedFd>) {
         let kept = kept.map_or(first_closed - 1, |kept| kept.as_raw_fd());
         (first_closed..kept).for_each(|descriptor| _ = libc::close(descriptor));
         libc::syscall(libc::SYS_close_range, kept + 1, libc::c_uint::MAX, 0);
+    }
+}
+
+/// Ends this process after either time; 0 means never. Code that blocks uses no processor time.
+pub fn set_timeouts(processor_time: Duration, real_time: Duration) {
+    for (timer, time) in [(libc::ITIMER_PROF, processor_time), (libc::ITIMER_REAL, real_time)] {
+        let it_value = libc::timeval { tv_sec: time.as_secs() as libc::time_t, tv_usec: time.subsec_micros().into() };
+        // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
+        unsafe { libc::setitimer(timer, &libc::itimerval { it_interval: it_value, it_value }, null_mut()) };
     }
 }

@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::null_mut;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustix::io::retry_on_intr;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
@@ -17,9 +18,10 @@ use rustix::net::{
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitOptions, getpid, kill_process, setrlimit, waitpid};
 
 use super::child;
-use super::system::{detach_from_parent, lock_mutex, read_monotonic_time};
+use super::system::{detach_from_parent, lock_mutex, read_monotonic_time, set_timeouts};
 use crate::control_law::ControlLaw;
 use crate::panics::silence_panics;
+use crate::trial::iterate_first_steps;
 
 /// The processor time that code may take which runs once per process, such as the computation of a table on first use.
 pub const INITIALIZATION_TIMEOUT: i64 = 5_000_000_000;
@@ -162,7 +164,7 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<(
             drop(socket);
             if has_quick_step {
                 // A fork copies no page table of the code, so the first batch would wait for those faults.
-                law.iterate_trial_steps().next();
+                iterate_first_steps(law).next();
             }
             return child::run_step_process(law, zygote_pid, step_socket, file);
         }
@@ -173,21 +175,14 @@ fn run_zygote(law: &ControlLaw, socket: OwnedFd, warms_up: bool) -> io::Result<(
 /// Executes steps, so that all step processes inherit what the controller computes on first use. Returns true if a
 /// step then takes a small part of [`WARM_UP_DURATION`].
 fn warm_up_controller(law: &ControlLaw) -> io::Result<bool> {
-    let set_timers = |timeout_s| {
-        // A step that blocks uses no processor time.
-        for (timer, tv_sec) in [(libc::ITIMER_PROF, timeout_s), (libc::ITIMER_REAL, 2 * timeout_s)] {
-            let [it_interval, it_value] = [0, tv_sec].map(|tv_sec| libc::timeval { tv_sec, tv_usec: 0 });
-            // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
-            unsafe { libc::setitimer(timer, &libc::itimerval { it_interval, it_value }, null_mut()) };
-        }
-    };
-    set_timers(INITIALIZATION_TIMEOUT / 1_000_000_000);
+    let timeout = Duration::from_nanos(INITIALIZATION_TIMEOUT as u64);
+    set_timeouts(timeout, 2 * timeout);
     let ends_at = read_monotonic_time() + WARM_UP_DURATION;
-    law.iterate_trial_steps().take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
+    iterate_first_steps(law).take_while(|_| read_monotonic_time() < ends_at).for_each(drop);
     let started_at = read_monotonic_time();
-    law.iterate_trial_steps().next();
+    iterate_first_steps(law).next();
     let is_quick = read_monotonic_time() - started_at < WARM_UP_DURATION / 10;
-    set_timers(0);
+    set_timeouts(Duration::ZERO, Duration::ZERO);
     match count_threads(getpid()) {
         1 => Ok(is_quick),
         _ => Err(io::Error::other("the controller has started a thread, which a fork would not copy")),

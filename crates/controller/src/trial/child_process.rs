@@ -7,12 +7,12 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use crate::isolation::detach_from_parent;
+use crate::isolation::{detach_from_parent, set_timeouts};
 use crate::panics::{catch_panic, silence_panics};
 
 /// Per item, in seconds: the longest period, in processor time, and a limit for code that blocks. Neither depends on
 /// the machine's load in practice.
-const TIMEOUTS_S: [(libc::c_int, libc::time_t); 2] = [(libc::ITIMER_PROF, 1), (libc::ITIMER_REAL, 20)];
+const TIMEOUTS_S: [u64; 2] = [1, 20];
 /// Restarting the timers after every quick item would take longer than the items. The timeouts are this much longer.
 const RESTART_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -48,26 +48,19 @@ pub fn compute_last_item(items: impl Iterator<Item = u64>) -> u64 {
 #[expect(clippy::disallowed_methods, reason = "the clock only schedules the timers")]
 fn run_child(items: impl Iterator<Item = u64>, last_item: &AtomicU64) -> ! {
     detach_from_parent(0, None);
-    restart_timeouts();
+    let [processor_time, real_time] = TIMEOUTS_S.map(|time_s| Duration::from_secs(time_s) + RESTART_INTERVAL);
+    set_timeouts(processor_time, real_time);
     let run_items = || {
         let mut restarted_at = Instant::now();
         for item in items {
             last_item.store(item, SeqCst);
             if restarted_at.elapsed() >= RESTART_INTERVAL {
                 restarted_at = Instant::now();
-                restart_timeouts();
+                set_timeouts(processor_time, real_time);
             }
         }
     };
     _ = silence_panics(|| catch_panic(run_items));
     // SAFETY: `_exit` runs no destructor and flushes no buffer of the parent's.
     unsafe { libc::_exit(0) }
-}
-
-fn restart_timeouts() {
-    for (timer, tv_sec) in TIMEOUTS_S {
-        let it_value = libc::timeval { tv_sec, tv_usec: RESTART_INTERVAL.subsec_micros().into() };
-        // SAFETY: the new value outlives the call, and the pointer for the old one may be null.
-        unsafe { libc::setitimer(timer, &libc::itimerval { it_interval: it_value, it_value }, null_mut()) };
-    }
 }

@@ -12,8 +12,8 @@ use zerocopy::little_endian::{F32, U16};
 
 use child_process::compute_last_item;
 
-use crate::erased_controller::ErasedController;
-use crate::{CommandField, Description, Input};
+use crate::control_law::ControlLaw;
+use crate::{CommandField, Input};
 
 /// Steps with one kind of input.
 const EPISODE_LENGTH: u32 = 16;
@@ -52,12 +52,10 @@ impl Random {
 }
 
 struct Trial<'a> {
-    controller: &'a dyn ErasedController,
-    description: &'a Description,
+    law: &'a ControlLaw,
     typical_readings: Vec<f32>,
     random: Random,
     state: Vec<u8>,
-    safe_values: &'a [f32],
     setpoints: Vec<f32>,
     values: Vec<F32>,
     ages: Vec<U16>,
@@ -84,10 +82,10 @@ impl Trial<'_> {
     fn start_episode(&mut self, episode: u32, loop_id: u32) {
         if episode.is_multiple_of(2) {
             self.state.fill(0);
-            self.controller.write_initial_state(loop_id, &mut self.state);
-            self.setpoints.copy_from_slice(self.safe_values);
+            self.law.controller.write_initial_state(loop_id, &mut self.state);
+            self.setpoints.copy_from_slice(&self.law.safe_values);
         }
-        let fields = &self.description.command_fields;
+        let fields = &self.law.description.command_fields;
         let command = fields.iter().map(|field| self.random.draw_command_value(field)).collect();
         self.command = (!fields.is_empty() && !episode.is_multiple_of(5)).then_some(command);
     }
@@ -97,7 +95,7 @@ impl Trial<'_> {
         // Channels of one episode in 3 have different scales.
         let scale_count = if episode % 3 == 2 { READING_SCALES.len() } else { 1 };
         let disturbance_interval = self.values.len().div_ceil(2);
-        for (index, channel) in self.description.channels.iter().enumerate() {
+        for (index, channel) in self.law.description.channels.iter().enumerate() {
             let scale_index = episode as usize / 2 + self.random.draw_below(scale_count);
             let value = match channel.feedback_setpoint {
                 Some(setpoint) if episode % 4 != 3 => self.setpoints[setpoint],
@@ -128,12 +126,12 @@ impl Trial<'_> {
         let (period, command, values, ages) = (self.period, self.command.as_deref(), &self.values, &self.ages);
         let input =
             Input { loop_id, period, elapsed_periods, period_ns: PERIOD_NS, is_state_lost, command, values, ages };
-        self.setpoints.copy_from_slice(self.safe_values);
+        self.setpoints.copy_from_slice(&self.law.safe_values);
         let mut held = Vec::new();
         let result = catch_unwind(AssertUnwindSafe(|| {
-            self.controller.step(&mut self.state, &input, &mut self.setpoints);
+            self.law.controller.step(&mut self.state, &input, &mut self.setpoints);
             held.clone_from(&self.setpoints);
-            self.controller.write_safe_setpoints(self.safe_values, &mut held);
+            self.law.controller.write_safe_setpoints(&self.law.safe_values, &mut held);
         }));
         self.hash_bytes(&[result.is_ok().into()]);
         self.hash_words(&[self.setpoints.as_bytes(), held.as_bytes(), &self.state].concat());
@@ -144,56 +142,36 @@ impl Trial<'_> {
 ///
 /// The readings need not be ones that the controller's author has foreseen, so the steps run in a child process. If one
 /// crashes or does not return, the digest covers those before it.
-pub(crate) fn compute_trial_digest(
-    controller: &dyn ErasedController,
-    description: &Description,
-    safe_values: &[f32],
-) -> u64 {
-    let step_count = controller.get_trial_settings().step_count;
+pub(crate) fn compute_trial_digest(law: &ControlLaw) -> u64 {
+    let step_count = law.controller.get_trial_settings().step_count;
     // Loop 0 exists in every deployment. The last episodes cover what differs by loop.
     let steps = (0..step_count).map(|index| (index, (index / EPISODE_LENGTH / 2).saturating_sub(27)));
-    if step_count == 0 { 0 } else { compute_last_item(iterate_digests(controller, description, safe_values, steps)) }
+    if step_count == 0 { 0 } else { compute_last_item(iterate_digests(law, steps)) }
 }
 
 /// Returns a digest of the first steps of the trial run, as each of `loop_ids` in turn.
-pub(crate) fn compute_digest_of_loops(
-    controller: &dyn ErasedController,
-    description: &Description,
-    safe_values: &[f32],
-    loop_ids: impl Iterator<Item = u32>,
-) -> u64 {
-    let step_count = controller.get_trial_settings().step_count.clamp(1, STEP_COUNT_PER_LOOP_MAX);
+pub(crate) fn compute_digest_of_loops(law: &ControlLaw, loop_ids: impl Iterator<Item = u32>) -> u64 {
+    let step_count = law.controller.get_trial_settings().step_count.clamp(1, STEP_COUNT_PER_LOOP_MAX);
     let steps = loop_ids.flat_map(|loop_id| (0..step_count).map(move |index| (index, loop_id)));
-    compute_last_item(iterate_digests(controller, description, safe_values, steps))
+    compute_last_item(iterate_digests(law, steps))
 }
 
 /// Executes the first steps of the trial run in this process, one for each item.
-pub(crate) fn iterate_first_steps<'a>(
-    controller: &'a dyn ErasedController,
-    description: &'a Description,
-    safe_values: &'a [f32],
-) -> impl Iterator {
-    iterate_digests(controller, description, safe_values, (0..STEP_COUNT_PER_LOOP_MAX).map(|index| (index, 0)))
+pub(crate) fn iterate_first_steps(law: &ControlLaw) -> impl Iterator {
+    iterate_digests(law, (0..STEP_COUNT_PER_LOOP_MAX).map(|index| (index, 0)))
 }
 
 /// Each of `steps` is an index in the sequence of inputs, and a loop's number.
-fn iterate_digests<'a>(
-    controller: &'a dyn ErasedController,
-    description: &'a Description,
-    safe_values: &'a [f32],
-    steps: impl Iterator<Item = (u32, u32)>,
-) -> impl Iterator<Item = u64> {
-    let typical_readings = controller.get_trial_settings().typical_readings;
+fn iterate_digests(law: &ControlLaw, steps: impl Iterator<Item = (u32, u32)>) -> impl Iterator<Item = u64> {
+    let typical_readings = law.controller.get_trial_settings().typical_readings;
     let mut trial = Trial {
-        controller,
-        description,
+        law,
         typical_readings,
         random: Random(0),
-        state: vec![0; controller.get_state_size()],
-        safe_values,
-        setpoints: safe_values.to_vec(),
-        values: vec![F32::ZERO; description.channels.len()],
-        ages: vec![U16::ZERO; description.channels.len()],
+        state: vec![0; law.controller.get_state_size()],
+        setpoints: law.safe_values.to_vec(),
+        values: vec![F32::ZERO; law.description.channels.len()],
+        ages: vec![U16::ZERO; law.description.channels.len()],
         command: None,
         period: 900_000_000_000,
         digest: 0,

@@ -2,11 +2,12 @@
 
 use crate::alarm::AlarmKind;
 use crate::observer::Observer;
+use parking_lot::Mutex;
 use quorumloop_engine::{Cluster, LoopName};
 use quorumloop_wire::LoopId;
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The alarm lasts this long after the last error, so that an intermittent fault raises one alarm. Its cause changes at
@@ -46,10 +47,6 @@ pub struct DeviceReporter {
     state: Arc<Mutex<State>>,
 }
 
-fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
-    state.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl DeviceHealth {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
         Self { cluster, state: Arc::default() }
@@ -62,13 +59,13 @@ impl DeviceHealth {
     /// If the configuration has no loop `name`.
     pub fn create_reporter(&self, name: LoopName) -> DeviceReporter {
         let loop_id = self.cluster.get_sites().find_loop(name).unwrap_or_else(|| panic!("there is no loop {name}"));
-        let mut state = lock_state(&self.state);
+        let mut state = self.state.lock();
         state.reporter_count += 1;
         DeviceReporter { key: (loop_id, state.reporter_count), state: self.state.clone() }
     }
 
     pub(super) fn update_observer(&self, observer: &mut Observer) {
-        let (mut state, mut causes) = (lock_state(&self.state), BTreeMap::<LoopId, Vec<String>>::new());
+        let (mut state, mut causes) = (self.state.lock(), BTreeMap::<LoopId, Vec<String>>::new());
         state.failures.retain(|&(loop_id, _), failure| {
             let is_raised = !failure.is_followed_by_success || failure.last_error_at.elapsed() < HOLD_DURATION;
             causes.entry(loop_id).or_default().extend(is_raised.then(|| failure.cause.clone()));
@@ -86,7 +83,7 @@ impl DeviceHealth {
 impl DeviceReporter {
     /// Counts a successful exchange. The alarm then ends 2 s after the last error.
     pub fn report_success(&self) {
-        let mut state = lock_state(&self.state);
+        let mut state = self.state.lock();
         state.success_count += 1;
         state.failures.entry(self.key).and_modify(|failure| failure.is_followed_by_success = true);
     }
@@ -95,7 +92,7 @@ impl DeviceReporter {
     pub fn report_error(&self, cause: impl Display) {
         let replace_control = |character: char| if character.is_control() { ' ' } else { character };
         let cause = format!("{cause:#}").chars().map(replace_control).take(CAUSE_LENGTH_MAX).collect();
-        let (mut state, now) = (lock_state(&self.state), Instant::now());
+        let (mut state, now) = (self.state.lock(), Instant::now());
         state.error_count += 1;
         let (cause, cause_set_at) = match state.failures.remove(&self.key) {
             Some(failure) if now - failure.cause_set_at < HOLD_DURATION => (failure.cause, failure.cause_set_at),

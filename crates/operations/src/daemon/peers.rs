@@ -5,12 +5,13 @@ use super::failure::{StartCancelled, TransientError};
 use crate::lookup::{Lookup, expire_lookups, poll_lookup, wait_for_lookups};
 use crate::{Address, Configuration, NodeConfiguration};
 use anyhow::{Result, anyhow, bail};
+use parking_lot::Mutex;
 use quorumloop_node::SystemHost;
 use quorumloop_wire::NodeId;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 const UNRESOLVED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 1);
@@ -117,17 +118,17 @@ impl Peers {
     }
 
     pub fn get_addresses(&self) -> Vec<SocketAddr> {
-        self.addresses.lock().expect("no holder panics").clone()
+        self.addresses.lock().clone()
     }
 
     pub fn get_address(&self, node_id: NodeId) -> SocketAddr {
-        self.addresses.lock().expect("no holder panics")[usize::from(node_id)]
+        self.addresses.lock()[usize::from(node_id)]
     }
 
     /// Returns a function that tells whether an IP address is currently that of a peer.
     pub fn create_host_filter(&self) -> impl Fn(IpAddr) -> bool + use<> {
         let addresses = self.addresses.clone();
-        move |ip| addresses.lock().expect("no holder panics").iter().any(|address| address.ip() == ip)
+        move |ip| addresses.lock().iter().any(|address| address.ip() == ip)
     }
 
     /// Connects each peer that has a new address, or that had no route. It does not block.
@@ -166,7 +167,7 @@ impl Peers {
         if self.get_address(peer.id) != remote || link.problem.is_some() {
             tracing::info!("{} is now at {remote}", peer.name);
         }
-        self.addresses.lock().expect("no holder panics")[usize::from(peer.id)] = remote;
+        self.addresses.lock()[usize::from(peer.id)] = remote;
         Ok(())
     }
 }

@@ -30,7 +30,7 @@ impl Reloader {
         Self {
             node: node.clone(),
             secret_key: secret_key.clone(),
-            operator_key: OperatorKey::new(configuration.operator_public_key),
+            operator_key: OperatorKey::new(configuration.operator_public_key.into()),
             library_hash: hash_library(configuration),
         }
     }
@@ -81,7 +81,7 @@ impl Reloader {
         }
 
         if new.operator_public_key != old.operator_public_key {
-            self.operator_key.replace_key(new.operator_public_key);
+            *self.operator_key.lock() = new.operator_public_key;
             tracing::info!("the operator has a new key");
         }
         for peer in new.get_peers(self.node.id).filter(|peer| peer.public_key != old.get_node(peer.id).public_key) {

@@ -7,10 +7,11 @@ use super::{Backoff, LoopClocks, REQUEST_TIMEOUT, is_busy};
 use crate::Configuration;
 use crate::management::{Request, send_request};
 use anyhow::{Context, Result, ensure};
+use parking_lot::{Condvar, Mutex};
 use quorumloop_controller::Command;
 use quorumloop_wire::{LoopId, NodeId};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A pending command is only in memory, so it is submitted again for a replica that restarts before the activation.
@@ -66,20 +67,15 @@ fn create_tracker(clocks: &LoopClocks, loop_id: LoopId, frame: &[u8]) -> Result<
 }
 
 impl Session {
-    fn lock_trackers(&self) -> MutexGuard<'_, Vec<Tracker>> {
-        self.trackers.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn wait_for_results(&self) -> Vec<DispatchResult> {
-        let mut trackers = self.lock_trackers();
+        let mut trackers = self.trackers.lock();
         loop {
             let now = Instant::now();
             trackers.iter_mut().for_each(|tracker| tracker.update_result(now));
             if trackers.iter().all(|tracker| tracker.result.is_some()) {
                 return trackers.iter().filter_map(|tracker| tracker.result.clone()).collect();
             }
-            let result = self.has_news.wait_timeout(trackers, DEADLINE_CHECK_INTERVAL);
-            trackers = result.unwrap_or_else(PoisonError::into_inner).0;
+            self.has_news.wait_for(&mut trackers, DEADLINE_CHECK_INTERVAL);
         }
     }
 
@@ -87,7 +83,7 @@ impl Session {
     fn serve_node(&self, node_id: NodeId, mut deliveries: Vec<Delivery>) {
         let (mut resubmit_at, mut backoff) = (Instant::now() + RESUBMIT_INTERVAL, Backoff::default());
         while !deliveries.is_empty() {
-            let (trackers, now) = (self.lock_trackers(), Instant::now());
+            let (trackers, now) = (self.trackers.lock(), Instant::now());
             let (mut submissions, mut polls) = (Vec::new(), Vec::new());
             deliveries.retain(|&(index, replica)| {
                 let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
@@ -140,7 +136,7 @@ impl Session {
             let failure = response.as_ref().err().map(|error| format!("{error:#}"));
             let is_busy = response.as_ref().is_err_and(is_busy);
             is_answered &= response.is_ok();
-            let (mut items, mut trackers) = (response.into_iter().flatten(), self.lock_trackers());
+            let (mut items, mut trackers) = (response.into_iter().flatten(), self.trackers.lock());
             for &(index, replica) in batch {
                 let view = &mut trackers[index].views[replica];
                 items.next().into_iter().for_each(|item| store(view, item));

@@ -5,11 +5,12 @@ use super::messages::{ClockRequest, Progress, ProgressRequest, Refusal, SignedCo
 use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use quorumloop_controller::Command;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -57,8 +58,8 @@ impl Service {
     }
 
     fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<Refusal>>> {
-        let operator_key = self.operator_key.lock().unwrap_or_else(PoisonError::into_inner);
-        let key = VerifyingKey::new(0, &operator_key.get_key())?;
+        let operator_key = self.operator_key.lock();
+        let key = VerifyingKey::new(0, &operator_key.lock())?;
         let verified: Vec<_> = commands.iter().map(|signed| self.verify_command(signed, &key)).collect();
         drop(operator_key);
         let find_refusal = |(signed, command): (&SignedCommand, Result<Command>)| {
