@@ -29,5 +29,5 @@ pub use stored_state::{StateLoss, StoredState, load_stored_state};
 pub use system::clock_status::read_clock_error_bound;
 pub use system::mapping::Mapping;
 pub use system::memory_lock::lock_memory;
-pub use system::scheduler::{check_cores, pin_thread, set_fifo_policy};
+pub use system::scheduler::{check_cores, pin_thread, set_fifo_policy, set_idle_policy, yield_if_idle};
 pub use system::thread_stall::StallTimer;

@@ -5,7 +5,7 @@ use crate::saving::WriteRequest;
 use crate::system::heap::reserve_whole_heaps;
 use crate::{
     CheckpointFile, Network, NetworkError, RecordRings, Runtime, SavedPeriods, Scheduling, StorageError, StoredState,
-    SystemHost, draw_random_bytes, load_stored_state, write_atomically,
+    SystemHost, draw_random_bytes, load_stored_state, set_idle_policy, write_atomically,
 };
 use quorumloop_engine::{Cluster, ClusterError, Layout, Node, Worker};
 use quorumloop_wire::{NodeId, SecretKey};
@@ -44,6 +44,9 @@ pub struct OpenNode {
     pub host: SystemHost,
     /// Empty unless the node is a replica.
     pub stored: StoredState,
+    /// Once the workers have started, all other work gets the idle policy. That suits only a test run on shared cores,
+    /// because other programs could then delay the writes without limit.
+    pub has_idle_background: bool,
     checkpoint_path: PathBuf,
     period_writer: PeriodWriter,
 }
@@ -72,7 +75,13 @@ impl OpenNode {
             node.saved_timelines = Arc::new(SavedPeriods::read_timelines(&periods_path, &node));
         }
         let period_writer = PeriodWriter::new(periods_path, cluster.id);
-        Ok(Self { host: SystemHost::new(&node, network, rings)?, stored, checkpoint_path, period_writer })
+        Ok(Self {
+            host: SystemHost::new(&node, network, rings)?,
+            stored,
+            has_idle_background: false,
+            checkpoint_path,
+            period_writer,
+        })
     }
 
     /// `prepare_write` runs before each write of the checkpoints or periods, so that the testbed can delay or fail it.
@@ -85,6 +94,7 @@ impl OpenNode {
         report_disk: impl FnMut(Option<io::Error>) + Send + 'static,
     ) -> io::Result<Runtime> {
         let mut runtime = Runtime::start_workers(&self.host, workers, scheduling)?;
+        self.has_idle_background.then(set_idle_policy).transpose()?;
         let (path, mut period_writer) = (self.checkpoint_path, self.period_writer);
         let write_files = move |WriteRequest { periods, checkpoints }| {
             prepare_write()?;

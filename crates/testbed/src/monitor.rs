@@ -14,7 +14,7 @@ use quorumloop_engine::Shard;
 use quorumloop_files::compression::Compressor;
 use quorumloop_files::entry::{Entry, ProcessChange};
 use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
-use quorumloop_node::count_cores;
+use quorumloop_node::{count_cores, yield_if_idle};
 use quorumloop_wire::{LoopId, NodeId, Time};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -70,6 +70,7 @@ impl ShardMonitor {
         self.check_batch()?;
         let Self { checker, coverage, compressor, batch } = self;
         source.drain_entries(cutoff, |entry| {
+            yield_if_idle();
             coverage.note_entry(&entry)?;
             if !is_recording {
                 return checker.check_entry(entry);
@@ -77,7 +78,7 @@ impl ShardMonitor {
             encode_entry(&entry, batch);
             Ok(())
         })?;
-        let check = || decode_entries(batch, |entry| checker.check_entry(entry));
+        let check = || decode_entries(batch, |entry| checker.check_entry(entry).map(|()| yield_if_idle()));
         let (result, chunks) = rayon::join(check, || compress_entries(compressor, batch));
         batch.clear();
         result.and(chunks)
@@ -87,6 +88,7 @@ impl ShardMonitor {
 fn compress_entries(compressor: &mut Compressor, entries: &[u8]) -> Result<Vec<Vec<u8>>> {
     let mut chunks = Vec::new();
     decode_entries(entries, |entry| {
+        yield_if_idle();
         compressor.push_entry(&entry);
         chunks.extend((compressor.get_pending_size() >= PULLED_CHUNK_SIZE).then(|| compressor.finish_chunk()));
         Ok(())

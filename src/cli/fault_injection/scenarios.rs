@@ -87,7 +87,7 @@ pub fn run_processes(arguments: RunArguments, registry: &Registry) -> Result<Exi
         Some(path) => read_scenario(path, registry)?,
         None => create_default_scenario(core_count, registry)?,
     };
-    let (plan, directory) = (Plan::new(&scenario, core_count), arguments.output.create_directory()?);
+    let (plan, directory) = (Plan::new(&scenario), arguments.output.create_directory()?);
     eprintln!(
         "Running {} {} loops at {:.0} Hz for {} s: {} replica processes with {} workers each, {} polling, {core_count} cores.",
         scenario.loop_count,

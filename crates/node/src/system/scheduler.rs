@@ -19,11 +19,28 @@ pub fn set_normal_policy() -> io::Result<()> {
     set_policy(libc::SCHED_OTHER, 0)
 }
 
+/// From now on, the calling thread and those that it starts run only while no other thread needs the core. Undoing that
+/// requires privileges.
+pub fn set_idle_policy() -> io::Result<()> {
+    set_policy(libc::SCHED_IDLE, 0)
+}
+
+fn get_policy() -> libc::c_int {
+    // SAFETY: the call takes no pointer, and 0 names the calling thread.
+    unsafe { libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK }
+}
+
+/// Call often in long work. The kernel now and then runs a thread of the idle policy in place of a worker, and would not
+/// end that before its next tick.
+pub fn yield_if_idle() {
+    if get_policy() == libc::SCHED_IDLE {
+        std::thread::yield_now();
+    }
+}
+
 /// True if the calling thread has a real-time policy, which it may have inherited.
 pub fn has_real_time_policy() -> bool {
-    // SAFETY: the call takes no pointer, and 0 names the calling thread.
-    let policy = unsafe { libc::sched_getscheduler(0) };
-    matches!(policy & !libc::SCHED_RESET_ON_FORK, libc::SCHED_FIFO | libc::SCHED_RR)
+    matches!(get_policy(), libc::SCHED_FIFO | libc::SCHED_RR)
 }
 
 /// Restricts the calling thread to `core`.

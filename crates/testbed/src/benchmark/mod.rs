@@ -9,9 +9,7 @@ pub use crate::html::draw_sweeps;
 pub use cases::{Case, create_cases};
 pub use row::{Row, RowWriter, read_rows};
 
-use crate::launcher::{
-    LOOP_COUNT_PER_CHECKER_THREAD, MemorySeries, Plan, RunResult, list_allowed_cores, restrict_thread, run_scenario,
-};
+use crate::launcher::{MemorySeries, Plan, RunResult, list_allowed_cores, restrict_thread, run_scenario};
 use crate::report::{Report, Stage};
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
@@ -77,7 +75,7 @@ pub fn measure_case(
         if let Machine::Cores(count) = case.machine {
             restrict_thread(&cores[cores.len() - count..])?;
         }
-        let mut plan = Plan { reports_scheduling: false, ..Plan::new(scenario, count_cores()) };
+        let mut plan = Plan { reports_scheduling: false, ..Plan::new(scenario) };
         plan.has_namespaces = case.machine == Machine::Namespaces;
         plan.is_real_time &= !matches!(case.machine, Machine::Cores(_));
         measure_scenario(scenario, plan, registry, directory, is_interrupted)
@@ -108,9 +106,10 @@ fn measure_scenario(
     directory: &Path,
     is_interrupted: &AtomicBool,
 ) -> Result<(RunResult, Option<ProbeResult>)> {
-    let (timing, checker_core_count) = (scenario.timing, scenario.loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD));
+    let timing = scenario.timing;
     // The probe needs a core that neither a worker nor the checker uses.
-    let has_probe = plan.polling == Polling::Busy && plan.total_worker_count + checker_core_count < plan.core_count;
+    let has_probe =
+        plan.polling == Polling::Busy && plan.total_worker_count + plan.checker_thread_count < plan.core_count;
     let (is_finished, mut origin) = (AtomicBool::new(false), None);
     let (result, stalls) = std::thread::scope(|scope| {
         let probing = has_probe.then(|| scope.spawn(|| probe::record_stalls(timing.period_ns / 2, &is_finished)));

@@ -78,6 +78,7 @@ fn assemble_node(launch: &Launch, setup: &Setup, index: usize, meter: &MeterTarg
         list_recorded_layouts: &Vec::new,
     };
     let mut open_node = OpenNode::open(settings, RecordRings::open(rings_file, cluster, node_id)?)?;
+    open_node.has_idle_background = launch.plan.shares_cores;
     let host = open_node.host.clone();
     // A scenario that tests the disks has the interval of `simulate`, and any other that of a deployment.
     if !setup.scenario.faults.iter().any(|fault| involves_disk(&fault.kind)) {
@@ -101,6 +102,10 @@ pub fn run_child(registry: &Registry) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(getppid().is_some_and(|pid| pid.as_raw_pid() as u32 == launch.launcher_pid), "the launcher has exited");
 
+    if launch.plan.shares_cores && !launch.cores.is_empty() {
+        // A restart must not take the cores of the other replicas.
+        super::restrict_thread(&launch.cores)?;
+    }
     let setup = Setup::new_trusted(Manifest::read_from(&launch.output_directory)?, registry)?;
     let Launch { process, plan, .. } = &launch;
     let meter = MeterTarget {

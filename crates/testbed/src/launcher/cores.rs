@@ -1,12 +1,17 @@
-//! Gives each polling worker a core, of its own unless it yields. Otherwise the kernel now and then puts a new or resumed process's
-//! worker on the core of another, and both miss deadlines; see `journal/polling.md`.
+//! Gives each worker a core. Otherwise the kernel now and then puts a new, resumed or woken worker on the core of another, and
+//! both miss deadlines; see `journal/polling.md` and `journal/hosting.md`.
 
 use super::hosting::ProcessPlan;
-use quorumloop_node::Polling;
+use quorumloop_node::{Polling, set_idle_policy};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::{Duration, Instant};
+
+/// Several scheduler ticks.
+const IDLE_PROBE_DURATION: Duration = Duration::from_millis(20);
 
 pub struct CoreReservation {
     /// By process.
@@ -37,33 +42,49 @@ fn lock_cores(cores: &CpuSet) -> Option<UnixDatagram> {
     UnixDatagram::bind_addr(&address).ok()
 }
 
-/// False while another run on this machine polls on these cores.
+/// True if a thread of the lowest priority gets over half of a core.
+fn has_idle_core() -> bool {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    // On busy cores the thread can take seconds to end, so it is not joined.
+    std::thread::spawn(move || {
+        set_idle_policy().ok()?;
+        let started_at = Instant::now();
+        while started_at.elapsed() < IDLE_PROBE_DURATION {}
+        sender.send(Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok()?).ok()
+    });
+    receiver.recv_timeout(2 * IDLE_PROBE_DURATION).is_ok_and(|cpu_time| cpu_time > IDLE_PROBE_DURATION / 2)
+}
+
+/// False while another run has reserved these cores, or other programs occupy all of them.
 pub fn are_cores_free() -> bool {
-    sched_getaffinity(None).is_ok_and(|cores| lock_cores(&cores).is_some())
+    sched_getaffinity(None).is_ok_and(|cores| lock_cores(&cores).is_some()) && (0..3).any(|_| has_idle_core())
 }
 
 impl CoreReservation {
-    /// Moves the calling thread, and so all that it starts, to the cores that no worker gets. Returns `None` if the
-    /// plan needs no cores, if there are too few, or if another run has them.
-    pub fn reserve_cores(processes: &[ProcessPlan]) -> Option<Self> {
-        let count_cores = |plan: &ProcessPlan| if plan.polling == Polling::Sleep { 0 } else { plan.thread_count };
-        let allowed_cores =
-            sched_getaffinity(None).ok().filter(|_| processes.iter().any(|plan| count_cores(plan) > 0))?;
-        let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));
-        // Yielding workers take turns on the cores, of which the checker keeps one.
+    /// Unless `shares_cores`, moves the calling thread, and so all that it starts, to the cores that no worker gets. Returns
+    /// `None` if the plan needs no cores, if there are too few, or if another run has them.
+    pub fn reserve_cores(processes: &[ProcessPlan], shares_cores: bool) -> Option<Self> {
+        let count_cores =
+            |plan: &ProcessPlan| if plan.polling == Polling::Sleep && !shares_cores { 0 } else { plan.thread_count };
         let worker_count: usize = processes.iter().map(count_cores).sum();
-        let is_shared = processes.iter().any(|plan| plan.polling == Polling::Yield);
-        let remaining_count = cores.len().saturating_sub(worker_count).max(usize::from(is_shared));
-        let reserved_cores = (1..cores.len()).contains(&remaining_count).then(|| cores.split_off(remaining_count))?;
+        let allowed_cores = sched_getaffinity(None).ok().filter(|_| worker_count > 0)?;
+        let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));
+        if !shares_cores {
+            // Yielding workers take turns on the cores, of which the checker keeps one.
+            let is_yielding = processes.iter().any(|plan| plan.polling == Polling::Yield);
+            let other_count = cores.len().saturating_sub(worker_count).max(usize::from(is_yielding));
+            let other_cores =
+                (1..cores.len()).contains(&other_count).then(|| Vec::from_iter(cores.drain(..other_count)))?;
+            restrict_thread(&other_cores).ok()?;
+        }
         // The way back pairs the sensor node with the actuator node if it can, which work at different times.
-        let mut next_cores = reserved_cores.iter().rev().chain(&reserved_cores).copied().cycle();
-        let (replicas, devices): (Vec<_>, Vec<_>) =
-            (0..processes.len()).partition(|&index| processes[index].is_replica);
+        let mut next_cores = cores.iter().rev().chain(&cores).copied().cycle();
         let mut worker_cores = vec![Vec::new(); processes.len()];
-        for index in replicas.into_iter().chain(devices.into_iter().rev()) {
+        let mut indexes = Vec::from_iter((0..processes.len()).rev());
+        indexes.sort_by_key(|&index| !processes[index].is_replica);
+        for index in indexes {
             worker_cores[index].extend(next_cores.by_ref().take(count_cores(&processes[index])));
         }
-        restrict_thread(&cores).ok()?;
         Some(Self { worker_cores, allowed_cores, _lock: lock })
     }
 

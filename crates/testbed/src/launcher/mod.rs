@@ -9,6 +9,7 @@ mod namespaces;
 mod plan;
 mod process;
 mod resources;
+mod workload;
 
 pub use child::{CHILD_COMMAND, run_child};
 pub(crate) use cores::{list_allowed_cores, restrict_thread};
@@ -31,6 +32,7 @@ use quorumloop_controller::Registry;
 use quorumloop_files::entry::{Entry, Usage};
 use quorumloop_node::{
     RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, raise_descriptor_limit, read_system_clock,
+    set_idle_policy,
 };
 use quorumloop_wire::{NodeId, REPLICA_COUNT, SecretKey, Time};
 use resources::MachineTime;
@@ -41,9 +43,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
 
-pub(crate) const LOOP_COUNT_PER_CHECKER_THREAD: usize = 400;
-/// Each further device has blocks and proofs of its own, which cost the checker as much as this many loops.
-const CHECKER_DEVICE_WEIGHT: usize = 16;
 const SAMPLE_INTERVAL: Time = 200_000_000;
 /// From choosing time 0 until then, so that every node and the checker learn it in time.
 const START_NOTICE: Time = 30_000_000;
@@ -72,21 +71,22 @@ pub fn run_scenario(
 ) -> Result<RunResult> {
     raise_descriptor_limit();
     let process_plans = hosting::plan_processes(scenario, &plan);
-    let reservation = cores::CoreReservation::reserve_cores(&process_plans);
+    let reservation = cores::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
     let (shard_count, clock_offset) =
         (scenario.get_shard_count_min(plan.replica_worker_count), read_system_clock().get_offset());
     let manifest =
         Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
+    let manifest = Manifest { shard_size: plan.shard_size, sensor_delay_ns: plan.sensor_delay_ns, ..manifest };
     let setup = Setup::new_trusted(manifest, registry)?;
     let variant_count = count_frame_variants(scenario);
-    // Compression counts as much as checking, and so do the variants of frames. An idle thread sleeps.
-    let weighted_loop_count = (2 + usize::from(variant_count > 1)) * scenario.loop_count
-        + CHECKER_DEVICE_WEIGHT * (scenario.device_count - 1);
-    // After the reservation, only the cores without a worker are counted.
-    let checker_thread_count = weighted_loop_count.div_ceil(LOOP_COUNT_PER_CHECKER_THREAD).min(count_cores());
-    let monitor = Monitor::new(&setup, Some(output_directory), checker_thread_count)?;
+    let lower_priority = || if plan.shares_cores { set_idle_policy() } else { Ok(()) };
+    // The monitor's threads inherit the priority. After the reservation, only the cores without a worker are counted.
+    let monitor = run_on_thread(|| {
+        lower_priority()?;
+        Monitor::new(&setup, Some(output_directory), plan.checker_thread_count.min(count_cores()))
+    })?;
     let rings = (0..secret_keys.len() as NodeId)
         .map(|node| RecordRings::create_for_variants(&setup.cluster, node, variant_count));
     let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
@@ -121,7 +121,8 @@ pub fn run_scenario(
     let (is_ready, (entries, received_entries)) = (AtomicBool::new(false), channel());
     std::thread::scope(|scope| {
         let checking = scope.spawn(|| {
-            let result = check_records(&setup, &rings, monitor, received_entries, &is_ready, show_status);
+            let check = || check_records(&setup, &rings, monitor, received_entries, &is_ready, show_status);
+            let result = lower_priority().map_err(Into::into).and_then(|()| check());
             is_interrupted.fetch_or(result.is_err(), Relaxed);
             result
         });
@@ -142,6 +143,11 @@ pub fn run_scenario(
         resources.memory.write_to(output_directory)?;
         Ok(RunResult { report, resources })
     })
+}
+
+/// For a function that changes its thread's priority or namespace.
+fn run_on_thread<T: Send>(run: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(run).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 
 /// A divergent sensor records each frame as sampled, and again for each replica.

@@ -42,7 +42,7 @@ impl Namespaces {
     /// With `has_offload`, the datagrams of one send cross a link together, as between network cards that segment and
     /// coalesce them. Otherwise each is a packet of its own.
     pub fn create(node_count: usize, has_offload: bool) -> Result<Self> {
-        let create_all = || {
+        super::run_on_thread(|| {
             let (bridge, mut files, mut addresses) = (create_namespace()?, Vec::new(), Vec::new());
             run_ip("link add bridge0 up type bridge\n")?;
             let bridge_path = format!("/proc/{}/fd/{}", std::process::id(), bridge.as_raw_fd());
@@ -59,9 +59,6 @@ impl Namespaces {
             enter_namespace(&bridge)?;
             run_ip(&String::from_iter((0..node_count).map(|node| format!("link set port{node} master bridge0 up\n"))))?;
             Ok(Self { files, addresses, _bridge: bridge })
-        };
-        std::thread::scope(|scope| {
-            scope.spawn(create_all).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     }
 }

@@ -234,6 +234,8 @@ impl Scenario {
             actuator_worker_count: check_optional("actuator_worker_count", table.actuator_worker_count, 1..=64)?,
             shard_count: check_optional("shard_count", table.shard_count, 1..=1024)?,
             shard_size: check_range("shard_size", table.get_shard_size(), 1..=SHARD_SIZE_MAX)?,
+            has_default_shard_size: table.shard_size.is_none(),
+            has_default_sensor_delay: table.sensor_delay_us.is_none(),
             polling: table.polling,
             recording_budget_mib: check_range("recording_budget_mib", table.recording_budget_mib, 0..=1 << 30)?,
             ride_through: None,

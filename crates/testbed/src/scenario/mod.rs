@@ -59,6 +59,9 @@ pub struct Scenario {
     pub shard_count: Option<usize>,
     /// The most loops per shard.
     pub shard_size: usize,
+    /// The file does not set the key, so `run` may fit it to the machine.
+    pub has_default_shard_size: bool,
+    pub has_default_sensor_delay: bool,
     pub polling: Option<Polling>,
     pub recording_budget_mib: u64,
     pub ride_through: Option<RideThrough>,
