@@ -3,7 +3,7 @@
 
 use quorumloop_wire::{Period, QUORUM_SIZE, REPLICA_COUNT, SlotIndex, Time};
 
-/// The most loops in one state machine. Their frames take about one default Δ to hash.
+/// The most loops in one state machine. Their steps take about one default Δ.
 pub const SHARD_SIZE_MAX: usize = 512;
 
 // Agreement
