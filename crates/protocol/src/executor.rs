@@ -21,8 +21,7 @@ struct Candidate {
     value: CandidateValue,
     priority: Priority,
     progress: Progress,
-    /// Present once the step is done.
-    result: Option<StepResult>,
+    result: StepResult,
 }
 
 /// The state after a step, and its setpoints or failure.
@@ -47,15 +46,17 @@ pub struct LoopExecution {
     pub previous: (Option<Period>, Box<[u8]>),
     /// Present once the next slot is decided. Its value is then the only candidate.
     pub decision: Option<Speculation>,
-    candidates: Vec<Candidate>,
+    #[expect(clippy::vec_box, reason = "the boxes move between the loops and the pool")]
+    candidates: Vec<Box<Candidate>>,
 }
 
 impl LoopExecution {
     /// The result that the next slot has if it decides `value`, once that step has finished.
     #[inline]
     pub fn find_eager_result(&self, value: &CandidateValue) -> Option<EagerResult<'_>> {
-        let candidate = self.candidates.iter().find(|candidate| candidate.value == *value)?;
-        let (Progress::Done(failure), Some(result)) = (candidate.progress, &candidate.result) else { return None };
+        let Candidate { progress, result, .. } =
+            &**self.candidates.iter().find(|candidate| candidate.value == *value)?;
+        let Progress::Done(failure) = *progress else { return None };
         Some((&result.state, failure.map_or(Ok(&result.setpoints), Err)))
     }
 
@@ -64,7 +65,7 @@ impl LoopExecution {
     fn find_waiting_candidate(&mut self) -> Option<&mut Candidate> {
         let is_waiting =
             |candidate: &&mut Candidate| matches!(candidate.progress, Progress::Queued | Progress::Overdue);
-        let waiting = self.candidates.iter_mut().filter(is_waiting);
+        let waiting = self.candidates.iter_mut().map(Box::as_mut).filter(is_waiting);
         waiting.reduce(|best, candidate| if candidate.priority > best.priority { candidate } else { best })
     }
 }
@@ -74,8 +75,9 @@ pub struct Executor {
     pub loops: Box<[LoopExecution]>,
     /// Candidates per slot before the decision.
     candidate_limit: usize,
-    /// The pool has a result for one candidate of each loop, and `spare_count` more for which no loop has a candidate.
-    pool: Vec<StepResult>,
+    /// The pool has one candidate for each loop, and `spare_count` more that no loop has taken.
+    #[expect(clippy::vec_box, reason = "the boxes move between the loops and the pool")]
+    pool: Vec<Box<Candidate>>,
     spare_count: usize,
     last_candidate_id: u64,
     /// The loops with a waiting step: of any priority, of at least [`Priority::Likely`], and of a decided value.
@@ -85,6 +87,8 @@ pub struct Executor {
 impl Executor {
     pub fn new(settings: &Settings, loop_count: usize) -> Self {
         let spare_count = (settings.candidate_limit - 1) * loop_count.min(SPECULATING_LOOP_COUNT) + loop_count / 4;
+        let (value, priority, result) = (CandidateValue::Observation, Priority::Decided, StepResult::new(settings));
+        let candidate = Box::new(Candidate { id: 0, value, priority, progress: Progress::Queued, result });
         let create_loop = |_| LoopExecution {
             position: CheckpointId::default(),
             period: 0,
@@ -97,7 +101,7 @@ impl Executor {
         Self {
             loops: (0..loop_count).map(create_loop).collect(),
             candidate_limit: settings.candidate_limit,
-            pool: vec![StepResult::new(settings); loop_count + spare_count],
+            pool: vec![candidate; loop_count + spare_count],
             spare_count,
             last_candidate_id: 0,
             waiting_loops: Default::default(),
@@ -126,16 +130,20 @@ impl Executor {
         let candidates = &mut self.loops[index].candidates;
         self.spare_count -= usize::from(!candidates.is_empty());
         self.last_candidate_id += 1;
-        let (id, progress) = (self.last_candidate_id, Progress::Queued);
-        candidates.push(Candidate { id, value: *value, priority, progress, result: None });
+        let mut candidate = self.pool.pop().expect("the pool has room");
+        (candidate.id, candidate.priority, candidate.progress) = (self.last_candidate_id, priority, Progress::Queued);
+        if candidate.value != *value {
+            candidate.value = *value;
+        }
+        candidates.push(candidate);
         self.update_waiting_loops(index);
     }
 
     #[inline]
     fn drop_candidates(&mut self, index: usize, is_dropped: impl Fn(&Candidate) -> bool) {
         let candidates = &mut self.loops[index].candidates;
-        while let Some(position) = candidates.iter().rposition(&is_dropped) {
-            self.pool.extend(candidates.remove(position).result);
+        while let Some(position) = candidates.iter().rposition(|candidate| is_dropped(candidate)) {
+            self.pool.push(candidates.remove(position));
             self.spare_count += usize::from(!candidates.is_empty());
         }
         self.update_waiting_loops(index);
@@ -168,7 +176,7 @@ impl Executor {
     }
 
     /// Returns false if there is no room. Alternatives leave the last entry for a value that gets prepared.
-    #[inline]
+    #[inline(always)]
     pub fn schedule_candidate(&mut self, index: usize, value: &CandidateValue, priority: Priority) -> bool {
         let candidates = &self.loops[index].candidates;
         if candidates.iter().any(|candidate| candidate.value == *value) {
@@ -206,7 +214,7 @@ impl Executor {
     }
 
     /// Makes `value`, the decision of the slot after the last executed one, the only candidate.
-    #[inline]
+    #[inline(always)]
     pub fn store_decision(&mut self, index: usize, value: &CandidateValue) {
         let execution = &mut self.loops[index];
         if let [candidate] = &mut execution.candidates[..]
@@ -236,16 +244,14 @@ impl Executor {
     #[inline]
     pub fn apply_decision(&mut self, index: usize, period: Period) -> Option<(Speculation, Option<StepFailure>)> {
         let execution = &mut self.loops[index];
-        let (speculation, candidate) = (execution.decision?, &mut execution.candidates[0]);
+        let (speculation, candidate) = (execution.decision?, &mut *execution.candidates[0]);
         let Progress::Done(failure) = candidate.progress else { return None };
         if !failure.is_some_and(StepFailure::is_abort) {
-            let result = candidate.result.take().expect("the step is done");
-            let mut unused = std::mem::replace(&mut execution.current, result);
-            std::mem::swap(&mut unused.state, &mut execution.previous.1);
+            std::mem::swap(&mut execution.current.state, &mut execution.previous.1);
+            std::mem::swap(&mut execution.current, &mut candidate.result);
             (execution.previous.0, execution.decision) = (Some(execution.period), None);
             (execution.position.slot, execution.period) = (execution.position.slot + 1, period);
-            execution.candidates.clear();
-            self.pool.push(unused);
+            self.pool.push(execution.candidates.pop().expect("the decision is a candidate"));
         }
         Some((speculation, failure))
     }
@@ -280,8 +286,7 @@ impl Executor {
         let Some(candidate) = candidate.filter(|candidate| !matches!(candidate.progress, Progress::Done(_))) else {
             return;
         };
-        let unused = self.pool.pop().expect("the pool has a result for every candidate");
-        candidate.result = Some(std::mem::replace(&mut job.result, unused));
+        std::mem::swap(&mut candidate.result, &mut job.result);
         if std::mem::replace(&mut candidate.progress, Progress::Done(job.failure)) == Progress::Overdue {
             self.update_waiting_loops(index);
         }

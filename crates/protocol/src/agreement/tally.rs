@@ -160,8 +160,16 @@ impl Tally {
     }
 
     /// Returns false if no vote was stored since the last call.
+    #[inline]
     pub fn compare_votes(&mut self) -> bool {
         let senders = std::mem::take(&mut self.uncompared_senders);
+        if !senders.is_empty() {
+            self.compare_votes_of(senders);
+        }
+        !senders.is_empty()
+    }
+
+    fn compare_votes_of(&mut self, senders: ReplicaSet) {
         for (index, (first, second)) in PAIRS.into_iter().enumerate() {
             if senders.contains(first) || senders.contains(second) {
                 let changed =
@@ -173,7 +181,6 @@ impl Tally {
             }
         }
         senders.iter().for_each(|sender| self.uncompared[sender] = SlotSet::EMPTY);
-        !senders.is_empty()
     }
 
     pub fn remove_votes(&mut self, senders: ReplicaSet, slots: SlotSet) {
