@@ -10,8 +10,8 @@ use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{Clock, LoopSet, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId,
-    Time, Value,
+    Body, Checkpoint, CheckpointId, Digest, GroupWriter, Input, Kind, LoopId, Message, Period, REPLICA_COUNT,
+    ReplicaSet, SlotId, Time, Value,
 };
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,11 +47,23 @@ pub fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
     OpenedCertificate::parse(bytes).expect("the certificate has been verified")
 }
 
-fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
-    let context = u64::from(job.loop_id) << 48 ^ (job.previous_period as u64) << 1 ^ u64::from(job.is_state_lost);
-    let (input, state, setpoints) = job.get_arguments();
+/// The hash of the state after a step.
+pub fn compute_state_hash(
+    state: &[u8],
+    input: &Input,
+    loop_id: LoopId,
+    previous_period: Period,
+    is_state_lost: bool,
+) -> u64 {
+    let context = u64::from(loop_id) << 48 ^ (previous_period as u64) << 1 ^ u64::from(is_state_lost);
     let hash = xxh3_64_with_seed(&input.period.to_le_bytes(), xxh3_64_with_seed(state, context));
-    let hash = input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash)) ^ u64::from(is_corrupt);
+    input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash))
+}
+
+fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
+    let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
+    let (input, state, setpoints) = job.get_arguments();
+    let hash = compute_state_hash(state, &input, loop_id, previous_period, is_state_lost) ^ u64::from(is_corrupt);
     state.as_chunks_mut().0.fill(hash.to_le_bytes());
     setpoints.copy_from_slice(&compute_setpoints(hash));
     let may_fail = schedule.scenario.node_fault == NodeFault::FailingInputs

@@ -119,6 +119,8 @@ pub struct Scenario {
     pub has_late_commits: bool,
     /// The Byzantine replica sends false reports, such as that it has restarted.
     pub has_false_reports: bool,
+    /// Most of those reports claim that it has decided the recipient's open slot, with a value of its choice.
+    pub has_false_lead: bool,
     /// Steps take up to 3 periods while the faults last, so execution lags behind agreement.
     pub has_slow_steps: bool,
     /// The shard has 16 to 70 simulated loops, which compete for the buffers that they share.
@@ -289,6 +291,10 @@ pub fn get_scenarios() -> Vec<Scenario> {
     // An outage that is too short for a change of epoch keeps its limit.
     let row = rows.iter().find(|row| row.0 == "async").expect("the scenario exists");
     rows.push(("pretender-async".into(), row.1, row.2, row.3, row.4, row.5, row.6));
+    for name in ["pretender-links", "pretender-async-long", "restart-byzantine", "restart-byzantine-consistent"] {
+        let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
+        rows.push((format!("leader-{name}"), row.1, row.2, row.3, row.4, row.5, row.6));
+    }
     for name in ["timeline", "timeline-restart-byzantine", "timeline-restart-all"] {
         let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
         rows.push((format!("{name}-empty"), row.1, row.2, row.3, row.4, row.5, row.6));
@@ -300,7 +306,8 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_cut_clock_links: name.ends_with("-cut"),
             has_empty_disks: name.ends_with("-empty"),
             has_late_commits: name.ends_with("-late-commits"),
-            has_false_reports: permanent_fault == Byzantine && (name.starts_with("pretender-") || node_fault.loses_votes()),
+            has_false_reports: permanent_fault == Byzantine && (name.contains("pretender-") || node_fault.loses_votes()),
+            has_false_lead: name.starts_with("leader-"),
             has_slow_steps: name == "slow-steps",
             has_wide_shard: name.starts_with("wide-"),
             has_sensor_delay: name.starts_with("delayed-"),

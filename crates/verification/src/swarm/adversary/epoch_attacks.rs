@@ -1,12 +1,14 @@
 //! Lies that steer a change of epoch: false reports, and `RESET` certificates that only some replicas get, late.
 
 use super::{Adversary, SystemView};
+use crate::proposal::{ABSENT, FORGED, Proposal};
 use crate::random::Random;
 use crate::swarm::packet::{Class, Packet};
+use crate::swarm::process::{compute_state_hash, create_state};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report, SlotId,
-    Status,
+    Body, Checkpoint, CheckpointId, Digest, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report,
+    SlotId, Status, ValueTag,
 };
 use std::collections::HashMap;
 
@@ -70,6 +72,9 @@ impl Adversary<'_> {
         if self.epoch_attack.repeats_old_reports {
             self.repeat_old_reports(view, sender);
         }
+        if self.schedule.scenario.has_false_lead && self.random.draw_chance(80) {
+            return self.claim_lead(view, sender, report);
+        }
         let is_changed = self.random.draw_chance(self.epoch_attack.change_percent);
         let claim = if is_changed { self.random.draw_item(&CLAIMS) } else { self.epoch_attack.claims[sender] };
         let false_checkpoint = self.leftovers.get_false_checkpoint();
@@ -99,6 +104,30 @@ impl Adversary<'_> {
             }
             packets
         });
+    }
+
+    /// Proposes the true result of a slot that nobody has decided. Replicas with the same open slot get the same one.
+    fn claim_lead(&mut self, view: &SystemView, recipient: usize, report: Report) {
+        let (Some(replica), (head, previous_period)) = (view.replicas[recipient], view.get_head(recipient)) else {
+            return;
+        };
+        let random = &mut Random::new(self.schedule.seed ^ previous_period as u64);
+        let mut proposal = Proposal { period: previous_period + random.draw_number(1..=3), ..Proposal::default() };
+        proposal.variants[..self.schedule.source_count]
+            .fill_with(|| random.draw_item(&[ABSENT, ABSENT, 1, 1, 2, FORGED]));
+        let (loop_id, state, mut tags) = (self.schedule.get_loop_id(), replica.get_state(view.loop_index), Vec::new());
+        let state_hash = compute_state_hash(state, &proposal.to_input(), loop_id, previous_period, head.slot == 0);
+        let state_digest = Digest::compute(&[&create_state(state_hash, state.len())]);
+        ValueTag::from_value(&proposal.to_value()).encode(&mut tags);
+        let body = Body::Report(Report {
+            status: random.draw_item(&[Status::UNKNOWN, report.status]),
+            is_voting: false,
+            proposal: Some(EpochProposal { base: CheckpointId { slot: head.slot + 1, ..head }, state_digest }),
+            tags: &tags,
+            ..report
+        });
+        let slot = SlotId { epoch: head.epoch, previous_period: proposal.period };
+        self.outbox.push((view.now + 1, recipient, Packet::from_message(self.index, &Message { loop_id, slot, body })));
     }
 
     fn repeat_old_reports(&mut self, view: &SystemView, recipient: usize) {
