@@ -34,10 +34,21 @@ Both schedules recover, after 67 and 63 missed periods. The scenario above loses
 | Before | 0 | 36 | 17 |
 | With rule L | 0 | 28 | 11 |
 
-A stall remains possible if B has never held a frame that A has decided, or lags by more than about 12 periods and nobody else holds A's certificate. No rule can
-tell the first from a forgery.
+Those figures are of a first version, which retained the 16 periods around the slot's opening, as rule N had retained 8. I assumed that B had never received the frames in the other stalls.
+An experiment withdrew the swarm's excuse wherever B had stored every frame, on 4,500 schedules of `restart-down`, `restart-down-long` and `repair-async`:
+
+| Retained periods | Stalls in which B never had a frame | Stalls in which it had dropped one |
+|---|---|---|
+| The 16 around the opening | 54 | 35 |
+| The 16 closest to the last decision or to the opening | 54 | 4 |
+
+A replica that learns a decision late opens the next slot long after its peers, and had overwritten the frames of their period. In the last 4, that period was 7 to 10 after the
+decision and over 10 before the opening. No finite store covers every lag, and no rule can tell a frame that B never had from a forgery. So the swarm's excuse and the manual's caveat remain for these.
 
 A loop of `droop` needs 4.5 kB more, nearly all for 16 rows of readings in place of 8 rows of digests. A healthy loop never touches them.
+
+The swarm's new `leader-*` scenarios have a liar that proposes the true result of a slot that nobody has decided. 6,000 schedules pass. If rule L trusts the peer that itself claims the
+restart, one of the first 540 loses a decided slot.
 
 ## The actuator's longest interval
 

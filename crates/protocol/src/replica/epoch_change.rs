@@ -14,8 +14,8 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX,
-    ReplicaSet, Report, SlotId, Status, Time, Value, WEAK_QUORUM_SIZE,
+    Body, Checkpoint, CheckpointId, Digest, EpochProposal, History, Period, REPLICA_COUNT, ReplicaSet, Report, SlotId,
+    Status, Time, Value, WEAK_QUORUM_SIZE,
 };
 
 /// What an attempt ignores of the replica that it leaves out. A faulty one can make the proposals differ in each of these
@@ -51,6 +51,8 @@ pub struct EpochChange {
     attempt_periods: Period,
     /// The last decided slot that has been checkpointed because the next one stayed open.
     idle_head: Option<CheckpointId>,
+    /// The last period whose frames have been offered for retention.
+    retained_period: Period,
 }
 
 impl EpochChange {
@@ -125,16 +127,16 @@ impl Replica {
         }
     }
 
-    /// Copies the frames of the undecided periods that get no more, until they would replace those from when the slot opened.
+    /// Offers each undecided period that gets no more frames once. After a pause, the frames from before it are still stored.
     fn retain_local_frames(&mut self, index: usize) {
-        let opened_in = self.period - self.count_periods_since(self.progress[index].opened_at);
-        let last_period = self.period.min(opened_in + REPORT_TAG_COUNT_MAX as Period - 1) - FRAME_PERIODS;
-        let (frames, retained_frames) = (&self.agreement.frames, &mut self.recoveries[index].retained_frames);
-        let skipped_period = std::mem::replace(&mut retained_frames.last_period, last_period)
-            .max(self.log.heads[index].period)
-            .max(opened_in - STORED_FRAME_PERIODS as Period);
-        for period in skipped_period + 1..=last_period {
-            retained_frames.store_row(frames.get_local_row(index, period));
+        let (decided_period, recovery) = (self.log.heads[index].period, &self.recoveries[index]);
+        let opening_period = self.period - self.count_periods_since(self.progress[index].opened_at);
+        let first_period = recovery.epoch_change.retained_period.max(decided_period) + 1;
+        let (last_period, recovery) = (self.period - FRAME_PERIODS, &mut self.recoveries[index]);
+        recovery.epoch_change.retained_period = last_period;
+        for period in (first_period..=last_period).take(STORED_FRAME_PERIODS) {
+            let local_row = self.agreement.frames.get_local_row(index, period);
+            recovery.retained_frames.offer_row(local_row, decided_period, opening_period);
         }
     }
 

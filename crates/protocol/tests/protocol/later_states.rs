@@ -5,8 +5,8 @@ use crate::fixture::{encode_status, get_slot_id};
 use quorumloop_protocol::{REPORT_INTERVAL_PERIODS, STALL_PERIODS};
 use quorumloop_wire::{Body, Checkpoint, EpochProposal, Period, Report, SlotIndex, Status, Value, ValueTag};
 
-/// The slots that the peer is ahead, which are all that the replica retains the frames of.
-const LEAD: SlotIndex = 9;
+/// The slots that the peer is ahead.
+const LEAD: SlotIndex = 14;
 const LAST_PERIOD: Period = EPOCH + STALL_PERIODS + 16;
 
 #[derive(Clone, Default)]
@@ -30,14 +30,12 @@ fn create_restarted_peer() -> Peer {
     Peer { is_restarted: true, ..Peer::default() }
 }
 
-/// Replicas 1 and 2 report as `peers` and do not vote, and the source sends "true" from `first_frame_period` on. Returns the
+/// From `first_period` on, replicas 1 and 2 report as `peers` and do not vote, and the source sends "true". Returns the
 /// state of the first `RESET` that the replica signs.
-fn find_signed_state(node: &mut Node, peers: [Peer; 2], first_frame_period: Period) -> Option<i64> {
-    let reset = (node.replica.get_head(0).1 + 1..=LAST_PERIOD).find_map(|period| {
+fn find_signed_state(node: &mut Node, peers: [Peer; 2], first_period: Period) -> Option<i64> {
+    let reset = (first_period..=LAST_PERIOD).find_map(|period| {
         node.set_time(period, 2);
-        if period >= first_frame_period {
-            node.receive_frame(period, b"true");
-        }
+        node.receive_frame(period, b"true");
         for (sender, peer) in (1..).zip(&peers) {
             let (status, mut tags) = (encode_status(Value::default()), Vec::new());
             peer.values.iter().for_each(|value| ValueTag::from_value(value).encode(&mut tags));
@@ -68,6 +66,27 @@ fn find_state_beside(peers: [Peer; 2]) -> Option<i64> {
 #[test]
 fn a_later_state_is_signed_once_it_is_computed_from_received_frames() {
     assert_eq!(find_state_beside([create_leader(), create_restarted_peer()]), Some(LEAD));
+}
+
+/// The replica learns the decision of slot 1 after 30 periods. The peer has gone on either at once, or only then.
+#[test]
+fn frames_are_retained_after_the_last_decision_and_around_a_late_opening() {
+    for slots in [[1, 2, 5], [1, 28, 33]] {
+        let mut node = Node::start_voting(0);
+        for period in EPOCH + 1..=EPOCH + 30 {
+            node.advance_time(period, 0);
+            node.receive_frame(period, b"true");
+        }
+        node.receive_decision(1, EPOCH + 1);
+        node.apply_rules();
+        let leader =
+            Peer { head_slot: slots[2], proposal: Some((3, 3)), values: create_values(slots), is_restarted: false };
+        assert_eq!(
+            find_signed_state(&mut node, [leader, create_restarted_peer()], EPOCH + 31),
+            Some(3),
+            "slots={slots:?}"
+        );
+    }
 }
 
 #[test]
@@ -127,7 +146,7 @@ fn a_report_names_the_slots_and_the_commit_that_a_certificate_has_replaced() {
     node.receive_certificate(&[1, 2], &create_certificate(3));
     node.apply_rules();
     assert_eq!(node.replica.get_head(0).0.slot, 3);
-    find_signed_state(&mut node, [Peer::default(), create_restarted_peer()], Period::MAX);
+    find_signed_state(&mut node, [Peer::default(), create_restarted_peer()], EPOCH + 5);
     let mut reports = node.get_sent_messages().filter_map(|message| match message.body {
         Body::Report(report) => Some(Vec::from_iter(ValueTag::decode_tags(report.tags))),
         _ => None,
