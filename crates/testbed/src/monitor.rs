@@ -27,7 +27,7 @@ pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
 /// Pushed entries are checked once a shard has this many bytes of them.
 const BATCH_SIZE: usize = 512 << 10;
 /// Pulled entries end a chunk at this size, so that its columns stay in the cache.
-const PULLED_CHUNK_SIZE: usize = 1 << 20;
+const PULLED_CHUNK_SIZE: usize = 4 << 20;
 
 pub use crate::checker::Progress;
 
@@ -42,7 +42,7 @@ struct ShardMonitor {
     /// Of the entries from a [`ShardSource`].
     coverage: Coverage,
     compressor: Compressor,
-    /// Encoded entries. Empty between batches, except for those that were pushed and are not checked yet.
+    /// The encoded entries that were pushed and are not checked yet.
     batch: Vec<u8>,
 }
 
@@ -59,8 +59,8 @@ impl ShardMonitor {
         Ok(())
     }
 
-    /// Returns the compressed chunks of the entries, or none unless `is_recording`. Checking and compressing are separate
-    /// passes, so that their states do not compete for the cache, and an idle thread can take one of them.
+    /// Returns the compressed chunks of the entries, or none unless `is_recording`. Each entry is checked and compressed
+    /// while it is in the cache.
     fn pull_entries(
         &mut self,
         source: &mut impl ShardSource,
@@ -68,33 +68,20 @@ impl ShardMonitor {
         is_recording: bool,
     ) -> Result<Vec<Vec<u8>>> {
         self.check_batch()?;
-        let Self { checker, coverage, compressor, batch } = self;
+        let (Self { checker, coverage, compressor, .. }, mut chunks) = (self, Vec::new());
         source.drain_entries(cutoff, |entry| {
             yield_if_idle();
             coverage.note_entry(&entry)?;
-            if !is_recording {
-                return checker.check_entry(entry);
+            if is_recording {
+                compressor.push_entry(&entry);
+                chunks.extend((compressor.get_pending_size() >= PULLED_CHUNK_SIZE).then(|| compressor.finish_chunk()));
             }
-            encode_entry(&entry, batch);
-            Ok(())
+            yield_if_idle();
+            checker.check_entry(entry)
         })?;
-        let check = || decode_entries(batch, |entry| checker.check_entry(entry).map(|()| yield_if_idle()));
-        let (result, chunks) = rayon::join(check, || compress_entries(compressor, batch));
-        batch.clear();
-        result.and(chunks)
+        chunks.push(compressor.finish_chunk());
+        Ok(chunks)
     }
-}
-
-fn compress_entries(compressor: &mut Compressor, entries: &[u8]) -> Result<Vec<Vec<u8>>> {
-    let mut chunks = Vec::new();
-    decode_entries(entries, |entry| {
-        yield_if_idle();
-        compressor.push_entry(&entry);
-        chunks.extend((compressor.get_pending_size() >= PULLED_CHUNK_SIZE).then(|| compressor.finish_chunk()));
-        Ok(())
-    })?;
-    chunks.push(compressor.finish_chunk());
-    Ok(chunks)
 }
 
 /// The report depends only on the entries, not on the thread count.
@@ -127,7 +114,7 @@ impl Monitor {
         let coverage = Coverage::new(setup)?;
         let shards = setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, plotted_loop));
         let shards: Vec<_> = shards.collect::<Result<_>>()?;
-        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(2 * shards.len()));
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(shards.len()));
         let pool = (thread_count > 0).then(|| builder.thread_name(|_| "checker".into()).build());
         let pool = pool.transpose().context("cannot start the checker threads")?;
         let stops = plotted_loop.and(setup.manifest.deployment.as_ref()).map(|_| Stops::default());

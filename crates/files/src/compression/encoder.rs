@@ -173,7 +173,7 @@ impl Coder for Encoder {
     fn transfer_equal_rows(&mut self, rows: &[u8], row_size: usize, end: usize) -> usize {
         let actual = self.entry.get(self.position..end.min(self.entry.len())).unwrap_or_default();
         let pairs = actual.chunks_exact(row_size).zip(rows.chunks_exact(row_size));
-        let row_count = pairs.take_while(|(actual, expected)| has_prefix(actual, expected)).count();
+        let row_count = pairs.take_while(|(actual, expected)| actual == expected).count();
         self.push_number(Column::Structure, row_count as u64);
         self.position += row_count * row_size;
         row_count
@@ -192,13 +192,18 @@ impl Coder for Encoder {
     }
 }
 
-/// False for an empty `prefix`. Most have a few words, for which a call to `memcmp` takes twice as long.
+/// False for an empty `prefix`. For up to 3 words, a call to `memcmp` takes twice as long.
 #[inline(always)]
 fn has_prefix(bytes: &[u8], prefix: &[u8]) -> bool {
     let Some(bytes) = bytes.get(..prefix.len()).filter(|bytes| !bytes.is_empty()) else { return false };
-    let Some((last, expected_last)) = bytes.last_chunk::<8>().zip(prefix.last_chunk()) else { return bytes == prefix };
-    last == expected_last
-        && bytes.as_chunks::<8>().0.iter().zip(prefix.as_chunks().0).all(|(left, right)| left == right)
+    let Some((last, expected_last)) = bytes.last_chunk().zip(prefix.last_chunk()).filter(|_| prefix.len() <= 24) else {
+        return bytes == prefix;
+    };
+    let get_word = |bytes: &[u8], offset: usize| bytes[offset..].first_chunk().map(|&word| u64::from_le_bytes(word));
+    let middle = (prefix.len() - 8) / 2;
+    u64::from_le_bytes(*last) == u64::from_le_bytes(*expected_last)
+        && get_word(bytes, 0) == get_word(prefix, 0)
+        && get_word(bytes, middle) == get_word(prefix, middle)
 }
 
 pub struct Compressor {

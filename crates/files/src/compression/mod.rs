@@ -11,7 +11,7 @@ mod model;
 pub(crate) use decoder::Decompressor;
 pub use encoder::Compressor;
 
-/// The most bytes of entries in a chunk. A writer ends one after 1 MiB, and the largest block has under 10 MiB.
+/// The most bytes of entries in a chunk. A writer ends one after 4 MiB, and the largest block has under 10 MiB.
 pub(crate) const CHUNK_SIZE_MAX: usize = 16 << 20;
 
 /// Holds the index of a bit in a 32-bit word.

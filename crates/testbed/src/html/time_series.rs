@@ -138,13 +138,8 @@ impl TimeSeries {
 
     /// `time` is that of the item's block, on a timeline that is `period_shift` periods ahead of true time.
     pub fn note_item(&mut self, node: NodeId, time: Time, period_shift: Period, item: &Item) {
-        let (timing, plotted_loop) = (self.timing, self.loop_id);
+        let timing = self.timing;
         match *item {
-            Item::Frames(run) => {
-                for sample in run.flatten().filter(|sample| sample.loop_id == plotted_loop) {
-                    self.note_frame(Sample { period: sample.period - period_shift, ..sample })
-                }
-            }
             Item::Applications(run) => {
                 let (true_period, tick) = (run.period - period_shift, timing.get_tick(run.period));
                 self.update_bucket(true_period, |bucket| {
@@ -170,8 +165,9 @@ impl TimeSeries {
         self.update_bucket(absolute_period, |bucket| bucket.unrecorded_count += 1);
     }
 
+    /// `sample` is of the plotted loop, and has its true period.
     #[cold]
-    fn note_frame(&mut self, sample: Sample) {
+    pub fn note_frame(&mut self, sample: Sample) {
         let cluster = self.cluster.clone();
         if let Some(source) = cluster.program.get_description().sources.get(sample.source)
             && std::mem::replace(&mut self.sampled_periods[sample.source], sample.period) != sample.period

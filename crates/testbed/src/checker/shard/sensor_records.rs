@@ -4,7 +4,7 @@ use super::{ShardChecker, Visit};
 use crate::checker::statistics::Statistics;
 use anyhow::Result;
 use quorumloop_engine::FrameRun;
-use quorumloop_wire::REPLICA_COUNT;
+use quorumloop_wire::{REPLICA_COUNT, Sample};
 
 impl ShardChecker {
     pub(super) fn check_frames(&mut self, visit: &Visit, run: FrameRun, statistics: &mut Statistics) -> Result<()> {
@@ -12,6 +12,9 @@ impl ShardChecker {
         for sample in run {
             let sample = sample?;
             let state = &mut self.loops[get_index(sample.loop_id)?];
+            if let Some(series) = statistics.time_series.as_mut().filter(|series| series.loop_id == sample.loop_id) {
+                series.note_frame(Sample { period: sample.period - visit.period_shift, ..sample });
+            }
             if statistics.probe.excludes_loop(sample.loop_id) {
                 continue;
             }
