@@ -1,7 +1,7 @@
 //! Keeps the last setpoints and ages of readings of each loop.
 
 use quorumloop_controller::AGE_UNKNOWN;
-use quorumloop_engine::{Cluster, Record};
+use quorumloop_engine::Cluster;
 use quorumloop_wire::{LoopId, Period, Time, decode_floats};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ const AGE_RECORD_TIMEOUT_PERIODS: Period = 64;
 struct LoopState {
     /// Little-endian `f32`; empty unless the node is the loop's actuator.
     setpoints: Vec<u8>,
-    /// As in [`Record::Health`].
+    /// As in [`quorumloop_engine::Record::Health`].
     ages: Vec<u8>,
     /// The monotonic time of `ages`.
     ages_recorded_at: Option<Time>,
@@ -30,18 +30,14 @@ impl LoopValues {
         Self { loops: vec![LoopState::default(); cluster.get_loop_count() as usize], cluster }
     }
 
-    pub fn observe_record(&mut self, record: &Record, monotonic: Time) {
-        match *record {
-            Record::Applied { loop_id, setpoints, .. } | Record::Missed { loop_id, setpoints, .. } => {
-                setpoints.clone_into(&mut self.loops[loop_id as usize].setpoints)
-            }
-            Record::Health { loop_id, ages, .. } => {
-                let state = &mut self.loops[loop_id as usize];
-                ages.clone_into(&mut state.ages);
-                state.ages_recorded_at = Some(monotonic);
-            }
-            _ => {}
-        }
+    pub fn store_setpoints(&mut self, loop_id: LoopId, setpoints: &[u8]) {
+        setpoints.clone_into(&mut self.loops[loop_id as usize].setpoints)
+    }
+
+    pub fn store_ages(&mut self, loop_id: LoopId, ages: &[u8], monotonic: Time) {
+        let state = &mut self.loops[loop_id as usize];
+        ages.clone_into(&mut state.ages);
+        state.ages_recorded_at = Some(monotonic);
     }
 
     pub fn list_setpoints(&self) -> BTreeMap<LoopId, Vec<f32>> {

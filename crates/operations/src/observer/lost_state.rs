@@ -1,8 +1,7 @@
 //! Notices when a loop starts from its initial state, and so without the commands that it may have had.
 
 use crate::alarm::{AlarmKind, Alarms};
-use quorumloop_controller::COMMAND_SOURCE;
-use quorumloop_engine::{Cluster, Record};
+use quorumloop_engine::Cluster;
 use quorumloop_wire::{Certificate, LoopId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,33 +17,27 @@ pub struct LostStateMonitor {
 }
 
 impl LostStateMonitor {
-    pub fn observe_record(&mut self, cluster: &Cluster, record: &Record, monotonic: Time, alarms: &mut Alarms) {
-        match *record {
-            Record::Installed { certificate } => {
-                let Ok(Certificate { checkpoint, state, .. }) = Certificate::parse(certificate) else { return };
-                let loop_id = checkpoint.loop_id;
-                if !checkpoint.is_reset() || !cluster.has_current_binding(loop_id, state) {
-                    return;
-                }
-                let mut initial_state = vec![0; state.len()];
-                cluster.program.write_initial_state(loop_id, &mut initial_state);
-                if state == initial_state {
-                    self.listed_until.insert(loop_id, monotonic + LISTING_DURATION);
-                    let cause = "no replica had a valid checkpoint, so send the operator commands again";
-                    let cause = self.started_loops.contains(&loop_id).then(|| cause.into());
-                    alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, cause);
-                }
-            }
-            Record::Decision(ref decision) => {
-                let loop_id = decision.loop_id;
-                self.started_loops.insert(loop_id);
-                let has_command = decision.frames[COMMAND_SOURCE] != 0;
-                if self.listed_until.get(&loop_id).is_some_and(|&until| has_command || monotonic >= until) {
-                    self.listed_until.remove(&loop_id);
-                    alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, None);
-                }
-            }
-            _ => {}
+    pub fn note_installation(&mut self, cluster: &Cluster, certificate: &[u8], monotonic: Time, alarms: &mut Alarms) {
+        let Ok(Certificate { checkpoint, state, .. }) = Certificate::parse(certificate) else { return };
+        let loop_id = checkpoint.loop_id;
+        if !checkpoint.is_reset() || !cluster.has_current_binding(loop_id, state) {
+            return;
+        }
+        let mut initial_state = vec![0; state.len()];
+        cluster.program.write_initial_state(loop_id, &mut initial_state);
+        if state == initial_state {
+            self.listed_until.insert(loop_id, monotonic + LISTING_DURATION);
+            let cause = "no replica had a valid checkpoint, so send the operator commands again";
+            let cause = self.started_loops.contains(&loop_id).then(|| cause.into());
+            alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, cause);
+        }
+    }
+
+    #[inline]
+    pub fn note_execution(&mut self, loop_id: LoopId, has_command: bool, monotonic: Time, alarms: &mut Alarms) {
+        if self.listed_until.get(&loop_id).is_some_and(|&until| has_command || monotonic >= until) {
+            self.listed_until.remove(&loop_id);
+            alarms.set_loop_alarm(AlarmKind::StateLost, loop_id, None);
         }
     }
 

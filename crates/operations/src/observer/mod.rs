@@ -21,7 +21,10 @@ use loop_values::LoopValues;
 use lost_state::LostStateMonitor;
 use peers::{CONTRADICTION_TIMEOUT, LinkState};
 use punctuality::Punctuality;
-use quorumloop_engine::{Block, Clock, Node, Record, Shard, WITNESS_PERIODS};
+use quorumloop_controller::COMMAND_SOURCE;
+use quorumloop_engine::{
+    ApplicationRow, ApplicationRun, Block, Clock, Decision, DecisionRun, Item, Node, Record, Shard, WITNESS_PERIODS,
+};
 use quorumloop_wire::{
     DecodeError, LoopId, MerkleTree, NodeId, OutputStatement, Period, REPLICA_COUNT, Root, ShardId, SignedBatch, Time,
 };
@@ -98,27 +101,54 @@ impl Observer {
         let block = Block::parse(bytes)?;
         let (clock, state) = (block.clock, self.shards.get_mut(&shard).expect("a node records only its own shards"));
         (state.clock_offset, state.shift) = (clock.get_offset(), block.shift);
-        for record in block {
-            self.observe_record(shard, clock, record?);
+        for item in block.read_items() {
+            match item? {
+                Item::Frames(_) => {}
+                Item::Decisions(run) => self.observe_decisions(shard, clock, run),
+                Item::Applications(run) => self.observe_applications(shard, clock, run),
+                Item::Record(record) => self.observe_record(shard, clock, record),
+            }
         }
         Ok(())
+    }
+
+    fn observe_decisions(&mut self, shard: ShardId, clock: Clock, run: DecisionRun) {
+        let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
+        for Decision { loop_id, frames, .. } in run {
+            self.totals.counters.decision_count += 1;
+            self.totals.counters.recovery_count += u64::from(run.milestones.needed_recovery);
+            self.stalled_loops.remove(&loop_id);
+            self.failed_steps.note_execution(loop_id, clock.monotonic, &mut self.alarms);
+            self.lost_state.note_execution(loop_id, frames[COMMAND_SOURCE] != 0, clock.monotonic, &mut self.alarms);
+            let signed_period = &mut state.signed_periods[(loop_id - state.shard.loops.start) as usize];
+            if std::mem::replace(signed_period, if run.is_output { run.period } else { 0 }) == 0 {
+                self.lost_state.started_loops.insert(loop_id);
+            }
+        }
+    }
+
+    fn observe_applications(&mut self, shard: ShardId, clock: Clock, run: ApplicationRun) {
+        let (timing, period) = (self.node.cluster.settings.timing, run.period);
+        let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
+        for ApplicationRow { loop_id, epoch, delay, setpoints } in run {
+            self.loop_values.store_setpoints(loop_id, setpoints);
+            let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
+            state.punctuality.note_last_application(votes, clock.monotonic);
+            votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
+            let latency = clock.now + delay - timing.get_tick(period);
+            self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
+        }
     }
 
     fn observe_record(&mut self, shard: ShardId, clock: Clock, record: Record) {
         let timing = self.node.cluster.settings.timing;
         let state = self.shards.get_mut(&shard).expect("a node records only its own shards");
-        self.lost_state.observe_record(&self.node.cluster, &record, clock.monotonic, &mut self.alarms);
-        self.loop_values.observe_record(&record, clock.monotonic);
         match record {
-            Record::Decision(decision) => {
-                self.totals.counters.decision_count += 1;
-                self.totals.counters.recovery_count += u64::from(decision.milestones.needed_recovery);
-                self.stalled_loops.remove(&decision.loop_id);
-                self.failed_steps.note_execution(decision.loop_id, clock.monotonic, &mut self.alarms);
-                let signed_period = if decision.is_output { decision.period } else { 0 };
-                state.signed_periods[(decision.loop_id - state.shard.loops.start) as usize] = signed_period;
+            Record::Installed { certificate } => {
+                self.lost_state.note_installation(&self.node.cluster, certificate, clock.monotonic, &mut self.alarms)
             }
             Record::Health { loop_id, supporters, liars, ages } => {
+                self.loop_values.store_ages(loop_id, ages, clock.monotonic);
                 self.stale_inputs.note_ages(loop_id, ages, clock.monotonic, &mut self.alarms);
                 for (replica, peer) in state.shard.replicas.iter().enumerate() {
                     // The interval in which this replica started to vote may hold no evidence at all.
@@ -141,14 +171,10 @@ impl Observer {
                 state.punctuality.note_witness_period(timing.get_period(clock.now));
                 state.note_votes(replica, payload, timing.get_period(clock.now))
             }
-            Record::Applied { loop_id, epoch, period, delay, setpoints, .. } => {
-                let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
-                state.punctuality.note_last_application(votes, clock.monotonic);
-                votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
-                let latency = clock.now + delay - timing.get_tick(period);
-                self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
+            Record::Missed { loop_id, period_count, setpoints, .. } => {
+                self.loop_values.store_setpoints(loop_id, setpoints);
+                self.deadlines.count_misses(period_count as u64, clock.monotonic)
             }
-            Record::Missed { period_count, .. } => self.deadlines.count_misses(period_count as u64, clock.monotonic),
             Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
             Record::LateHop { peer, .. } => {
                 state.links.entry(peer).or_default().note_late_hop(clock.monotonic);

@@ -2,7 +2,7 @@
 
 use super::settings::TripCondition;
 use crate::Configuration;
-use quorumloop_engine::{Block, Cluster, Record};
+use quorumloop_engine::{ApplicationRow, Block, Cluster, Item, Record};
 use quorumloop_wire::{LoopId, decode_floats};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -61,18 +61,20 @@ impl TriggerDetector {
     }
 
     pub fn observe_block(&mut self, block: Block) {
-        for record in block.flatten() {
-            match record {
-                Record::Applied { loop_id, setpoints, .. } => {
-                    let miss_count = self.loops[loop_id as usize].consecutive_miss_count.replace(0);
-                    if miss_count >= Some(OUTAGE_MISS_COUNT) {
-                        self.note_event(Severity::Major, loop_id, "resumed after an outage");
+        for item in block.read_items().flatten() {
+            match item {
+                Item::Applications(run) => {
+                    for ApplicationRow { loop_id, setpoints, .. } in run {
+                        let miss_count = self.loops[loop_id as usize].consecutive_miss_count.replace(0);
+                        if miss_count >= Some(OUTAGE_MISS_COUNT) {
+                            self.note_event(Severity::Major, loop_id, "resumed after an outage");
+                        }
+                        self.note_setpoints(loop_id, setpoints);
                     }
-                    self.note_setpoints(loop_id, setpoints);
                 }
-                Record::Missed { loop_id, period_count, .. } => self.note_misses(loop_id, period_count),
-                Record::Decision(decision) if decision.is_output => {
-                    self.note_setpoints(decision.loop_id, decision.setpoints)
+                Item::Record(Record::Missed { loop_id, period_count, .. }) => self.note_misses(loop_id, period_count),
+                Item::Decisions(run) if run.is_output => {
+                    run.for_each(|decision| self.note_setpoints(decision.loop_id, decision.setpoints))
                 }
                 _ => {}
             }
