@@ -4,4 +4,5 @@ mod controllers;
 mod crafted_recordings;
 mod dispatch;
 mod fixture;
+mod stored_recordings;
 mod traces;

@@ -18,11 +18,20 @@ pub struct BlockWriter {
     run_key: RunKey,
     /// The offset of that run's rows. Their `u32` size precedes them.
     rows_offset: usize,
+    /// Encoded [`Record::Health`]s. They are moved to the end of the block, because each would split a run of decisions.
+    health_bytes: Vec<u8>,
 }
 
 impl BlockWriter {
     pub fn new(capacity: usize) -> Self {
-        Self { bytes: allocate_vector(capacity), now: 0, header_size: 0, run_key: RunKey::default(), rows_offset: 0 }
+        Self {
+            bytes: allocate_vector(capacity),
+            now: 0,
+            header_size: 0,
+            run_key: RunKey::default(),
+            rows_offset: 0,
+            health_bytes: allocate_vector(capacity / 16),
+        }
     }
 
     #[inline]
@@ -35,6 +44,7 @@ impl BlockWriter {
     pub fn start_shifted_block(&mut self, clock: Clock, shift: Time) {
         (self.now, self.run_key) = (clock.now, RunKey::default());
         self.bytes.clear();
+        self.health_bytes.clear();
         self.put(clock.now.to_le_bytes()).put(clock.monotonic.to_le_bytes());
         if shift != 0 {
             self.put([Block::SHIFT_TAG]).put(shift.to_le_bytes());
@@ -43,8 +53,16 @@ impl BlockWriter {
     }
 
     /// Returns `None` if the block has no record.
-    pub fn find_block(&self) -> Option<&[u8]> {
+    pub fn find_block(&mut self) -> Option<&[u8]> {
+        self.flush_health();
         (self.bytes.len() > self.header_size).then_some(&self.bytes)
+    }
+
+    fn flush_health(&mut self) {
+        if !self.health_bytes.is_empty() {
+            self.bytes.append(&mut self.health_bytes);
+            self.run_key = RunKey::default();
+        }
     }
 
     #[inline]
@@ -110,7 +128,14 @@ impl BlockWriter {
             Record::Repeated => self.put([12]),
             Record::Certified { certificate } => self.put([13]).put_sized(certificate),
             Record::Health { loop_id, supporters, liars, ages } => {
-                self.put([18]).put(loop_id.to_le_bytes()).put([supporters.to_bits(), liars.to_bits()]).put_sized(ages)
+                let ([id0, id1, id2, id3], [size_low, size_high]) =
+                    (loop_id.to_le_bytes(), (ages.len() as u16).to_le_bytes());
+                let header = [18, id0, id1, id2, id3, supporters.to_bits(), liars.to_bits(), size_low, size_high];
+                if self.health_bytes.spare_capacity_mut().len() < header.len() + ages.len() {
+                    self.flush_health();
+                }
+                self.health_bytes.extend(header);
+                return self.health_bytes.extend_from_slice(ages);
             }
             Record::Heard { peer } => self.put([14]).put(peer.to_le_bytes()),
             Record::SurplusVotes { replica, payload } => self.put([25, replica as u8]).put_sized(payload),

@@ -16,5 +16,6 @@ mod planted_violations;
 mod recording;
 mod replay;
 mod ride_through;
+mod runs;
 mod verdict;
 mod wire_format;
