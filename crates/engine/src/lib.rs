@@ -24,6 +24,7 @@ mod sensor;
 mod simulation_guard;
 mod timeline;
 mod unused_votes;
+mod visit_log;
 mod vote_demand;
 mod vote_verifier;
 

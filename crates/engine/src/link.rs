@@ -4,11 +4,14 @@ use crate::constants::{DISCARD_READ_COUNT_MAX, VISIT_DATAGRAM_COUNT, WITNESS_PER
 use crate::fair_queue::{Postponed, VISIT_PAYLOAD_COUNT_MAX, VISIT_SIZE_MAX, list_links};
 use crate::lane::{Lane, Link};
 use crate::timeline::select_roles;
+use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
-use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, Time, open_datagram};
+use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, Time, open_datagram};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+
+pub const INBOX_SIZE: usize = 5 * RECEIVE_SIZE_MAX;
 
 /// An authenticated datagram in the [`Inbox`].
 #[derive(Clone, Copy)]
@@ -58,10 +61,10 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new<State>(lanes: &[Lane<State>]) -> Self {
-        let link_count = lanes.iter().map(|lane| lane.links.len()).max().unwrap_or(0);
+    pub fn new(node: &Node) -> Self {
+        let link_count = node.get_shards().map(|shard| shard.get_peers(node.get_id()).len()).max().unwrap_or(0);
         Self {
-            bytes: allocate_bytes(5 * RECEIVE_SIZE_MAX),
+            bytes: allocate_bytes(INBOX_SIZE),
             used_size: 0,
             datagrams: Vec::with_capacity(link_count * VISIT_PAYLOAD_COUNT_MAX),
             read_counts: vec![0; link_count].into(),
@@ -106,6 +109,19 @@ impl Inbox {
         lane: &Lane<State>,
         host: &mut dyn Host,
         is_selected: impl Fn(&Datagram) -> bool,
+        serve: impl FnMut(Datagram, &mut dyn Host),
+    ) {
+        self.serve_with_choices(lane, &mut Choices::default(), host, is_selected, serve);
+    }
+
+    /// As [`Self::serve_datagrams`], in the same order as the other copy of the state.
+    #[inline]
+    pub fn serve_with_choices<State>(
+        &mut self,
+        lane: &Lane<State>,
+        choices: &mut Choices,
+        host: &mut dyn Host,
+        is_selected: impl Fn(&Datagram) -> bool,
         mut serve: impl FnMut(Datagram, &mut dyn Host),
     ) {
         let mut pending_count = 0;
@@ -123,9 +139,10 @@ impl Inbox {
             let (mut waiting_links, last_count): (LinkSet, _) = (0, pending_count);
             for index in 0..self.datagrams.len() {
                 let Entry { link_index, is_pending: true, .. } = self.datagrams[index] else { continue };
-                let must_wait = now >= quantum_ends_at && queue.is_leading_replica(link_index);
+                let must_wait = waiting_links >> link_index & 1 == 1
+                    || choices.choose_postponement(now >= quantum_ends_at && queue.is_leading_replica(link_index));
                 waiting_links |= LinkSet::from(must_wait) << link_index;
-                if waiting_links >> link_index & 1 == 0 {
+                if !must_wait {
                     serve(self.get_datagram(index), host);
                     let started_at = std::mem::replace(&mut now, host.read_clock().monotonic);
                     queue.add_service(link_index, 0, now - started_at, self.is_idle);
@@ -135,6 +152,40 @@ impl Inbox {
             if pending_count == last_count {
                 return self.postpone_pending(lane);
             }
+        }
+    }
+
+    /// [`Self::serve_with_choices`] makes one for each datagram, and in each pass one for each replica that waits.
+    pub fn count_choices(&self) -> usize {
+        REPLICA_COUNT * (self.datagrams.len() + 1)
+    }
+
+    /// Writes what a replica's state may depend on. Its `Verifier` has replaced the signed checkpoints.
+    pub fn write_datagrams(&self, writer: &mut EntryWriter) {
+        let datagrams = || self.get_datagrams().filter(|datagram| datagram.kind != Kind::Checkpoints);
+        writer.write_words([datagrams().count() as u64, self.has_clock_messages.into()]);
+        [self.unfinished_links, self.shifted_links].iter().for_each(|links| writer.write_bytes(&links.to_le_bytes()));
+        for Datagram { link_index, kind, timeline_id, payload, .. } in datagrams() {
+            writer.write_words([link_index as u64, kind as u64, timeline_id.into(), payload.len() as u64]);
+            writer.write_bytes(payload);
+        }
+    }
+
+    pub fn read_datagrams(&mut self, reader: &mut EntryReader) {
+        self.clear();
+        let [datagram_count, has_clock_messages] = reader.read_words();
+        self.has_clock_messages = has_clock_messages != 0;
+        for links in [&mut self.unfinished_links, &mut self.shifted_links] {
+            let mut bytes = [0; _];
+            reader.read_bytes(&mut bytes);
+            *links = LinkSet::from_le_bytes(bytes);
+        }
+        for _ in 0..datagram_count {
+            let [link_index, kind, timeline_id, size] = reader.read_words();
+            let (kind, payload) = (Kind::decode(kind as u8), self.used_size..self.used_size + size as usize);
+            reader.read_bytes(&mut self.bytes[payload.clone()]);
+            self.used_size = payload.end;
+            self.push_entry(link_index as usize, (kind.expect("it was a kind"), timeline_id as u32), payload);
         }
     }
 

@@ -47,7 +47,8 @@ pub struct WorkerContext<State> {
 
 /// Which lanes of the [`WorkerPool`] one worker serves, and in what order.
 pub struct LaneAssignment {
-    index: usize,
+    /// The worker's.
+    pub index: usize,
     /// The lanes that this worker usually serves.
     pub usual_lanes: Vec<usize>,
     other_lanes: Vec<usize>,
@@ -98,6 +99,11 @@ pub trait Service: Send + 'static {
     /// How long a worker may go without renewing its lease before others take over its lanes.
     fn get_lease_duration(timing: Timing) -> Time;
 
+    /// True while another worker keeps this one from serving the lane.
+    fn is_lane_in_use(&self, pool: &WorkerPool<Self::State>, lane_index: usize, now: Time) -> bool {
+        pool.lanes[lane_index].is_in_use(now)
+    }
+
     /// Reads the lane's links, runs its timers and does its most urgent work. Returns false if there was none.
     fn serve_lane(
         &mut self,
@@ -136,13 +142,16 @@ struct ScheduledWorker<S: Service> {
     has_skipped_lane: bool,
 }
 
+/// It has room for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
+pub fn create_block_writer(node: &Node) -> BlockWriter {
+    BlockWriter::new((1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size))
+}
+
 pub fn create_workers<S: Service>(
     node: Node,
     lanes: Vec<Lane<S::State>>,
     create_service: impl Fn(&Node) -> S + Sync,
 ) -> Vec<Box<dyn Worker>> {
-    // Enough for a visit in which every loop of a shard installs a checkpoint, or a full inbox of votes.
-    let block_capacity = (1 << 17) + node.get_shard_size_max() * (2048 + node.cluster.settings.state_size);
     let create_lease = |_| Lease { expires_at: 0.into(), lane_index: 0.into(), overdue_at: Time::MAX.into() }.into();
     let lease_duration = S::get_lease_duration(node.cluster.settings.timing);
     let pool = Arc::new(WorkerPool { leases: (0..node.worker_count).map(create_lease).collect(), node, lanes });
@@ -155,9 +164,9 @@ pub fn create_workers<S: Service>(
         other_lanes.rotate_left(rotation);
         let context = WorkerContext {
             pool: pool.clone(),
-            inbox: Inbox::new(&pool.lanes),
+            inbox: Inbox::new(&pool.node),
             sender: Sender::new(&pool.node, index),
-            block: BlockWriter::new(block_capacity),
+            block: create_block_writer(&pool.node),
             assignment: LaneAssignment { index, usual_lanes, other_lanes, lease_duration, has_announced_work: false },
         };
         Box::new(ScheduledWorker {
@@ -195,7 +204,7 @@ impl<S: Service> ScheduledWorker<S> {
             let (lane, lease_expires_at) = (&pool.lanes[lane_index], pool.get_lease_expiry(lane_index));
             if position >= usual_lanes.len() && now < lease_expires_at {
                 wake_at = wake_at.min(lease_expires_at);
-            } else if lane.is_in_use(now) {
+            } else if service.is_lane_in_use(pool, lane_index, now) {
                 (wake_at, *has_skipped_lane) = (wake_at.min(now + LOCK_RETRY_DELAY), true);
             } else if service.serve_lane(context, lane_index, now, host) {
                 return Ok(());
@@ -219,7 +228,7 @@ impl<S: Service> ScheduledWorker<S> {
         for _ in 0..pool.lanes.len() {
             *excess_lane_index = (*excess_lane_index + 1) % pool.lanes.len();
             let is_available = context.assignment.is_available(pool, *excess_lane_index, now)
-                && !pool.lanes[*excess_lane_index].is_in_use(now);
+                && !service.is_lane_in_use(pool, *excess_lane_index, now);
             if is_available && service.serve_lane(context, *excess_lane_index, now, host)
                 || context.inbox.has_skipped_input
             {

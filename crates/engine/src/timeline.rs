@@ -6,7 +6,6 @@ use crate::link::{Inbox, Sender};
 use crate::{DropReason, Host, LinkSet, Node, Role, Shard};
 use quorumloop_protocol::{Clock, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
 use quorumloop_wire::{ClockMessage, DatagramBuffer, Fingerprint, Kind, Period, Time};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -63,6 +62,10 @@ impl ClockOutbox {
         Self { messages: Vec::with_capacity(LinkSet::BITS as usize + 2), buffer: DatagramBuffer::new(1) }
     }
 
+    pub fn clear(&mut self) {
+        self.messages.clear();
+    }
+
     #[inline]
     pub fn send_messages<State>(&mut self, node: &Node, lane: &Lane<State>, sender: &mut Sender, host: &mut dyn Host) {
         for (links, message) in self.messages.drain(..) {
@@ -81,9 +84,6 @@ pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> boo
 /// The timeline of a lane in any role.
 pub struct LaneTimeline {
     pub timeline: Timeline,
-    published: Arc<PublishedTimeline>,
-    /// The id and the shift that were published last.
-    published_state: (u32, Time),
     answer_interval: Time,
     /// By link: the monotonic time from which a request is answered.
     answer_times: Box<[Time]>,
@@ -103,14 +103,12 @@ impl LaneTimeline {
         if let TimelineRole::Replica(_) = role {
             timeline.restore_saved_timeline(node.saved_timelines.get(&shard.id).copied().unwrap_or_default(), wall);
         }
-        let mut lane_timeline = Self {
+        let lane_timeline = Self {
             timeline,
-            published: node.timelines[usize::from(shard.id)].clone(),
-            published_state: (0, 0),
             answer_interval: settings.timing.period_ns / CLOCK_ANSWER_RATE,
             answer_times: vec![Time::MIN; shard.get_peers(node_id).len()].into(),
         };
-        lane_timeline.publish_clock(wall);
+        lane_timeline.publish_clock(&node.timelines[usize::from(shard.id)], wall);
         lane_timeline
     }
 
@@ -134,7 +132,7 @@ impl LaneTimeline {
             let links = select_roles(lane, |role| matches!(role, Role::Replica(index) if replicas.contains(index)));
             outbox.messages.push((links, request));
         }
-        self.publish_clock(wall)
+        self.publish_clock(&lane.timeline, wall)
     }
 
     #[cold]
@@ -166,14 +164,16 @@ impl LaneTimeline {
 
     /// A store would invalidate the cache line on the other cores, so only a change is stored.
     #[inline]
-    fn publish_clock(&mut self, wall: Clock) -> Clock {
+    fn publish_clock(&self, published: &PublishedTimeline, wall: Clock) -> Clock {
         let clock = self.timeline.convert_clock(wall);
-        let state @ (id, shift) = (self.timeline.get_id(), clock.now - wall.now);
-        if std::mem::replace(&mut self.published_state, state) != state {
-            self.published.shift.store(shift, Relaxed);
-            self.published.offset.store(clock.get_offset(), Relaxed);
-            self.published.id.store(id, Relaxed);
-            self.published.is_confirmed.store(!self.timeline.is_tentative(), Release);
+        let (id, shift, is_confirmed) = (self.timeline.get_id(), clock.now - wall.now, !self.timeline.is_tentative());
+        let old_state =
+            (published.id.load(Relaxed), published.get_shift(), published.get_offset(), published.is_confirmed());
+        if old_state != (id, shift, clock.get_offset(), is_confirmed) {
+            published.shift.store(shift, Relaxed);
+            published.offset.store(clock.get_offset(), Relaxed);
+            published.id.store(id, Relaxed);
+            published.is_confirmed.store(is_confirmed, Release);
         }
         clock
     }

@@ -239,6 +239,11 @@ impl Default for BatchBuilder {
 }
 
 impl BatchBuilder {
+    pub fn clear(&mut self) {
+        self.statements.clear();
+        self.statement_count = 0;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.statement_count == 0
     }

@@ -39,7 +39,7 @@ impl Kind {
         matches!(self, Self::Outputs | Self::EarlyOutputs)
     }
 
-    fn decode(value: u8) -> Result<Self, DecodeError> {
+    pub fn decode(value: u8) -> Result<Self, DecodeError> {
         let kinds = [
             Self::Frames,
             Self::Messages,

@@ -3,7 +3,7 @@
 use super::mailbox::ShardMailbox;
 use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use crate::replica::VisitEffects;
-use crate::{Cluster, Host, Node, Shard};
+use crate::{Cluster, Host, Node, Record, Shard};
 use quorumloop_controller::{COMMAND_SOURCE, Command};
 use quorumloop_protocol::{Clock, LoopSet, Replica};
 use quorumloop_wire::{LoopId, Period, Sample};
@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 struct LoopCommands {
     /// A copy of the mailbox's list, so that a thread that holds its lock cannot delay an offer.
     pending: Vec<Command>,
-    /// The effect periods of the newest certified command, and of the newest one recorded as saved.
+    /// The effect period of the newest certified command.
     certified_period: Option<Period>,
-    saved_period: Option<Period>,
+    /// The effect period and the sequence number of the newest saved command.
+    saved_command: Option<(Period, u64)>,
 }
 
 pub(crate) struct CommandOffers {
@@ -25,6 +26,8 @@ pub(crate) struct CommandOffers {
     pending_loops: LoopSet,
     /// The last period in which the due commands were offered.
     offered_period: Option<Period>,
+    /// The loops whose `saved_command` has not been recorded.
+    unrecorded_loops: LoopSet,
 }
 
 impl CommandOffers {
@@ -33,7 +36,7 @@ impl CommandOffers {
         let create_loop = |_| LoopCommands {
             pending: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1),
             certified_period: None,
-            saved_period: None,
+            saved_command: None,
         };
         Self {
             cluster: node.cluster.clone(),
@@ -41,6 +44,7 @@ impl CommandOffers {
             loops: shard.loops.clone().map(create_loop).collect(),
             pending_loops: LoopSet::EMPTY,
             offered_period: None,
+            unrecorded_loops: LoopSet::EMPTY,
         }
     }
 
@@ -53,12 +57,12 @@ impl CommandOffers {
         self.mailbox.loops.start + index as LoopId
     }
 
-    /// Once per period, adds each loop's first due command to its local value. Call it before the rules.
+    /// Once per period, appends each loop's first due command to `frames`, which become part of its local value.
     #[cold]
-    pub fn offer_commands(&mut self, replica: &mut Replica, clock: Clock, effects: &mut VisitEffects) {
+    pub fn offer_commands(&mut self, replica: &Replica, clock: Clock, frames: &mut Vec<u8>) {
         let period = self.cluster.settings.timing.get_period(clock.now);
         if self.mailbox.has_any_change.swap(false, SeqCst) {
-            (0..self.loops.len()).for_each(|index| self.read_change(index, period, effects));
+            (0..self.loops.len()).for_each(|index| self.read_change(index, period));
         }
         if self.offered_period.replace(period) == Some(period) {
             return;
@@ -79,16 +83,13 @@ impl CommandOffers {
                 .iter()
                 .find(|command| Some(command.get_order(program)) > last_order && history.has_room_for(command, period));
             if let Some(command) = next.filter(|command| period >= command.activation_period) {
-                let frame = Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] };
-                effects.record_command(frame);
-                // A verified command fits the layout, and the period is the current one.
-                _ = replica.store_frame(&frame);
+                Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] }.encode(frames);
             }
         }
     }
 
-    fn read_change(&mut self, index: usize, period: Period, effects: &mut VisitEffects) {
-        let (has_change, loop_id) = (&self.mailbox.has_change[index], self.get_loop_id(index));
+    fn read_change(&mut self, index: usize, period: Period) {
+        let has_change = &self.mailbox.has_change[index];
         if !has_change.load(SeqCst) {
             return;
         }
@@ -98,10 +99,22 @@ impl CommandOffers {
         let commands = &mut self.loops[index];
         commands.pending.clone_from(&status.pending);
         self.pending_loops.set_member(index, !commands.pending.is_empty());
-        if let Some(saved) = status.saved.find_newest()
-            && commands.saved_period.replace(saved.effect_period) != Some(saved.effect_period)
-        {
-            effects.record_saved_command(loop_id, saved);
+        let saved = status.saved.find_newest().map(|saved| (saved.effect_period, saved.command.sequence));
+        if std::mem::replace(&mut commands.saved_command, saved) != saved {
+            self.unrecorded_loops.add_member(index);
+        }
+    }
+
+    #[inline]
+    pub fn record_saved_commands(&mut self, effects: &mut VisitEffects) {
+        for index in std::mem::take(&mut self.unrecorded_loops) {
+            if let Some((effect_period, sequence)) = self.loops[index].saved_command {
+                effects.push_record(&Record::CommandSaved {
+                    loop_id: self.get_loop_id(index),
+                    effect_period,
+                    sequence,
+                });
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! The work that is not urgent, and which of it an idle worker takes.
 
-use super::shard::ReplicaShard;
-use super::{Purpose, ReplicaService};
-use crate::schedule::WorkerContext;
+use super::ReplicaService;
+use super::visit::Purpose;
+use crate::schedule::{Service, WorkerContext};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Priority;
 use quorumloop_wire::Time;
@@ -55,18 +55,23 @@ impl ReplicaService {
         }
     }
 
+    /// True if the quick loops of this worker's usual lanes have decided the current period.
+    pub(super) fn is_finished(&self, context: &WorkerContext<()>, now: Time) -> bool {
+        context.assignment.usual_lanes.iter().all(|&index| now < self.backlogs.lanes[index].busy_from.load(Relaxed))
+    }
+
     /// Returns the most important work that is not urgent or, if there is none, the time at which there will be.
     pub(super) fn find_background_work(
         &mut self,
-        context: &WorkerContext<ReplicaShard>,
+        context: &WorkerContext<()>,
         now: Time,
     ) -> Result<(usize, Purpose), Time> {
         self.end_slow_step();
         let (pool, assignment) = (&*context.pool, &context.assignment);
         // A slow step would delay the agreement of this worker's other loops, so a finished worker should take it.
-        let is_finished =
-            assignment.usual_lanes.iter().all(|&index| now < self.backlogs.lanes[index].busy_from.load(Relaxed));
-        let backlogs = self.backlogs.lanes.iter().enumerate().filter(|(index, _)| !pool.lanes[*index].is_in_use(now));
+        let is_finished = self.is_finished(context, now);
+        let backlogs =
+            self.backlogs.lanes.iter().enumerate().filter(|(index, _)| !self.is_lane_in_use(pool, *index, now));
         let slow_step = backlogs.clone().map(|(index, backlog)| (backlog.slow_step_at.load(Relaxed), index)).min();
         let (slow_step_at, slow_lane_index) = slow_step.unwrap_or((Time::MAX, 0));
         if slow_step_at <= if is_finished { Time::MAX - 1 } else { now } {
@@ -86,7 +91,7 @@ impl ReplicaService {
             return Ok((lane_index, Purpose::SlowStep(priority)));
         }
         let wake_at = if now < candidate_at { candidate_at.min(slow_step_at) } else { slow_step_at };
-        let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !pool.lanes[index].is_in_use(now));
+        let lanes = assignment.get_available_lanes(pool, now).filter(|&index| !self.is_lane_in_use(pool, index, now));
         match lanes.map(|index| (self.backlogs.lanes[index].background_at.load(Relaxed), index)).min() {
             Some((background_at, lane_index)) if now >= background_at => Ok((lane_index, Purpose::Background)),
             next => Err(next.map_or(wake_at, |(background_at, _)| background_at.min(wake_at))),

@@ -3,7 +3,6 @@
 use super::outbox::Outbox;
 use crate::constants::RECORDED_CHECKPOINT_STRIDE;
 use crate::{BlockWriter, Cluster, Decision, Record, Shard, hash_state};
-use quorumloop_controller::AcceptedCommand;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, Effects, Event, Execution, LoopSet};
 use quorumloop_wire::{
     Certificate, Checkpoint, LoopId, Message, ReplicaSet, Sample, encode_floats, hash_frame, truncate_digest,
@@ -35,11 +34,6 @@ impl<'a> VisitEffects<'a> {
     #[cold]
     pub fn record_shifted_frame(&mut self, index: usize, sample: Sample) {
         self.block.push_record(&Record::Frame { sample, recipients: ReplicaSet::from_replica(index) });
-    }
-
-    pub fn record_saved_command(&mut self, loop_id: LoopId, saved: &AcceptedCommand) {
-        let (effect_period, sequence) = (saved.effect_period, saved.command.sequence);
-        self.block.push_record(&Record::CommandSaved { loop_id, effect_period, sequence });
     }
 
     /// Records `certificate` if it is due. Loops are staggered, so that one visit copies at most two states.

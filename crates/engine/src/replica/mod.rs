@@ -2,48 +2,39 @@
 //! and then sends, signs or executes without the lock.
 
 mod backlog;
+mod copies;
 mod effects;
 mod outbox;
 mod output_queue;
 mod shard;
 mod signatures;
 mod steps;
+mod visit;
 
+use crate::constants::REPLAY_LAG_MAX;
 use crate::lane::{InputClaim, Lane};
 use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
-use crate::schedule::{Service, WorkerContext, create_workers};
-use crate::timeline::ClockOutbox;
+use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::Backlogs;
+use copies::{Replayer, ShardCopies, count_copies};
 pub(crate) use effects::VisitEffects;
-use outbox::Outbox;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
-use quorumloop_wire::{BatchBuilder, DatagramBuffer, Kind, LoopId, Time};
+use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
-use signatures::Verifier;
 use std::sync::Arc;
 pub use steps::classify_step_error;
 use steps::{OfferedSteps, StepBatch};
-
-/// Why a worker visits a lane, which decides the work that it takes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    /// Outputs, and quick steps of values that are decided or likely.
-    Urgent,
-    /// One slow step of at least this priority.
-    SlowStep(Priority),
-    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
-    Background,
-}
+use visit::{Outcome, Purpose, Task, Visit};
 
 struct ReplicaService {
     backlogs: Arc<Backlogs>,
-    outbox: Outbox,
-    clock_outbox: ClockOutbox,
-    steps: StepBatch,
-    verifier: Verifier,
-    batch: BatchBuilder,
+    /// By lane.
+    shards: Arc<[ShardCopies]>,
+    visit: Visit,
+    /// `None` if the shards have one copy.
+    replayer: Option<Replayer>,
     signed: DatagramBuffer,
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
@@ -63,11 +54,16 @@ pub fn create_replica_workers<'a>(
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
     let create_state = |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, clock);
-    let states = map_in_parallel(&shards, node.worker_count, create_state);
-    let create_lane = |(shard, mut state): (&Shard, ReplicaShard)| {
-        let replica = &mut state.replica;
-        replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
-        replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
+    let copy_count = count_copies(&node);
+    let copies: Vec<_> = shards.iter().flat_map(|shard| std::iter::repeat_n(shard, copy_count)).collect();
+    let mut states = map_in_parallel(&copies, node.worker_count, |shard| create_state(shard)).into_iter();
+    let create_copies = |shard: &Shard| {
+        let mut states: Vec<_> = states.by_ref().take(copy_count).collect();
+        for state in &mut states {
+            let replica = &mut state.replica;
+            replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
+            replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
+        }
         for loop_id in shard.loops.clone() {
             let may_verify = &mut || {
                 host.note_work(Work::Verify);
@@ -77,21 +73,24 @@ pub fn create_replica_workers<'a>(
                 && let Ok((checkpoint, signers)) =
                     opener.open_certificate(&node, loop_id, bytes, &mut stored_state, may_verify)
             {
-                _ = replica
-                    .store_certificate(None, OpenedCertificate { checkpoint, state: &stored_state, signers, bytes });
+                for ReplicaShard { replica, .. } in &mut states {
+                    _ = replica.store_certificate(
+                        None,
+                        OpenedCertificate { checkpoint, state: &stored_state, signers, bytes },
+                    );
+                }
             }
         }
-        Lane::new(&node, shard, state)
+        ShardCopies::new(&node, shard, states)
     };
-    let lanes: Vec<_> = node.get_shards().zip(states).map(create_lane).collect();
+    let shards: Arc<[_]> = node.get_shards().map(create_copies).collect();
+    let lanes: Vec<_> = node.get_shards().map(|shard| Lane::new(&node, shard, ())).collect();
     let (backlogs, offered_steps) = (Arc::new(Backlogs::new(lanes.len())), Arc::new(OfferedSteps::default()));
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
-        outbox: Outbox::new(&node.cluster.settings, node.get_shard_size_max()),
-        clock_outbox: ClockOutbox::new(),
-        steps: StepBatch::new(&node.cluster.settings, offered_steps.clone()),
-        verifier: Verifier::new(&node.cluster.settings, node.get_shard_size_max()),
-        batch: BatchBuilder::default(),
+        shards: shards.clone(),
+        visit: Visit::new(node, StepBatch::new(&node.cluster.settings, offered_steps.clone())),
+        replayer: (copy_count > 1).then(|| Replayer::new(node)),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
         input_claim: None,
@@ -108,27 +107,13 @@ fn create_initial_states(node: &Node, shard: &Shard) -> Vec<Vec<u8>> {
     shard.loops.clone().map(create_state).collect()
 }
 
-/// What a worker took from the lane to do without the lock.
-#[derive(Clone, Copy)]
-enum Task {
-    None,
-    /// With the time at which the oldest output became ready.
-    SignOutputs(Time),
-    SignEarlyOutputs,
-    SignExpectedOutputs,
-    SignCheckpoints,
-    /// With the index of the link that they came from.
-    VerifyCertificates(usize),
-    ExecuteSteps,
-}
-
 impl ReplicaService {
-    fn claim_input(&mut self, node: &Node, lane: &Lane<ReplicaShard>, now: Time) -> bool {
+    fn claim_input(&mut self, node: &Node, lane: &Lane<()>, now: Time) -> bool {
         self.input_claim = lane.try_claim_input(now, node.cluster.settings.timing.delay_bound_ns);
         self.input_claim.is_some()
     }
 
-    fn release_input(&mut self, lane: &Lane<ReplicaShard>) {
+    fn release_input(&mut self, lane: &Lane<()>) {
         if let Some(claim) = self.input_claim.take() {
             lane.release_input(claim);
         }
@@ -136,107 +121,95 @@ impl ReplicaService {
 
     fn visit_lane(
         &mut self,
-        context: &mut WorkerContext<ReplicaShard>,
+        context: &mut WorkerContext<()>,
         lane_index: usize,
         purpose: Purpose,
         host: &mut dyn Host,
     ) {
         self.unfinished_lane = None;
-        let result = self.advance_lane(context, lane_index, purpose, host);
+        let WorkerContext { pool, inbox, .. } = context;
+        self.visit.verifier.verify_signature_batches(&pool.node, &pool.lanes[lane_index], inbox, host);
+        let (buffers, backlog) = ((&mut self.visit, self.replayer.as_mut()), &self.backlogs.lanes[lane_index]);
+        let result = self.shards[lane_index].advance_shard(context, (lane_index, purpose), backlog, buffers, host);
         self.release_input(&context.pool.lanes[lane_index]);
-        let Some((task, caused_at)) = result else {
-            self.steps.clear();
-            return self.verifier.clear();
-        };
+        let Some(Outcome { task, caused_at, .. }) = result else { return self.visit.drop_input() };
         let WorkerContext { pool, sender, assignment, .. } = context;
         let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        self.clock_outbox.send_messages(node, lane, sender, host);
+        self.visit.clock_outbox.send_messages(node, lane, sender, host);
         let monotonic = host.read_clock().monotonic;
         let clock = Clock { now: monotonic + lane.timeline.get_offset(), monotonic };
-        let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.steps.get_expected_duration();
+        let timeout = node.cluster.settings.timing.delay_bound_ns + 2 * self.visit.steps.get_expected_duration();
         assignment.renew_lease(pool, clock.monotonic);
         assignment.announce_work(pool, lane_index, clock.monotonic + timeout);
         let is_speculating = self.slow_priority.is_some_and(|priority| priority < Priority::Decided);
-        if is_speculating || self.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
+        if is_speculating || self.visit.steps.get_expected_duration() > node.cluster.settings.timing.delay_bound_ns {
             assignment.release_lease(pool, host);
-        } else if self.steps.is_slow() || self.steps.has_offered_steps() {
+        } else if self.visit.steps.is_slow() || self.visit.steps.has_offered_steps() {
             host.wake_workers();
         }
-        if self.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {
-            self.outbox.send_messages(node, lane, sender, caused_at, host);
+        if self.visit.outbox.is_urgent || !matches!(task, Task::SignOutputs(_)) {
+            self.visit.outbox.send_messages(node, lane, sender, caused_at, host);
         }
         match task {
             Task::None => return,
             Task::SignOutputs(ready_at) => {
-                send_outputs(node, lane, (Kind::Outputs, ready_at), &mut self.batch, &mut self.signed, sender, host);
-                return self.outbox.send_messages(node, lane, sender, caused_at, host);
+                send_outputs(
+                    node,
+                    lane,
+                    (Kind::Outputs, ready_at),
+                    &mut self.visit.batch,
+                    &mut self.signed,
+                    sender,
+                    host,
+                );
+                return self.visit.outbox.send_messages(node, lane, sender, caused_at, host);
             }
             Task::SignEarlyOutputs => {
                 let header = (Kind::EarlyOutputs, clock.now);
-                return send_outputs(node, lane, header, &mut self.batch, &mut self.signed, sender, host);
+                return send_outputs(node, lane, header, &mut self.visit.batch, &mut self.signed, sender, host);
             }
             Task::SignExpectedOutputs => {
-                return prepare_outputs(node, &lane.shard, &mut self.batch, &mut self.signed, host);
+                return prepare_outputs(node, &lane.shard, &mut self.visit.batch, &mut self.signed, host);
             }
             Task::SignCheckpoints => {
                 self.sign_batch(node, Kind::Checkpoints, host);
-                self.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
+                self.visit.verifier.accept_own_signatures(node, &lane.shard, &self.signed);
                 let is_replica = |role| matches!(role, Role::Replica(_));
                 sender.send_buffer(node, lane, &mut self.signed, clock.now, host, is_replica);
             }
-            Task::VerifyCertificates(link_index) => self.verifier.verify_certificates(node, lane, link_index, host),
-            Task::ExecuteSteps => self.steps.execute_steps(node, lane_index, host),
+            Task::VerifyCertificates(link_index) => {
+                self.visit.verifier.verify_certificates(node, lane, link_index, host)
+            }
+            Task::ExecuteSteps => self.visit.steps.execute_steps(node, lane_index, host),
         }
         self.unfinished_lane = Some(lane_index);
     }
 
-    /// The part of a visit that needs the lock. Returns the task taken and the cause time of the new messages.
-    fn advance_lane(
-        &mut self,
-        context: &mut WorkerContext<ReplicaShard>,
-        lane_index: usize,
-        purpose: Purpose,
-        host: &mut dyn Host,
-    ) -> Option<(Task, Time)> {
-        let Self { outbox, clock_outbox, steps, verifier, batch, .. } = self;
-        let WorkerContext { pool, inbox, block, .. } = context;
-        let (node, lane) = (&pool.node, &pool.lanes[lane_index]);
-        verifier.verify_signature_batches(node, lane, inbox, host);
-
-        let (mut state, wall) = lane.lock_state(inbox.polled_at, host)?;
-        let clock = state.update_clock((lane, inbox), wall, clock_outbox, host);
-        block.start_shifted_block(clock, clock.now - wall.now);
-        inbox.record_late_hops(node, lane, clock, block);
-        let (caused_at, is_repeat) = (state.get_cause_time(clock), lane.take_repeat(block));
-        outbox.sender = state.replica_index;
-        let effects = &mut VisitEffects::new(outbox, block, &lane.shard, &node.cluster);
-        state.set_clock(clock, effects);
-        state.store_results(steps, verifier, clock, effects);
-        state.store_datagrams(lane, inbox, clock, effects, host);
-        state.advance_loops(is_repeat, clock, effects, host);
-        let task = match purpose {
-            Purpose::Urgent => (state.take_outputs(batch, clock).map(Task::SignOutputs))
-                .or_else(|| state.take_early_outputs(batch, clock).then_some(Task::SignEarlyOutputs))
-                .or_else(|| state.take_quick_steps(steps, Priority::Likely).then_some(Task::ExecuteSteps))
-                .or_else(|| state.take_expected_outputs(batch, clock).then_some(Task::SignExpectedOutputs)),
-            Purpose::SlowStep(priority) => state.take_slow_step(steps, priority, clock).then_some(Task::ExecuteSteps),
-            Purpose::Background if state.answer_requests(lane, clock, effects) => None,
-            Purpose::Background => (state.take_certificates(lane, verifier).map(Task::VerifyCertificates))
-                .or_else(|| state.take_checkpoints(batch).then_some(Task::SignCheckpoints))
-                .or_else(|| state.take_quick_steps(steps, Priority::Alternative).then_some(Task::ExecuteSteps)),
+    /// Replays one visit on a standby of this worker, and returns true if there was one. While a replay could delay a round of
+    /// agreement or a suspended step, it waits until it is [`REPLAY_LAG_MAX`] visits behind.
+    fn replay_visit(&mut self, context: &WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
+        let node = &context.pool.node;
+        let is_free = self.is_finished(context, now + node.cluster.settings.timing.delay_bound_ns)
+            && !self.visit.steps.has_suspended_steps();
+        let (Some(replayer), lag_max) = (&mut self.replayer, if is_free { 0 } else { REPLAY_LAG_MAX }) else {
+            return false;
         };
-        state.publish_status(lane, &self.backlogs.lanes[lane_index], clock);
-        lane.record_block(block, host);
-        Some((task.unwrap_or(Task::None), caused_at))
+        // The standbys are assigned like further lanes, so first to the workers that have none.
+        let mut shards = (self.shards.len()..)
+            .zip(&*self.shards)
+            .filter(|&(index, _)| node.get_usual_worker(index) == context.assignment.index);
+        shards.any(|(_, shard)| shard.get_standby_lag() > lag_max && shard.replay_visit(node, replayer, host))
     }
 
     fn sign_batch(&mut self, node: &Node, kind: Kind, host: &mut dyn Host) {
-        (0..self.batch.sign_batch(kind, &node.keyring, &mut self.signed)).for_each(|_| host.note_work(Work::Sign));
+        (0..self.visit.batch.sign_batch(kind, &node.keyring, &mut self.signed))
+            .for_each(|_| host.note_work(Work::Sign));
     }
 }
 
 impl Service for ReplicaService {
-    type State = ReplicaShard;
+    /// The states are in `shards`.
+    type State = ();
 
     /// Shards that need a sensor delay have long visits. A worker that is merely slow is still faster than one with a
     /// cold cache, whose own lanes would be taken over in turn; see `journal/slow-hosts.md`.
@@ -244,9 +217,13 @@ impl Service for ReplicaService {
         timing.delay_bound_ns * 5 / 4 + timing.sensor_delay_ns
     }
 
+    fn is_lane_in_use(&self, pool: &WorkerPool<()>, lane_index: usize, now: Time) -> bool {
+        pool.lanes[lane_index].is_in_use(now) || self.shards[lane_index].find_free_copy(now).is_none()
+    }
+
     fn serve_lane(
         &mut self,
-        context: &mut WorkerContext<ReplicaShard>,
+        context: &mut WorkerContext<()>,
         lane_index: usize,
         now: Time,
         host: &mut dyn Host,
@@ -280,14 +257,15 @@ impl Service for ReplicaService {
 
     fn serve_background(
         &mut self,
-        context: &mut WorkerContext<ReplicaShard>,
+        context: &mut WorkerContext<()>,
         now: Time,
         host: &mut dyn Host,
     ) -> Result<(), Time> {
         let (lane_index, purpose) = match self.find_background_work(context, now) {
-            Err(wake_at) if self.steps.has_suspended_steps() => {
+            Err(_) if self.replay_visit(context, now, host) => return Ok(()),
+            Err(wake_at) if self.visit.steps.has_suspended_steps() => {
                 self.unfinished_lane =
-                    self.steps.resume_step(&context.pool.node, now, host).map_err(|time| time.min(wake_at))?;
+                    self.visit.steps.resume_step(&context.pool.node, now, host).map_err(|time| time.min(wake_at))?;
                 return Ok(());
             }
             result => result?,

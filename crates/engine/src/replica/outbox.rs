@@ -42,6 +42,16 @@ impl Outbox {
         self.writer.finish_group(|group| push_group(&mut self.buffers, self.sender, self.recipients, group));
     }
 
+    pub fn get_payloads(&mut self) -> impl Iterator<Item = &[u8]> {
+        self.finish_group();
+        self.buffers.iter().flat_map(|buffer| buffer.get_payloads().map(|(_, payload)| payload))
+    }
+
+    pub fn clear(&mut self) {
+        self.finish_group();
+        self.buffers.iter_mut().for_each(DatagramBuffer::clear);
+    }
+
     pub fn count_datagrams(&mut self, peer: usize) -> usize {
         self.finish_group();
         self.buffers[peer - usize::from(peer > self.sender)].get_datagram_count()

@@ -2,6 +2,7 @@
 
 use crate::lane::{Lane, Link};
 use crate::link::{Datagram, Inbox};
+use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{CertificateOpener, DropReason, Host, Node, OpenError, Role, Shard, Work};
 use quorumloop_protocol::{OpenedCertificate, Settings, TRANSFER_COUNT_MAX, allocate_vector};
 use quorumloop_wire::{
@@ -38,6 +39,7 @@ pub struct Verifier {
     certificate_bytes: Vec<u8>,
     /// The replica that sent `certificates`.
     pub certificate_sender: usize,
+    statement_bytes: Vec<u8>,
 }
 
 impl Verifier {
@@ -51,6 +53,7 @@ impl Verifier {
             signature_counts: [0; _],
             proof_bytes: allocate_vector(REPLICA_COUNT * signature_count_max * PROOF_SIZE_MAX),
             certificate_sender: 0,
+            statement_bytes: allocate_vector(Checkpoint::ENCODED_SIZE),
             certificates: Vec::with_capacity(TRANSFER_COUNT_MAX),
             certificate_bytes: allocate_vector(TRANSFER_COUNT_MAX * Certificate::get_size_max(settings.state_size)),
         }
@@ -74,6 +77,58 @@ impl Verifier {
             let ((checkpoint, signers), bytes) = (received.opened?, &self.certificate_bytes[received.bytes.clone()]);
             Some(OpenedCertificate { checkpoint, state, signers, bytes })
         })
+    }
+
+    /// Writes what [`Self::get_signatures`] and [`Self::get_certificates`] return.
+    pub fn write_results(&mut self, writer: &mut EntryWriter) {
+        let mut write_statement =
+            |writer: &mut EntryWriter, checkpoint: &Checkpoint, signers: usize, range: &Range<usize>| {
+                self.statement_bytes.clear();
+                checkpoint.encode(&mut self.statement_bytes);
+                writer.write_bytes(&self.statement_bytes);
+                writer.write_words([signers, range.start, range.end].map(|value| value as u64));
+            };
+        let opened = self
+            .certificates
+            .iter()
+            .zip(&self.states)
+            .filter_map(|(received, state)| Some((received.opened?, &received.bytes, state)));
+        writer.write_words(
+            [self.signatures.len(), opened.clone().count(), self.certificate_sender].map(|value| value as u64),
+        );
+        for Signature { signer, checkpoint, proof } in &self.signatures {
+            write_statement(writer, checkpoint, *signer, proof);
+        }
+        for ((checkpoint, signers), bytes, state) in opened {
+            write_statement(writer, &checkpoint, signers.to_bits().into(), bytes);
+            writer.write_bytes(state);
+        }
+        writer.write_vector(&self.proof_bytes);
+        writer.write_vector(&self.certificate_bytes);
+    }
+
+    pub fn read_results(&mut self, reader: &mut EntryReader) {
+        let read_statement = |reader: &mut EntryReader| {
+            let mut bytes = [0; Checkpoint::ENCODED_SIZE];
+            reader.read_bytes(&mut bytes);
+            let [signers, start, end] = reader.read_words().map(|value| value as usize);
+            (Checkpoint::parse(&bytes).expect("this node has encoded the checkpoint"), signers, start..end)
+        };
+        self.clear();
+        let [signature_count, certificate_count, sender] = reader.read_words().map(|value| value as usize);
+        self.certificate_sender = sender;
+        for _ in 0..signature_count {
+            let (checkpoint, signer, proof) = read_statement(reader);
+            self.signatures.push(Signature { signer, checkpoint, proof });
+        }
+        for state in &mut self.states[..certificate_count] {
+            let (checkpoint, signers, bytes) = read_statement(reader);
+            reader.read_bytes(state);
+            let opened = Some((checkpoint, ReplicaSet::from_bits(signers as u8)));
+            self.certificates.push(ReceivedCertificate { loop_index: 0, bytes, opened });
+        }
+        reader.read_vector(&mut self.proof_bytes);
+        reader.read_vector(&mut self.certificate_bytes);
     }
 
     #[inline]
@@ -138,7 +193,13 @@ impl Verifier {
 
     /// [`Self::verify_certificates`] must follow before the certificates are used. Returns true if another may be added: only
     /// the last of a task may have signatures that are not yet verified, so that a forged one delays urgent work little.
-    pub fn push_certificate(&mut self, shard: &Shard, loop_index: usize, certificate: &[u8]) -> bool {
+    pub fn push_certificate(
+        &mut self,
+        shard: &Shard,
+        loop_index: usize,
+        certificate: &[u8],
+        choices: &mut Choices,
+    ) -> bool {
         let start = self.certificate_bytes.len();
         self.certificate_bytes.extend_from_slice(certificate);
         self.certificates.push(ReceivedCertificate {
@@ -153,7 +214,8 @@ impl Verifier {
             });
             verified.count() >= certificate.checkpoint.get_quorum()
         };
-        self.certificates.len() < TRANSFER_COUNT_MAX && Certificate::parse(certificate).is_ok_and(is_verified)
+        self.certificates.len() < TRANSFER_COUNT_MAX
+            && !choices.choose_postponement(!Certificate::parse(certificate).is_ok_and(is_verified))
     }
 
     /// Opens the certificates that came from one link.

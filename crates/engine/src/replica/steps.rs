@@ -6,6 +6,7 @@
 use crate::constants::{
     SHORT_STEP_DURATION, SLOW_STEP_DURATION, STEP_BATCH_DURATION, STEP_BATCH_SIZE_MAX, UNSPECULATED_PERIODS,
 };
+use crate::visit_log::{EntryReader, EntryWriter};
 use crate::{Host, Node, Work};
 use arrayvec::ArrayVec;
 use quorumloop_controller::{Step, StepContext, StepError, StepLimits, Suspension};
@@ -75,11 +76,22 @@ pub struct ClaimedStep {
     suspension: Option<Box<dyn Suspension>>,
     /// See [`Self::create_suspension_token`].
     token: Option<Arc<()>>,
+    /// It has ended, and its suspension was not dropped.
+    has_result: bool,
 }
 
 impl ClaimedStep {
     fn new(job: StepJob) -> Self {
-        Self { loop_index: 0, job, error: None, duration: 0, is_retry: false, suspension: None, token: None }
+        Self {
+            loop_index: 0,
+            job,
+            error: None,
+            duration: 0,
+            is_retry: false,
+            suspension: None,
+            token: None,
+            has_result: false,
+        }
     }
 
     #[inline]
@@ -92,6 +104,10 @@ impl ClaimedStep {
         Arc::downgrade(self.token.insert(Arc::new(())))
     }
 
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
+    }
+
     /// Ends the step without a result.
     pub fn drop_suspension(&mut self) {
         self.suspension = None;
@@ -100,6 +116,7 @@ impl ClaimedStep {
     #[inline]
     fn store_outcome(&mut self, (result, duration, suspension): Outcome, estimated_duration: Time) {
         (self.duration, self.suspension) = (duration.unwrap_or(estimated_duration), suspension);
+        self.has_result = self.suspension.is_none();
         if let Err(error) = result {
             (self.job.failure, self.error) = (Some(classify_step_error(&error)), Some(error));
         }
@@ -239,6 +256,37 @@ impl StepBatch {
 
     pub fn get_steps(&mut self) -> &mut [ClaimedStep] {
         &mut self.steps[..self.step_count]
+    }
+
+    #[inline]
+    pub fn get_results(&mut self) -> impl Iterator<Item = &mut ClaimedStep> {
+        self.get_steps().iter_mut().filter(|step| step.has_result)
+    }
+
+    /// Writes the results without their readings and causes, on which no later state or task depends.
+    pub fn write_results(&mut self, writer: &mut EntryWriter) {
+        writer.write_word(self.get_results().count() as u64);
+        for ClaimedStep { loop_index, job, duration, .. } in self.get_results() {
+            writer.write_words([*loop_index as u64, job.loop_id.into(), job.candidate_id, job.period as u64]);
+            writer.write_words([*duration as u64, job.failure.map_or(u64::MAX, |failure| failure as u64)]);
+            let (_, state, setpoints) = job.get_arguments();
+            writer.write_bytes(state);
+            setpoints.iter().for_each(|setpoint| writer.write_word(setpoint.to_bits().into()));
+        }
+    }
+
+    pub fn read_results(&mut self, reader: &mut EntryReader) {
+        self.step_count = reader.read_size();
+        for step in self.get_steps() {
+            let ([loop_index, loop_id, candidate_id, period, duration, failure], job) =
+                (reader.read_words(), &mut step.job);
+            (step.loop_index, step.duration, step.has_result) = (loop_index as usize, duration as Time, true);
+            (job.loop_id, job.candidate_id, job.period) = (loop_id as u32, candidate_id, period as Period);
+            job.failure = StepFailure::ALL.get(failure as usize).copied();
+            let (_, state, setpoints) = job.get_arguments();
+            reader.read_bytes(state);
+            setpoints.fill_with(|| f32::from_bits(reader.read_size() as u32));
+        }
     }
 
     /// Passes all steps, which are from `lane_index`, to `host` in one call.

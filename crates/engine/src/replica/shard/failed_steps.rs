@@ -4,10 +4,11 @@ use super::ReplicaShard;
 use crate::Record;
 use crate::constants::CAUSE_SIZE_MAX;
 use crate::replica::effects::VisitEffects;
-use crate::replica::steps::ClaimedStep;
+use crate::replica::steps::{ClaimedStep, StepBatch};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::LoopId;
 use std::io::{Cursor, Write};
+use std::sync::Weak;
 
 impl ReplicaShard {
     #[cold]
@@ -21,23 +22,34 @@ impl ReplicaShard {
         effects.push_record(&Record::StepFailed { loop_id, period, failure, cause });
     }
 
-    /// A batch of several slices becomes overdue, and another worker repeats it. Only one copy of a step stays suspended.
-    #[cold]
-    pub(super) fn note_suspended_step(&mut self, step: &mut ClaimedStep) {
-        let candidate_id = step.job.candidate_id;
-        match self.suspensions.iter().any(|(_, id, token)| *id == candidate_id && token.strong_count() > 0) {
-            true => step.drop_suspension(),
-            false => self.suspensions.push((step.loop_index, candidate_id, step.create_suspension_token())),
-        }
+    /// False if [`Suspensions::update_suspensions`] would return no loop.
+    #[inline]
+    pub fn needs_suspensions(&self, steps: &mut StepBatch) -> bool {
+        !self.suspended_loops.is_empty() || steps.get_steps().iter().any(ClaimedStep::is_suspended)
     }
+}
 
+/// The loop and the candidate id of each suspended step of a shard, with its token.
+#[derive(Default)]
+pub struct Suspensions(Vec<(usize, u64, Weak<()>)>);
+
+impl Suspensions {
+    /// Adds the newly suspended of `steps`. Returns the loops with at least one suspended step, and those with two.
     #[cold]
-    pub(super) fn update_suspended_loops(&mut self) {
-        self.suspensions.retain(|(.., token)| token.strong_count() > 0);
-        (self.suspended_loops, self.held_loops) = (LoopSet::EMPTY, LoopSet::EMPTY);
-        for &(index, ..) in &self.suspensions {
-            self.held_loops.set_member(index, self.suspended_loops.contains(index));
-            self.suspended_loops.add_member(index);
+    pub fn update_suspensions(&mut self, steps: &mut StepBatch) -> [LoopSet; 2] {
+        self.0.retain(|(.., token)| token.strong_count() > 0);
+        for step in steps.get_steps().iter_mut().filter(|step| step.is_suspended() && !step.has_token()) {
+            // A batch of several slices becomes overdue, and another worker repeats it. Only one copy of a step stays suspended.
+            match self.0.iter().any(|&(_, id, _)| id == step.job.candidate_id) {
+                true => step.drop_suspension(),
+                false => self.0.push((step.loop_index, step.job.candidate_id, step.create_suspension_token())),
+            }
         }
+        let [mut suspended_loops, mut held_loops] = [LoopSet::EMPTY; 2];
+        for &(index, ..) in &self.0 {
+            held_loops.set_member(index, suspended_loops.contains(index));
+            suspended_loops.add_member(index);
+        }
+        [suspended_loops, held_loops]
     }
 }

@@ -7,6 +7,7 @@ use crate::link::{Datagram, Inbox};
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
+use crate::visit_log::Choices;
 use crate::{DropReason, Host, Role, Work};
 use quorumloop_protocol::Clock;
 use quorumloop_wire::{Kind, MessageGroup, Reader, Sample};
@@ -20,12 +21,8 @@ impl ReplicaShard {
         clock: Clock,
         effects: &mut VisitEffects,
     ) {
-        for step in steps.get_steps() {
+        for step in steps.get_results() {
             let index = step.loop_index;
-            if step.is_suspended() {
-                self.note_suspended_step(step);
-                continue;
-            }
             let estimate = &mut self.estimates[index];
             estimate.add_result(step, clock.monotonic, self.timing.period_ns);
             self.quick_step_loops.set_member(index, !estimate.is_slow());
@@ -50,37 +47,53 @@ impl ReplicaShard {
 
     pub fn store_datagrams(
         &mut self,
-        lane: &Lane<Self>,
-        inbox: &mut Inbox,
+        (lane, inbox): (&Lane<()>, &mut Inbox),
         clock: Clock,
         effects: &mut VisitEffects,
+        choices: &mut Choices,
         host: &mut dyn Host,
     ) {
         // The `Verifier` and the timeline have handled the other kinds.
         let is_selected = |datagram: &Datagram| !matches!(datagram.kind, Kind::Checkpoints | Kind::Clock);
         let shifted_links = inbox.shifted_links;
-        inbox.serve_datagrams(lane, host, is_selected, |Datagram { link_index, kind, payload, .. }, host| {
-            let (link, is_shifted) = (&lane.links[link_index], shifted_links >> link_index & 1 == 1);
-            let message_count = match (kind, link.role) {
-                (Kind::Messages, Role::Replica(peer)) => {
-                    read_payload(lane, link, payload, |reader| self.store_group(peer, reader))
-                }
-                (Kind::Frames, Role::Sensor) => read_payload(lane, link, payload, |reader| {
-                    let frame = Sample::decode(reader)?;
-                    let result = self.store_frame(lane, link, frame, is_shifted, clock, effects);
-                    Ok((1, result))
-                }),
-                _ => read_payload(lane, link, payload, |_| Err(DropReason::Malformed)),
-            };
-            host.note_work(Work::Messages(message_count));
-        });
+        inbox.serve_with_choices(
+            lane,
+            choices,
+            host,
+            is_selected,
+            |Datagram { link_index, kind, payload, .. }, host| {
+                let (link, is_shifted) = (&lane.links[link_index], shifted_links >> link_index & 1 == 1);
+                let message_count = match (kind, link.role) {
+                    (Kind::Messages, Role::Replica(peer)) => {
+                        read_payload(lane, link, payload, |reader| self.store_group(peer, reader))
+                    }
+                    (Kind::Frames, Role::Sensor) => read_payload(lane, link, payload, |reader| {
+                        let frame = Sample::decode(reader)?;
+                        let result = self.store_frame(lane, link, frame, is_shifted, clock, effects);
+                        Ok((1, result))
+                    }),
+                    _ => read_payload(lane, link, payload, |_| Err(DropReason::Malformed)),
+                };
+                host.note_work(Work::Messages(message_count));
+            },
+        );
         self.deferral_count = if inbox.has_backlog(lane) { (self.deferral_count + 1) % DEFERRAL_COUNT_MAX } else { 0 };
+    }
+
+    pub fn store_commands(&mut self, frames: &[u8], effects: &mut VisitEffects) {
+        let reader = &mut Reader::new(frames);
+        while !reader.is_empty() {
+            let frame = Sample::decode(reader).expect("this node has encoded the frame");
+            effects.record_command(frame);
+            // A verified command fits the layout. If its period has passed, it is offered again.
+            _ = self.replica.store_frame(&frame);
+        }
     }
 
     #[inline(always)]
     fn store_frame(
         &mut self,
-        lane: &Lane<Self>,
+        lane: &Lane<()>,
         link: &Link,
         mut frame: Sample,
         is_shifted: bool,
@@ -90,7 +103,7 @@ impl ReplicaShard {
         if !link.may_send_frame(&lane.shard, &frame) {
             return Err(DropReason::Malformed);
         }
-        let shift = if is_shifted { 0 } else { self.get_frame_shift(lane, frame.period, clock) };
+        let shift = if is_shifted { 0 } else { self.get_frame_shift(frame.period, clock) };
         frame.period += shift;
         self.replica.store_frame(&frame)?;
         if shift != 0 {
@@ -114,7 +127,7 @@ type Stored = (usize, Result<(), DropReason>);
 /// Calls `store_next` until `payload` is used up or that fails, and counts the drops. Returns the work.
 #[inline(always)]
 fn read_payload<'a>(
-    lane: &Lane<ReplicaShard>,
+    lane: &Lane<()>,
     link: &Link,
     payload: &'a [u8],
     mut store_next: impl FnMut(&mut Reader<'a>) -> Result<Stored, DropReason>,

@@ -5,18 +5,18 @@ mod input;
 mod tasks;
 mod timeline;
 
+pub use failed_steps::Suspensions;
+
 use super::backlog::Backlog;
 use super::effects::VisitEffects;
 use super::output_queue::OutputQueue;
 use super::steps::StepEstimate;
-use crate::commands::CommandOffers;
 use crate::lane::Lane;
 use crate::timeline::LaneTimeline;
-use crate::{Host, Node, Shard};
+use crate::{Node, Shard};
 use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing};
 use quorumloop_wire::{LoopId, Period, Time};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::Ordering::Relaxed;
 
 pub struct ReplicaShard {
     pub replica: Replica,
@@ -24,11 +24,11 @@ pub struct ReplicaShard {
     first_loop_id: LoopId,
     timing: Timing,
     timeline: LaneTimeline,
+    /// The timeline minus the wall clock.
+    shift: Time,
     fence_guard: FenceGuard,
     estimates: Vec<StepEstimate>,
     quick_step_loops: LoopSet,
-    /// The loop and the candidate id of each suspended step, with its token.
-    suspensions: Vec<(usize, u64, Weak<()>)>,
     /// They have a suspended step, so they execute only decided values.
     suspended_loops: LoopSet,
     /// They have two, so they execute nothing. That bounds the processes which a hanging loop takes.
@@ -46,9 +46,7 @@ pub struct ReplicaShard {
     deferral_count: u32,
     /// The peer whose certificates were verified last.
     certificate_sender: usize,
-    commands: CommandOffers,
-    /// [`Node::is_stopping`], until the replica has stopped voting.
-    stop_request: Option<Arc<AtomicBool>>,
+    has_stopped: bool,
 }
 
 impl ReplicaShard {
@@ -67,9 +65,9 @@ impl ReplicaShard {
             timing: settings.timing,
             fence_guard: FenceGuard::new(&timeline.timeline, clock),
             timeline,
+            shift: 0,
             estimates: vec![StepEstimate::default(); shard.loops.len()],
             quick_step_loops: (0..shard.loops.len()).collect(),
-            suspensions: Vec::new(),
             suspended_loops: LoopSet::EMPTY,
             held_loops: LoopSet::EMPTY,
             unspeculated_loops: LoopSet::EMPTY,
@@ -79,8 +77,7 @@ impl ReplicaShard {
             expected_period: (node.get_shards().count() <= node.worker_count).then_some(0),
             deferral_count: 0,
             certificate_sender: 0,
-            commands: CommandOffers::new(node, shard),
-            stop_request: Some(node.is_stopping.clone()),
+            has_stopped: false,
         }
     }
 
@@ -89,17 +86,15 @@ impl ReplicaShard {
         self.wake_at.min(clock.monotonic) + clock.get_offset()
     }
 
-    /// Applies the replica's rules, and queues what they yield.
-    pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, effects: &mut VisitEffects, host: &mut dyn Host) {
-        if self.stop_request.take_if(|is_stopping| is_stopping.load(Relaxed)).is_some() {
+    pub fn set_conditions(&mut self, is_stopping: bool, suspended_loops: [LoopSet; 2]) {
+        if is_stopping && !std::mem::replace(&mut self.has_stopped, true) {
             self.replica.stop_voting();
         }
-        if self.commands.is_active() {
-            self.commands.offer_commands(&mut self.replica, clock, effects);
-        }
-        if !self.suspensions.is_empty() {
-            self.update_suspended_loops();
-        }
+        [self.suspended_loops, self.held_loops] = suspended_loops;
+    }
+
+    /// Applies the replica's rules, and queues what they yield. `sending_at` is the monotonic time after storing the input.
+    pub fn advance_loops(&mut self, is_repeat: bool, clock: Clock, sending_at: Time, effects: &mut VisitEffects) {
         if is_repeat {
             // The worker of a suspended step has not stalled, and a copy would take half of that step's time.
             self.replica.repeat_steps(LoopSet::ALL - self.suspended_loops);
@@ -107,20 +102,16 @@ impl ReplicaShard {
                 (0..self.estimates.len()).filter(|&index| self.replica.find_output(index).is_some()).collect();
         }
         if self.deferral_count == 0 {
-            self.replica.set_sending_time(host.read_clock().monotonic);
+            self.replica.set_sending_time(sending_at);
             self.replica.apply_rules(effects);
             self.wake_at = self.replica.get_wake_time() - clock.get_offset();
         }
-        self.replica.save_certificates(|index, bytes| {
-            effects.record_certificate(self.first_loop_id + index as LoopId, bytes);
-            self.commands.save_certificate(index, bytes, host)
-        });
         self.outputs.set_loops(self.outputs.get_loops() | effects.outputs, clock.monotonic);
         self.early_outputs.set_loops(self.replica.get_early_output_loops(), clock.monotonic);
     }
 
     /// Tells the other workers when this lane has which work.
-    pub fn publish_status(&self, lane: &Lane<Self>, backlog: &Backlog, clock: Clock) {
+    pub fn publish_status(&self, lane: &Lane<()>, backlog: &Backlog, clock: Clock) {
         let has_urgent_work = self.deferral_count > 0 || self.has_waiting_step(false, Priority::Likely);
         let flush_at =
             self.get_flush_time().min(self.get_early_flush_time()).min(self.timeline.timeline.get_request_time());

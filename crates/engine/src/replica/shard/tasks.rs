@@ -6,6 +6,7 @@ use crate::lane::Lane;
 use crate::replica::effects::VisitEffects;
 use crate::replica::signatures::Verifier;
 use crate::replica::steps::StepBatch;
+use crate::visit_log::Choices;
 use quorumloop_protocol::{Clock, LoopSet, Priority};
 use quorumloop_wire::{BatchBuilder, Time};
 
@@ -125,21 +126,34 @@ impl ReplicaShard {
     }
 
     /// Moves certificates that one peer has sent into `verifier`, and returns the index of that peer's link. The peers take turns.
-    pub fn take_certificates(&mut self, lane: &Lane<Self>, verifier: &mut Verifier) -> Option<usize> {
+    pub fn take_certificates(
+        &mut self,
+        lane: &Lane<()>,
+        verifier: &mut Verifier,
+        choices: &mut Choices,
+    ) -> Option<usize> {
         let links = lane.get_replica_links().filter(|&(_, peer, _)| self.is_certificate_due(peer));
         let (link_index, peer, _) = links.min_by_key(|&(_, peer, _)| (peer <= self.certificate_sender, peer))?;
         self.certificate_sender = peer;
         while let Some((index, certificate)) = self.replica.take_unverified_certificate(peer)
-            && verifier.push_certificate(&lane.shard, index, certificate)
+            && verifier.push_certificate(&lane.shard, index, certificate, choices)
         {}
         Some(link_index)
     }
 
     /// Answers some of each peer's requests, within its budget. Returns true if it answered any.
-    pub fn answer_requests(&mut self, lane: &Lane<Self>, clock: Clock, effects: &mut VisitEffects) -> bool {
+    pub fn answer_requests(
+        &mut self,
+        lane: &Lane<()>,
+        clock: Clock,
+        effects: &mut VisitEffects,
+        choices: &mut Choices,
+    ) -> bool {
         let mut has_answered = false;
         for (_, peer, link) in lane.get_replica_links() {
-            if self.replica.has_request(peer) && clock.monotonic >= link.reply_budget.get_ready_time() {
+            if self.replica.has_request(peer)
+                && !choices.choose_postponement(clock.monotonic < link.reply_budget.get_ready_time())
+            {
                 let first_count = effects.outbox.count_datagrams(peer);
                 self.replica.answer_requests(peer, REPLY_LOOP_COUNT, effects);
                 link.reply_budget.spend_tokens(effects.outbox.count_datagrams(peer) - first_count, clock.monotonic);

@@ -14,18 +14,24 @@ impl ReplicaShard {
     #[inline]
     pub fn update_clock(
         &mut self,
-        input: (&Lane<Self>, &Inbox),
+        input: (&Lane<()>, &Inbox),
         wall: Clock,
         outbox: &mut ClockOutbox,
         host: &mut dyn Host,
     ) -> Clock {
         let timeline_id = self.timeline.timeline.get_id();
         let clock = self.timeline.update_clock(input, wall, outbox, || self.replica.get_used_periods());
+        self.shift = clock.now - wall.now;
         if self.timeline.timeline.get_id() != timeline_id && clock != wall {
             // A restart must not return to the earlier timeline.
             host.request_save();
         }
         clock
+    }
+
+    /// As [`Self::update_clock`], before the clock messages of the visit.
+    pub fn convert_clock(&self, wall: Clock) -> Clock {
+        self.timeline.timeline.convert_clock(wall)
     }
 
     /// Call before a visit stores its input.
@@ -39,12 +45,11 @@ impl ReplicaShard {
     /// Returns the periods to add to a frame of `period` from a sensor node that counts on its wall clock. That clock may
     /// not have made the steps of this node's, so it is 0 unless the shift brings the frame closer to the present.
     #[inline]
-    pub(super) fn get_frame_shift(&self, lane: &Lane<Self>, period: Period, clock: Clock) -> Period {
-        if lane.timeline.get_shift() == 0 {
+    pub(super) fn get_frame_shift(&self, period: Period, clock: Clock) -> Period {
+        if self.shift == 0 {
             return 0;
         }
-        let (age, shift) =
-            (self.timing.get_period(clock.now) - period, self.timing.round_to_periods(lane.timeline.get_shift()));
+        let (age, shift) = (self.timing.get_period(clock.now) - period, self.timing.round_to_periods(self.shift));
         if (age - shift).abs() < age.abs() { shift } else { 0 }
     }
 }
