@@ -1,5 +1,6 @@
 //! The records of an actuator node.
 
+use super::pending_votes::PendingVote;
 use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::statistics::Statistics;
@@ -58,11 +59,8 @@ impl ShardChecker {
                 facts.votes[replica].add_member(index);
             }
             if is_always_correct && !state.history.is_vote_recorded(replica, vote) {
-                state.history.reject_vote(
-                    replica,
-                    vote,
-                    &mut self.reporter.open_context(statement.loop_id, statistics),
-                );
+                let stored_at = self.nodes[visit.role].last_block_at;
+                self.pending_votes.push(PendingVote { replica, loop_index: index, vote, stored_at });
             }
         }
     }

@@ -3,6 +3,7 @@
 mod actuator_records;
 mod decisions;
 mod nodes;
+mod pending_votes;
 mod replica_records;
 mod sensor_records;
 
@@ -24,6 +25,7 @@ use super::timing_evidence::TimingEvidence;
 use crate::manifest::Setup;
 use crate::scenario::{Fault, FaultKind};
 use anyhow::{Context as _, Error, Result, anyhow, bail};
+use pending_votes::PendingVote;
 use quorumloop_engine::{Block, Clock, Item, Record, Shard, Timing};
 use quorumloop_protocol::LoopSet;
 use quorumloop_wire::{LoopId, NodeId, Period, REPLICA_COUNT, Time};
@@ -114,6 +116,7 @@ pub struct ShardChecker {
     earlier_evidence: BTreeMap<Period, TimingEvidence>,
     /// Loops with an output in the current block that needs a `Rejoined` record.
     outputs_before_rejoin: LoopSet,
+    pending_votes: Vec<PendingVote>,
 }
 
 impl ShardChecker {
@@ -155,6 +158,7 @@ impl ShardChecker {
             liveness: Vec::new(),
             generation_started_at: 0,
             suspended_periods: 0..0,
+            pending_votes: Vec::new(),
             earlier_evidence: BTreeMap::new(),
             outputs_before_rejoin: LoopSet::EMPTY,
         })
@@ -222,6 +226,9 @@ impl ShardChecker {
         let role = find_role(&self.shard, node).context("the node has no role in the shard")?;
         let time = get_true_time(&self.reporter.setup.manifest, block.clock);
         self.advance_time(time, statistics);
+        if role < REPLICA_COUNT && !self.pending_votes.is_empty() {
+            self.check_pending_votes(role, time, self.nodes[role].created_at.is_some_and(|at| at <= time), statistics);
+        }
         let visit = self.start_visit(role, &block, time);
         for item in block.read_items() {
             let item = item?;
@@ -318,6 +325,8 @@ impl ShardChecker {
 
     pub fn finish(mut self, coverage: &Coverage, statistics: &mut Statistics) {
         self.verify_queued_votes(statistics);
+        (0..self.shard.replicas.len())
+            .for_each(|replica| self.check_pending_votes(replica, Time::MAX, true, statistics));
         self.check_periods(coverage.get_checked_periods().end, statistics);
         for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
             let context = &mut self.reporter.open_context(loop_id, statistics);
