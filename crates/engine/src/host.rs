@@ -71,8 +71,8 @@ pub trait Host {
     /// `datagrams` start [`DATAGRAM_SIZE_MAX`](quorumloop_wire::DATAGRAM_SIZE_MAX) bytes apart. They may be lost.
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
 
-    /// Takes an encoded [`Block`](crate::Block). The engine records an action before any datagram shows its effect,
-    /// and the blocks of one shard in order.
+    /// Takes an encoded [`Block`](crate::Block). The engine records the blocks of one shard in order, and an action
+    /// before any datagram shows its effect unless another worker has stalled in an earlier visit.
     fn record_block(&mut self, shard: ShardId, block: &[u8]);
 
     /// Queues a loop's newest certificate for the disk. Returns false to be asked again later.

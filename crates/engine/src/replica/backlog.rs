@@ -1,12 +1,22 @@
 //! The work that is not urgent, and which of it an idle worker takes.
 
 use super::ReplicaService;
-use super::visit::Purpose;
 use crate::schedule::{Service, WorkerContext};
 use crossbeam_utils::CachePadded;
 use quorumloop_protocol::Priority;
 use quorumloop_wire::Time;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+
+/// Why a worker visits a lane, which decides the work that it takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Outputs, and quick steps of values that are decided or likely.
+    Urgent,
+    /// One slow step of at least this priority.
+    SlowStep(Priority),
+    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
+    Background,
+}
 
 /// A lane's less urgent work, published so that idle workers find it without the lock.
 /// Times are monotonic.

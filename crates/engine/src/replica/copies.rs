@@ -4,11 +4,11 @@
 //! *standby*. Once the leading copy has been locked for too long, the next visit replays the rest and continues on the standby.
 //! `journal/stalls.md` has the alternatives.
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Purpose};
 use super::effects::VisitEffects;
 use super::shard::{ReplicaShard, Suspensions};
 use super::steps::StepBatch;
-use super::visit::{Outcome, Purpose, Visit};
+use super::visit::{Outcome, Visit};
 use crate::commands::CommandOffers;
 use crate::constants::{LOCK_RETRY_DELAY, LOCK_TIMEOUT, STANDBY_STEP_RATE_MAX};
 use crate::lane::Lane;

@@ -17,7 +17,7 @@ use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
-use backlog::Backlogs;
+use backlog::{Backlogs, Purpose};
 use copies::{Replayer, ShardCopies, count_copies};
 pub(crate) use effects::VisitEffects;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
@@ -26,7 +26,7 @@ use shard::ReplicaShard;
 use std::sync::Arc;
 pub use steps::classify_step_error;
 use steps::{OfferedSteps, StepBatch};
-use visit::{Outcome, Purpose, Task, Visit};
+use visit::{Outcome, Task, Visit};
 
 struct ReplicaService {
     backlogs: Arc<Backlogs>,

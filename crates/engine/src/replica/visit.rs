@@ -1,6 +1,7 @@
 //! The part of a visit that changes a shard's state. It is a deterministic function of that state, a [`Visit`] and its
 //! [`Choices`], so that a second copy of the state can replay it.
 
+use super::backlog::Purpose;
 use super::effects::VisitEffects;
 use super::outbox::Outbox;
 use super::shard::ReplicaShard;
@@ -14,17 +15,6 @@ use crate::{BlockWriter, Host, Node, Record};
 use quorumloop_protocol::{Clock, LoopSet, Priority, TRANSFER_COUNT_MAX};
 use quorumloop_wire::{BatchBuilder, REPLICA_COUNT, Time};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// Why a worker visits a lane, which decides the work that it takes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    /// Outputs, and quick steps of values that are decided or likely.
-    Urgent,
-    /// One slow step of at least this priority.
-    SlowStep(Priority),
-    /// Replies to `FETCH`, checkpoints, and quick steps of alternative values.
-    Background,
-}
 
 impl Purpose {
     const ALL: [Self; 5] = [

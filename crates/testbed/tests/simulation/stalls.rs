@@ -22,3 +22,25 @@ fn a_process_can_be_killed_and_paused_while_a_worker_is_stalled() {
     ];
     Run::simulate("duration_ms = 600", &faults).expect_no_miss();
 }
+
+/// Every other replica is needed in every period.
+#[test]
+fn stalls_of_replica_workers_cost_nothing_beside_a_quiet_liar() {
+    let stalls = (0..3).map(|replica| format!("kind = 'stall', node = 'replica{replica}', share = 0.02"));
+    let faults: Vec<_> = stalls.chain([QUIET_LIAR.into()]).collect();
+    let run = Run::simulate("duration_ms = 1500; loop_count = 200; worker_count = 4", &faults).expect_no_miss();
+    assert!(run.report.repeat_count > 0, "{run}");
+}
+
+/// Most takeovers here are of a standby, which must hold the commands, the failed steps and the certificates too.
+#[test]
+fn frequent_stalls_leave_both_copies_of_the_state_identical() {
+    let keys = "duration_ms = 700; loop_count = 16; worker_count = 3; command = [{ at_ms = 90, values = [900, 0, 1] }]";
+    let faults = [
+        "kind = 'stall', share = 0.2, longest_us = 2000, duration_ms = 400",
+        "kind = 'divergent_sensor', loops = [1, 2, 3]",
+        "kind = 'fail_step', failure = 'timeout', node = 'replica1', loops = [4], at_ms = 50, duration_ms = 20",
+        "kind = 'pause', node = 'replica1', at_ms = 200, duration_ms = 80",
+    ];
+    Run::simulate(keys, &faults).expect_misses(MissCause::NodeStall, 0..205).expect_rejoin(1, 101..140);
+}
