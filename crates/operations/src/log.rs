@@ -68,7 +68,9 @@ fn write_lines(lines: Receiver<Vec<u8>>, mut output: File) {
 /// Sends the log to standard error. `RUST_LOG` selects the level. Returns false if the program has set its own subscriber.
 pub fn start_log() -> bool {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(|| LogWriter).try_init().is_ok()
+    // Any other crate of the binary can enable the feature that colors the lines by default.
+    let builder = tracing_subscriber::fmt().with_ansi(false);
+    builder.with_env_filter(filter).with_target(false).with_writer(|| LogWriter).try_init().is_ok()
 }
 
 /// Sends the log and panic messages to standard error without ever blocking, unless the program has set its own
