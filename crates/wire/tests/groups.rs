@@ -3,8 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use quorumloop_wire::{
-    Body, DecodeError, GROUP_HEADER_SIZE, GroupWriter, LoopId, Message, MessageGroup, PAYLOAD_SIZE_MAX, Reader,
-    STATUS_SIZE_MAX, SlotId, Status, Value,
+    Body, DecodeError, Digest, GROUP_HEADER_SIZE, GroupWriter, LoopId, Message, MessageGroup, PAYLOAD_SIZE_MAX, Reader,
+    SOURCE_COUNT_MAX, STATUS_SIZE_MAX, SlotId, Status, Value, ValueDigest,
 };
 
 const SLOT: SlotId = SlotId { epoch: 8, previous_period: 1000 };
@@ -97,6 +97,24 @@ fn the_mask_must_have_one_bit_per_row() {
     assert_eq!(decode_rows(0b101), Ok(()));
     assert_eq!(decode_rows(0b1), Err(DecodeError::InvalidField { name: "trailing_size", value: 3 }));
     assert_eq!(decode_rows(0b111), Err(DecodeError::Truncated { missing_size: 2 }));
+}
+
+#[test]
+fn a_group_of_digests_decodes_whole_or_not_at_all() {
+    let digests = [1, 2].map(|byte| ValueDigest { period: 1001, sources: byte, digest: Digest([byte; _]) });
+    let payload =
+        write_groups(&[0, 1].map(|index| create_message(5 * index, Body::Observed(digests[index as usize])))).concat();
+    let group = MessageGroup::decode(&mut Reader::new(&payload)).unwrap();
+    let decode_digests = |group: MessageGroup| {
+        let mut decoded = Vec::new();
+        (group.decode_digests(|bit, digest| decoded.push((bit, digest))).is_ok(), decoded)
+    };
+    assert_eq!(decode_digests(group), (true, vec![(0, digests[0]), (5, digests[1])]));
+    let mut rows = group.rows.to_vec();
+    rows[1 + Digest::SIZE] = 1 << SOURCE_COUNT_MAX;
+    for (mask, rows) in [(0b1, group.rows), (0b111, group.rows), (0b1, &group.rows[1..]), (group.mask, &rows)] {
+        assert_eq!(decode_digests(MessageGroup { mask, rows, ..group }), (false, vec![]), "mask={mask:#b}");
+    }
 }
 
 #[test]

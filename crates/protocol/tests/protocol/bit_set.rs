@@ -56,7 +56,10 @@ fn each_loop_has_two_slots() {
         for first_index in [0, 1, 63, 64, SHARD_SIZE_MAX - 64, SHARD_SIZE_MAX - 1] {
             let bits = (0..64.min(SHARD_SIZE_MAX - first_index)).filter(|bit| loops.contains(first_index + bit));
             assert_eq!(loops.get_mask(first_index), bits.map(|bit| 1 << bit).sum(), "first_index={first_index}");
+            let expected = loops.select_members(|index| (first_index..first_index + 64).contains(&index));
+            assert_eq!(LoopSet::from_mask(first_index, loops.get_mask(first_index)), expected);
         }
+        assert_eq!(loops.count_members(), loops.into_iter().count());
         assert_eq!(loops.to_slots(), loops.into_iter().flat_map(|index| [index, index + SHARD_SIZE_MAX]).collect());
     }
 }

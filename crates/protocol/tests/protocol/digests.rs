@@ -134,3 +134,11 @@ fn a_quorum_of_digests_after_the_status_causes_no_commit() {
         assert_eq!(node.has_committed(1), !has_status, "hop_count={hop_count}");
     }
 }
+
+#[test]
+fn a_digest_that_names_local_frames_counts_only_if_they_have_that_hash() {
+    let (mut node, digest) = (Node::start_voting(0), ValueDigest { sources: 0, ..create_digest(b"true") });
+    node.receive_message(&[1, 2], 1, Body::Observed(digest));
+    node.apply_rules();
+    assert!(!node.has_voted(1));
+}

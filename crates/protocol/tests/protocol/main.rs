@@ -18,6 +18,7 @@ mod later_states;
 mod leftovers;
 mod observed_votes;
 mod overload;
+mod ranges;
 mod readings;
 mod references;
 mod rejoin;
