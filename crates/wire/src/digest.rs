@@ -64,6 +64,19 @@ impl Digest {
         Self::compute(&[&period.to_le_bytes(), &[source as u8], readings])
     }
 
+    /// As [`Self::compute_for_frame`] for each of `frames`, which must not be empty, through [`Self::compute_each`].
+    #[inline]
+    pub fn compute_for_frames<'a>(
+        period: Period,
+        source: usize,
+        frames: impl Iterator<Item = &'a [u8]>,
+        digests: &mut [Self],
+    ) {
+        let mut prefix = [source as u8; size_of::<Period>() + 1];
+        prefix[..size_of::<Period>()].copy_from_slice(&period.to_le_bytes());
+        Self::compute_each(&prefix, frames, digests);
+    }
+
     #[inline]
     pub fn is_absent(&self) -> bool {
         *self == Self::ABSENT

@@ -42,9 +42,17 @@ impl Agreement {
         if is_observation { CandidateValue::Observation } else { CandidateValue::Other(*value) }
     }
 
+    /// A peer's prepare adds no candidate if this replica has prepared the same.
+    #[inline(always)]
+    pub(super) fn note_prepare(&mut self, slot: usize, vote: Vote) {
+        if self.prepares.find_vote(self.replica_index, slot) != Some(vote) {
+            self.masks.changed.add_member(slot);
+        }
+    }
+
     /// Returns, once, the open slots of `loops` that have new candidates: those whose only candidate is the observation,
-    /// and those for which [`Self::select_candidates`] is due.
-    pub(crate) fn take_changed_slots(&mut self, loops: LoopSet) -> (SlotSet, SlotSet) {
+    /// and those for which [`Self::select_candidates`] is due. `pessimistic_loops` have none before they prepare in a recovery ballot.
+    pub(crate) fn take_changed_slots(&mut self, loops: LoopSet, pessimistic_loops: LoopSet) -> (SlotSet, SlotSet) {
         let (own, changed) = (self.replica_index, self.masks.changed & self.masks.open & loops.to_slots());
         if changed.is_empty() {
             return (changed, changed);
@@ -55,7 +63,8 @@ impl Agreement {
         let undisputed = (changed & observed) - disputed - self.masks.speculated;
         self.masks.changed -= changed;
         self.masks.speculated |= undisputed;
-        (undisputed, disputed)
+        let waiting = pessimistic_loops.to_slots() - self.prepares.present[own];
+        (undisputed - waiting, disputed - waiting)
     }
 
     /// Ends the selection of candidates from the votes that `slot` holds now.
@@ -78,19 +87,26 @@ impl Agreement {
             self.prepares.find_repeated_vote(slot, count_min, ballot_min).or_else(find_observed)
         };
         // With timely links every correct replica prepares the same value in a recovery ballot.
-        let [observation, prepare] =
-            [&self.observations, &self.prepares].map(|tally| tally.find_vote(self.replica_index, slot));
-        let votes = match priority_min <= Priority::Likely {
-            true => [find_prepared(QUORUM_SIZE), prepare, find_prepared(WEAK_QUORUM_SIZE), observation],
-            false => [prepare, None, None, None],
+        let observation = self.observations.find_vote(self.replica_index, slot);
+        let prepare = self.prepares.find_vote(self.replica_index, slot);
+        let mut offer = |value: &CandidateValue, priority| {
+            matches!(value, CandidateValue::Other(value) if !self.frames.has_readings(get_loop_index(slot), value))
+                || schedule(value, priority)
         };
-        let mut offer = |value: CandidateValue, priority| {
-            matches!(&value, CandidateValue::Other(value) if !self.frames.has_readings(get_loop_index(slot), value))
-                || schedule(&value, priority)
+        let mut offered_ids = 0_u32;
+        let mut offer_vote = |vote: Option<Vote>| {
+            if let Some(Vote { value_id, .. }) = vote.filter(|vote| offered_ids >> vote.value_id & 1 == 0) {
+                offered_ids |= 1 << value_id;
+                offer(&self.get_candidate_value(slot, value_id), Priority::Likely);
+            }
         };
-        for vote in votes.into_iter().flatten() {
-            offer(self.get_candidate_value(slot, vote.value_id), Priority::Likely);
+        if priority_min > Priority::Likely {
+            return offer_vote(prepare);
         }
+        offer_vote(find_prepared(QUORUM_SIZE));
+        offer_vote(prepare);
+        offer_vote(find_prepared(WEAK_QUORUM_SIZE));
+        offer_vote(observation);
         // The alternatives only anticipate the result of rule V. A commit leaves none: if another value is chosen
         // nevertheless, the 2 other correct replicas have not committed, and run its step.
         let is_open = prepare.is_none() && !self.commits.present[self.replica_index].contains(slot);
@@ -98,7 +114,7 @@ impl Agreement {
             let get_value = |vote: Vote| self.get_value(slot, vote.value_id);
             let peer_votes = self.get_peers().iter().filter_map(|peer| self.observations.find_vote(peer, slot));
             select_alternatives(get_value(observation), peer_votes.map(get_value))
-                .all(|value| offer(self.to_candidate_value(slot, &value), Priority::Alternative));
+                .all(|value| offer(&self.to_candidate_value(slot, &value), Priority::Alternative));
         }
     }
 }

@@ -49,6 +49,15 @@ impl Agreement {
         }
     }
 
+    /// Call before the values of the observations in `slots` are needed.
+    pub(super) fn hash_observed_frames(&mut self, slots: SlotSet) {
+        let local = slots & self.masks.has_local_frames & self.masks.observed_now;
+        let unhashed = local.select_members(|slot| self.observed_values[slot].get().is_none());
+        if !unhashed.is_empty() {
+            self.frames.hash_local_frames(unhashed.to_loops(), self.period, &mut self.digest_buffer);
+        }
+    }
+
     /// Hashes the readings of the new observations in `slots`. Those of loops in lockstep are hashed together.
     pub(super) fn compute_own_digests(&mut self, slots: SlotSet) {
         let (frames, period, own_digests) = (&self.frames, self.period, &mut self.digests[self.replica_index]);

@@ -146,6 +146,24 @@ impl FrameStore {
         digest.get()
     }
 
+    /// Hashes the local frames of `period` in `loops` together, which is faster than one by one when a vote asks for them.
+    pub fn hash_local_frames(&self, loops: LoopSet, period: Period, buffer: &mut [Digest]) {
+        let get_row_index = |index| self.get_row_index(get_local_column(period), index);
+        for source in 0..SOURCE_COUNT_MAX {
+            let unhashed = loops.select_members(|index| {
+                let header = &self.headers[get_row_index(index)];
+                (header.get_sources(period) & !header.hashed_sources.get()) >> source & 1 == 1
+            });
+            let frames =
+                unhashed.into_iter().map(|index| &self.bytes[self.get_byte_range(get_row_index(index), source)]);
+            Digest::compute_for_frames(period, source, frames, buffer);
+            for (row_index, &digest) in unhashed.into_iter().map(get_row_index).zip(&*buffer) {
+                self.digests[row_index][source].set(digest);
+                self.headers[row_index].hashed_sources.update(|sources| sources | 1 << source);
+            }
+        }
+    }
+
     /// Returns the value of those of `sources` that the row has for `period`.
     fn compute_value(&self, row_index: usize, period: Period, sources: SourceSet) -> Value {
         let sources = sources & self.headers[row_index].get_sources(period);

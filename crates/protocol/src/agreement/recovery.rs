@@ -98,6 +98,8 @@ impl Agreement {
         self.masks.recovering |= started;
         self.masks.changed |= started;
         self.masks.committed -= started;
+        let unanimous = self.get_peers().iter().fold(started, |slots, peer| slots & self.observations.matching[peer]);
+        self.hash_observed_frames(started - unanimous);
         self.send_own_statuses(self.get_peers(), started, send);
         started
     }

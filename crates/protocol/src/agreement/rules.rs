@@ -154,6 +154,7 @@ impl Agreement {
             (lacking | (outdated - self.get_observing_slots(peer))) - self.masks.sent_readings[peer]
         });
         for (recipients, slots) in shares {
+            self.hash_observed_frames(slots);
             self.send_messages(recipients, slots - started, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
             self.send_messages(recipients, slots, send, |slot| self.create_readings(slot, self.get_observation(slot)));
             recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);

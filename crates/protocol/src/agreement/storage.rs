@@ -44,6 +44,10 @@ impl Agreement {
             self.store_rowless_votes(sender, slots, &body);
             Ok(())
         } else {
+            if matches!(group.header.message_type, MessageType::Prepare | MessageType::Status) {
+                // Only a peer that differs sends values.
+                self.hash_observed_frames(slots - self.observations.matching[sender]);
+            }
             group.decode_rows(
                 #[inline(always)]
                 |bit, body| {
@@ -127,7 +131,7 @@ impl Agreement {
         if [&self.observations, &self.prepares][usize::from(ballot > 0)].accepts_vote(sender, slot, ballot) {
             let vote = Vote { ballot, value_id: self.intern_value(slot, value) };
             if ballot == 0 { &mut self.observations } else { &mut self.prepares }.store_vote(sender, slot, vote);
-            self.masks.changed.add_member(slot);
+            self.note_prepare(slot, vote);
             if ballot == 0 {
                 self.masks.unresolved[sender].set_member(slot, false);
                 self.masks.untried[sender].set_member(slot, false);
@@ -143,8 +147,11 @@ impl Agreement {
             && self.observations.present[self.replica_index].contains(slot)
             && tally.accepts_vote(sender, slot, ballot)
         {
-            tally.store_vote(sender, slot, Vote { ballot, value_id: OBSERVED_ID });
-            self.masks.changed.add_member(slot);
+            let vote = Vote { ballot, value_id: OBSERVED_ID };
+            tally.store_vote(sender, slot, vote);
+            if !is_commit {
+                self.note_prepare(slot, vote);
+            }
         }
     }
 

@@ -21,7 +21,7 @@ pub type ValueId = u8;
 /// A set of slots per replica.
 pub type ReplicaSlots = [SlotSet; REPLICA_COUNT];
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Vote {
     pub ballot: Ballot,
     pub value_id: ValueId,

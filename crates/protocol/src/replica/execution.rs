@@ -228,10 +228,10 @@ impl Replica {
 
     pub(super) fn schedule_candidates(&mut self) {
         let loops = (self.loops - self.unexecuted_loops).keep_if(self.settings.mode == ExecutionMode::Eager);
-        let (undisputed, disputed) = self.agreement.take_changed_slots(loops);
         // What made a recovery ballot discard one observation usually persists.
         let pessimistic_loops = self.mispredicted_loops - self.speculating_loops;
-        for slot in undisputed - pessimistic_loops.to_slots() {
+        let (undisputed, disputed) = self.agreement.take_changed_slots(loops, pessimistic_loops);
+        for slot in undisputed {
             self.executor.schedule_candidate(get_loop_index(slot), &CandidateValue::Observation, Priority::Likely);
         }
         for (slot, index) in disputed.into_iter().map(|slot| (slot, get_loop_index(slot))) {
