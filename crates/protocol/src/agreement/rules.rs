@@ -156,14 +156,10 @@ impl Agreement {
         for (recipients, slots) in shares {
             self.hash_observed_frames(slots);
             self.send_messages(recipients, slots - started, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
-            self.send_messages(recipients, slots, send, |slot| self.create_readings(slot, self.get_observation(slot)));
+            let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
+            self.send_messages(recipients, slots, send, create_readings);
             recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
         }
-    }
-
-    #[inline]
-    fn create_readings(&self, slot: usize, value: &Value) -> Body<'_> {
-        Body::Readings(self.frames.get_input(get_loop_index(slot), value).0)
     }
 
     #[inline]
@@ -344,7 +340,7 @@ impl Agreement {
         self.send_messages(recipients, lacking, send, |slot| {
             let is_here = |value: &Value| self.frames.get_input(get_loop_index(slot), value).1;
             let value = get_request(slot).missing_value.filter(is_here).unwrap_or(*self.get_observation(slot));
-            self.create_readings(slot, &value)
+            Body::Readings(self.frames.get_input(get_loop_index(slot), &value).0)
         });
     }
 }

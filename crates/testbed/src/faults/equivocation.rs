@@ -1,7 +1,7 @@
 //! Lies in agreement messages: other readings for each peer, backed by matching votes in every round.
 //!
 //! A liar that is late tests less than a timely one. So in most loops it sends only what a correct replica would, and
-//! hashes false readings only for a message that names them; see `journal/liar.md`.
+//! hashes false readings only in a few; see `journal/liar.md`.
 
 use super::claims::ClaimStore;
 use super::transport::Outgoing;
@@ -65,7 +65,7 @@ struct Lie {
     variant_count: u16,
     first_variant: u16,
     withholds_commits: bool,
-    /// The loops with forged votes in statuses and relays, and with observations that are also sent whole.
+    /// The loops whose false values have readings, and are backed by forged votes in statuses and relays.
     focus_loops: LoopSet,
 }
 
@@ -185,17 +185,18 @@ impl Equivocator {
         match message.body {
             Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) if lie.withholds_commits => return,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) if lie.withholds_commits => return,
+            _ if !lie.focus_loops.contains(loop_index) => return self.push_altered_message(message, lie, outgoing),
             Body::Observed(digest) => store.store_observation(loop_index, slot, digest.period, digest.sources),
             Body::Prepare(0, value) => store.store_observation(loop_index, slot, value.period, value.get_sources()),
             _ => {}
         }
-        let (period, is_focus) = (store.get_observed_period(loop_index, slot), lie.focus_loops.contains(loop_index));
+        let period = store.get_observed_period(loop_index, slot);
         let masks = plan.get_masks(loop_index, period, lie.first_variant);
         let mut compute_claim = || store.compute_claim(loop_index, slot, plan.peer, masks, &mut self.readings);
-        let mut keeps_references = || !is_focus || outgoing.random.u8(..4) == 0;
+        let mut keeps_references = || outgoing.random.u8(..4) == 0;
         let body = match message.body {
             Body::Observed(digest) => {
-                let is_whole = is_focus && (!lie.withholds_commits || lie.focus_loops == LoopSet::ALL);
+                let is_whole = !lie.withholds_commits || lie.focus_loops == LoopSet::ALL;
                 self.observed_slots.extend(is_whole.then_some((message.loop_id, slot)));
                 match plan.find_echo_masks(loop_index, period) {
                     Some(_) => {
@@ -221,15 +222,15 @@ impl Equivocator {
             }
             Body::Status(ballot, _) => {
                 self.status_bytes.clear();
-                append_forged_status(ballot, &compute_claim(), is_focus, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &compute_claim(), outgoing, &mut self.status_bytes);
                 Body::Status(ballot, Status::from_bytes(&self.status_bytes))
             }
             Body::Relay(ballot, _) => {
                 let claim = compute_claim();
                 self.status_bytes.clear();
-                append_forged_status(ballot, &claim, is_focus, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &claim, outgoing, &mut self.status_bytes);
                 let first_size = self.status_bytes.len();
-                append_forged_status(ballot, &claim, is_focus, outgoing, &mut self.status_bytes);
+                append_forged_status(ballot, &claim, outgoing, &mut self.status_bytes);
                 let statuses: [_; 2] = self.status_bytes.split_at(first_size).into();
                 Body::Relay(ballot, statuses.map(|bytes| Some(Status::from_bytes(bytes))))
             }
@@ -237,6 +238,26 @@ impl Equivocator {
             body => body,
         };
         outgoing.push_message(&Message { body, ..*message });
+    }
+
+    /// Sends `message` in its own form, with one byte of each digest or frame changed. That needs no hash.
+    #[inline]
+    fn push_altered_message(&mut self, message: &Message, lie: &Lie, outgoing: &mut Outgoing) {
+        let (mut message, mask) = (*message, 1 + lie.first_variant as u8);
+        match &mut message.body {
+            Body::Observed(digest) => *digest = falsify_digest(*digest, lie),
+            Body::Prepare(_, value) | Body::Commit(_, value) | Body::Decided(value) => value.frames[0].0[0] ^= mask,
+            Body::Readings(input) | Body::Logged(input) => {
+                *input = alter_input(*input, [mask.into(); _], &mut self.readings)
+            }
+            Body::Status(_, status) => *status = alter_status(*status, mask, &mut self.status_bytes),
+            Body::Relay(_, [first, second]) => {
+                *first = first.map(|status| alter_status(status, mask, &mut self.status_bytes));
+                *second = second.map(|status| alter_status(status, mask, &mut self.readings));
+            }
+            _ => {}
+        }
+        outgoing.push_message(&message);
     }
 
     /// Adds each claim with its readings, and the peer's share of the other variants. Each pass over the loops sends one
@@ -282,13 +303,19 @@ fn falsify_digest(mut digest: ValueDigest, lie: &Lie) -> ValueDigest {
     digest
 }
 
-/// Claims to have observed `claim`. With `has_votes`, it claims to have prepared and, at random, committed it in the previous ballot.
+/// Changes the first frame of the observation, if `status` has one.
 #[inline]
-fn append_forged_status(ballot: Ballot, claim: &Value, has_votes: bool, outgoing: &mut Outgoing, output: &mut Vec<u8>) {
-    let mut history = History { observation: *claim, ..History::default() };
-    if has_votes {
-        history.prepared.record_prepare(ballot - 1, claim);
-        history.commit = outgoing.random.bool().then_some((ballot - 1, *claim));
-    }
+fn alter_status<'a>(status: Status, mask: u8, storage: &'a mut Vec<u8>) -> Status<'a> {
+    status.as_bytes().clone_into(storage);
+    storage.iter_mut().skip(2 + size_of::<Period>()).take(1).for_each(|byte| *byte ^= mask);
+    Status::from_bytes(storage)
+}
+
+/// Claims to have observed and prepared `claim` and, at random, to have committed it in the previous ballot.
+#[inline]
+fn append_forged_status(ballot: Ballot, claim: &Value, outgoing: &mut Outgoing, output: &mut Vec<u8>) {
+    let commit = outgoing.random.bool().then_some((ballot - 1, *claim));
+    let mut history = History { observation: *claim, commit, ..History::default() };
+    history.prepared.record_prepare(ballot - 1, claim);
     history.encode(output);
 }
