@@ -18,8 +18,8 @@ use std::collections::VecDeque;
 
 /// Roots remembered per replica. The datagrams and certificates that share a root arrive close together.
 const RECENT_ROOT_COUNT: usize = 8;
-/// With this many points, a multiplication takes about 20 additions for each.
-const QUEUE_CAPACITY: usize = 2048;
+/// A longer queue saves little, and its verification would keep a worker from a shared core; see `journal/hosting.md`.
+const QUEUE_CAPACITY: usize = 32;
 
 struct Signer {
     node: NodeId,
