@@ -103,7 +103,7 @@ fn the_default_run_works_unprivileged_on_two_cores_and_says_how() {
         command.uid(NOBODY).gid(NOBODY);
     }
     let text = expect_status(command.current_dir(workspace.get_path()).output().unwrap(), 0);
-    assert!(text.contains("loops instead of 200") && text.contains("Scheduling: sleep polling, "), "{text}");
+    assert!(text.contains("loops instead of 200") && !text.contains("busy polling"), "{text}");
     assert!(!geteuid().is_root() || text.contains("normal priority"), "{text}");
     workspace.read_outcome().expect_service_after(8000, 0..4);
 }

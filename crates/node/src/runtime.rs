@@ -36,7 +36,7 @@ pub enum Polling {
     Yield,
     /// The least CPU time. For machines with fewer cores than workers.
     Sleep,
-    /// Polls from just before the tick until the period's work is done, then sleeps.
+    /// Like [`Self::Yield`] from just before the tick until the period's work is done, then sleeps.
     Hybrid,
 }
 
@@ -242,6 +242,8 @@ fn run_workers(
             if let Some(limit) = &mut duty_limit {
                 limit.note_sleep(clock.monotonic, hosts[0].read_clock().monotonic);
             }
+        } else if polling == Polling::Hybrid {
+            std::thread::yield_now();
         }
     }
 }

@@ -64,8 +64,7 @@ impl CoreReservation {
     /// Unless `shares_cores`, moves the calling thread, and so all that it starts, to the cores that no worker gets. Returns
     /// `None` if the plan needs no cores, if there are too few, or if another run has them.
     pub fn reserve_cores(processes: &[ProcessPlan], shares_cores: bool) -> Option<Self> {
-        let count_cores =
-            |plan: &ProcessPlan| if plan.polling == Polling::Sleep && !shares_cores { 0 } else { plan.thread_count };
+        let count_cores = |plan: &ProcessPlan| if plan.polling == Polling::Sleep { 0 } else { plan.thread_count };
         let worker_count: usize = processes.iter().map(count_cores).sum();
         let allowed_cores = sched_getaffinity(None).ok().filter(|_| worker_count > 0)?;
         let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));

@@ -31,7 +31,7 @@ pub struct Plan {
     pub shard_size: usize,
     pub sensor_delay_ns: Time,
     pub polling: Polling,
-    /// The workers sleep, each is pinned to a core that it may share, and the checker runs only in their idle time.
+    /// Each worker is pinned to a core that it may share, and the checker runs only while they sleep.
     pub shares_cores: bool,
     /// Sleeping workers get real-time priority where that is permitted, as in a deployment. Otherwise, beside other
     /// busy processes, the waits for a core on a period's 5 wake-ups can add up to more than the period.
@@ -111,7 +111,6 @@ impl Plan {
             scenario.replica_node_count * replica_worker_count + sensor_worker_count + actuator_worker_count;
         let is_automatic = scenario.polling.is_none() && are_free;
         let is_busy = is_automatic && total_worker_count < core_count;
-        let polling = scenario.polling.unwrap_or(if is_busy { Polling::Busy } else { Polling::Sleep });
 
         let Workload { replica_us, sensor_us, actuator_us, checker_us } = workload;
         let period_us = timing.period_ns as f64 / 1e3;
@@ -119,6 +118,11 @@ impl Plan {
         // Workers that saturate the cores at a higher priority would starve the checker.
         let is_light = !has_heavy_flood(scenario) && total_us <= period_us * core_count as f64 / 2.0;
         let shares_cores = is_automatic && !is_busy && is_light;
+        let polling = scenario.polling.unwrap_or(match (is_busy, shares_cores) {
+            (true, _) => Polling::Busy,
+            (_, true) => Polling::Hybrid,
+            _ => Polling::Sleep,
+        });
         // Replicas that share a core receive their frames in turn.
         let shared_delay_ns =
             (shares_cores && !has_slow_steps).then(|| timing.compute_default_sensor_delay(usize::MAX));
@@ -136,7 +140,7 @@ impl Plan {
                 .max(shared_delay_ns.filter(|_| scenario.has_default_sensor_delay).unwrap_or(0)),
             polling,
             shares_cores,
-            is_real_time: polling == Polling::Sleep && is_light && !has_slow_steps,
+            is_real_time: (polling == Polling::Sleep || shares_cores) && is_light && !has_slow_steps,
             has_namespaces: false,
             reports_scheduling: true,
         }

@@ -75,12 +75,12 @@ fn only_a_load_that_cannot_saturate_the_cores_gets_real_time_priority() {
 fn the_checker_yields_to_the_workers_only_on_few_free_cores_with_time_to_spare() {
     for (text, core_count, are_free, expected) in [
         ("loop_count = 200", 7, true, (Polling::Busy, false, 300_000)),
-        ("loop_count = 200", 4, true, (Polling::Sleep, true, 300_000)),
+        ("loop_count = 200", 4, true, (Polling::Hybrid, true, 300_000)),
         ("loop_count = 200", 2, true, (Polling::Sleep, false, 300_000)),
-        ("loop_count = 50", 2, true, (Polling::Sleep, true, 300_000)),
+        ("loop_count = 50", 2, true, (Polling::Hybrid, true, 300_000)),
         ("loop_count = 50", 2, false, (Polling::Sleep, false, 0)),
         ("loop_count = 50", 32, false, (Polling::Sleep, false, 0)),
-        ("loop_count = 50\nsensor_delay_us = 10", 2, true, (Polling::Sleep, true, 10_000)),
+        ("loop_count = 50\nsensor_delay_us = 10", 2, true, (Polling::Hybrid, true, 10_000)),
         ("loop_count = 50\npolling = 'sleep'", 2, true, (Polling::Sleep, false, 0)),
     ] {
         let plan = Plan::for_cores(&parse_scenario(text), core_count, are_free);
