@@ -71,9 +71,9 @@ fn has_heavy_flood(scenario: &Scenario) -> bool {
 /// Returns the workers of each replica node, of the sensor nodes and of the actuator nodes. The role that has the smallest
 /// part of its demand gets the next worker, as far as `core_count` goes.
 fn count_workers(scenario: &Scenario, workload: &Workload, has_slow_steps: bool, core_count: usize) -> [usize; 3] {
-    // Frames have one hop. A replica's work is spread over three, and the last hop has the slack of the recovery ballot.
+    // A worker should have one delay bound of work. Late frames cost a recovery ballot, so a sensor node gets twice the workers.
     let hop_us = scenario.timing.delay_bound_ns as f64 / 1e3;
-    let demands = [workload.replica_us / 2.0, workload.sensor_us, workload.actuator_us / 2.0].map(|work_us| {
+    let demands = [workload.replica_us, 2.0 * workload.sensor_us, workload.actuator_us].map(|work_us| {
         // A loop has at most 5 steps at once, beside its agreement.
         (work_us / hop_us).clamp(REDUNDANT_WORKER_COUNT, (5 * scenario.loop_count + 1) as f64)
     });

@@ -10,10 +10,10 @@ struct UnitCost {
     device_us: f64,
 }
 
-const REPLICA_COST: UnitCost = UnitCost { loop_us: 1.8, device_us: 25.0 };
+const REPLICA_COST: UnitCost = UnitCost { loop_us: 2.0, device_us: 25.0 };
 const SENSOR_COST: UnitCost = UnitCost { loop_us: 0.7, device_us: 40.0 };
 const ACTUATOR_COST: UnitCost = UnitCost { loop_us: 1.0, device_us: 130.0 };
-const CHECKER_COST: UnitCost = UnitCost { loop_us: 3.0, device_us: 25.0 };
+const CHECKER_COST: UnitCost = UnitCost { loop_us: 2.5, device_us: 25.0 };
 /// A loop with inconsistent sources has up to 5 candidates, and about as many times the messages and frames.
 const DIVERGENCE_FACTOR: f64 = 1.0 + REPLICA_COUNT as f64;
 
@@ -44,7 +44,7 @@ impl Workload {
         let replica_share = REPLICA_COUNT as f64 / scenario.replica_node_count.max(REPLICA_COUNT) as f64;
         Self {
             replica_us: (get_work(REPLICA_COST, loop_count) + extra_step_us) * replica_share,
-            sensor_us: get_work(SENSOR_COST, scenario.loop_count as f64),
+            sensor_us: get_work(SENSOR_COST, loop_count),
             actuator_us: get_work(ACTUATOR_COST, scenario.loop_count as f64),
             checker_us: get_work(CHECKER_COST, loop_count),
         }
