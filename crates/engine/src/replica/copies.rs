@@ -67,19 +67,11 @@ impl Replayer {
     }
 }
 
-/// For `journal/stalls.md`: `none`, `hot` for an immediate replay on the next worker, or else the default.
-pub static STANDBY_MODE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("QUORUMLOOP_STANDBY").unwrap_or_default());
-
 /// Returns 2 if another worker can take over, and the workers have the time to do the locked part of each visit twice.
 pub fn count_copies(node: &Node) -> usize {
     let step_rate =
         node.cluster.count_loops_of(node.get_id()) as f64 * 1e9 / node.cluster.settings.timing.period_ns as f64;
-    1 + usize::from(
-        *STANDBY_MODE != "none"
-            && node.worker_count > 1
-            && step_rate <= STANDBY_STEP_RATE_MAX * node.worker_count as f64,
-    )
+    1 + usize::from(node.worker_count > 1 && step_rate <= STANDBY_STEP_RATE_MAX * node.worker_count as f64)
 }
 
 impl ShardCopies {

@@ -189,15 +189,13 @@ impl ReplicaService {
     /// agreement or a suspended step, it waits until it is [`REPLAY_LAG_MAX`] visits behind.
     fn replay_visit(&mut self, context: &WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
         let node = &context.pool.node;
-        let is_hot = *copies::STANDBY_MODE == "hot";
-        let is_free = is_hot
-            || self.is_finished(context, now + node.cluster.settings.timing.delay_bound_ns)
-                && !self.visit.steps.has_suspended_steps();
+        let is_free = self.is_finished(context, now + node.cluster.settings.timing.delay_bound_ns)
+            && !self.visit.steps.has_suspended_steps();
         let (Some(replayer), lag_max) = (&mut self.replayer, if is_free { 0 } else { REPLAY_LAG_MAX }) else {
             return false;
         };
         // The standbys are assigned like further lanes, so first to the workers that have none.
-        let mut shards = (if is_hot { 1 } else { self.shards.len() }..)
+        let mut shards = (self.shards.len()..)
             .zip(&*self.shards)
             .filter(|&(index, _)| node.get_usual_worker(index) == context.assignment.index);
         shards.any(|(_, shard)| shard.get_standby_lag() > lag_max && shard.replay_visit(node, replayer, host))
