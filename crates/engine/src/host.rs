@@ -89,6 +89,11 @@ pub trait Host {
     /// There is work that this worker will not reach soon.
     fn wake_workers(&mut self) {}
 
+    /// The two copies of a shard's state have diverged, and one goes on alone. By default that fails the test or simulation.
+    fn report_divergence(&mut self) {
+        panic!("the two copies of a shard's state have diverged");
+    }
+
     /// Lets a simulator advance its virtual clock.
     fn note_work(&mut self, _work: Work) {}
 }

@@ -32,7 +32,7 @@ pub struct VisitLog {
 /// One copy's position in the log.
 #[derive(Default)]
 pub struct LogCursor {
-    copy_index: usize,
+    pub copy_index: usize,
     pub applied_count: u64,
     /// The log's entry count after this copy's last entry, and the offset at which that entry ends.
     appended_count: u64,

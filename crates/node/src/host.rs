@@ -212,6 +212,14 @@ impl Host for SystemHost {
         self.resources.step_runners[self.worker_index].execute_steps(limits, steps);
     }
 
+    fn report_divergence(&mut self) {
+        debug_assert!(false, "the two copies of a shard's state have diverged");
+        tracing::error!(
+            "the two copies of a shard's state have diverged, which takes corrupt memory or a bug; until this replica is \
+             restarted, one stalled worker can stop that shard"
+        );
+    }
+
     fn wake_workers(&mut self) {
         for sleeper in self.resources.sleepers.iter().filter(|sleeper| sleeper.is_sleeping.load(SeqCst)) {
             // The only failure is a counter that is already full.

@@ -23,7 +23,7 @@ use spin::mutex::{SpinMutex, SpinMutexGuard};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU64, fence};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, fence};
 
 struct StateCopy {
     state: ReplicaShard,
@@ -43,6 +43,10 @@ struct Standby {
 pub struct ShardCopies {
     copies: Vec<CachePadded<SpinMutex<StateCopy>>>,
     standby: Option<Standby>,
+    /// Bit `i` is set once copy `i` has diverged. The other then goes on alone.
+    diverged_mask: AtomicUsize,
+    /// The last visit found the log full, and the standby locked.
+    is_log_full: AtomicBool,
     /// The monotonic time from which a worker that holds the leading copy counts as stalled.
     overdue_at: AtomicI64,
     /// The visits whose blocks are recorded. Only the next one may record and save, so no older state follows a newer one.
@@ -94,6 +98,8 @@ impl ShardCopies {
         Self {
             copies: states.into_iter().enumerate().map(create_copy).collect(),
             standby,
+            diverged_mask: 0.into(),
+            is_log_full: false.into(),
             overdue_at: Time::MIN.into(),
             recorded_count: 0.into(),
             commands: CommandOffers::new(node, shard).into(),
@@ -102,27 +108,54 @@ impl ShardCopies {
     }
 
     #[inline]
+    fn find_standby(&self) -> Option<&Standby> {
+        self.standby.as_ref().filter(|_| self.diverged_mask.load(Acquire) == 0)
+    }
+
+    #[inline]
     fn get_leader_index(&self) -> usize {
-        self.standby.as_ref().map_or(0, |standby| standby.log.get_leader_index())
+        self.find_standby()
+            .map_or_else(|| self.diverged_mask.load(Relaxed) % 2, |standby| standby.log.get_leader_index())
     }
 
     /// Returns the index of the copy that a visit at `now` can lock.
     #[inline]
     pub fn find_free_copy(&self, now: Time) -> Option<usize> {
         let (index, is_free) = (self.get_leader_index(), |index: usize| !self.copies[index].is_locked());
-        let can_take_over = || self.standby.is_some() && now >= self.overdue_at.load(Relaxed) && is_free(1 - index);
-        is_free(index).then_some(index).or_else(|| can_take_over().then_some(1 - index))
+        let is_standby_free = || self.find_standby().is_some() && is_free(1 - index);
+        match is_free(index) {
+            true => (!self.is_log_full.load(Relaxed) || is_free(1 - index)).then_some(index),
+            false => (now >= self.overdue_at.load(Relaxed) && is_standby_free()).then_some(1 - index),
+        }
+    }
+
+    #[inline]
+    fn try_lock_copy(&self, index: usize) -> Option<SpinMutexGuard<'_, StateCopy>> {
+        self.copies[index].try_lock().filter(|_| self.diverged_mask.load(Relaxed) >> index & 1 == 0)
+    }
+
+    /// Returns false if the other copy has derived another output from the same visit, which takes corrupt memory or a bug.
+    /// The other may have sent that, and this one has not, so this one is never used again.
+    #[inline]
+    fn finish_entry(&self, log: &VisitLog, cursor: &mut LogCursor, is_same: bool, host: &mut dyn Host) -> bool {
+        if is_same {
+            log.finish_entry(cursor);
+        } else {
+            self.diverged_mask.store(1 << cursor.copy_index, Release);
+            host.report_divergence();
+        }
+        is_same
     }
 
     /// Returns the number of visits that the standby has not applied.
     #[inline]
     pub fn get_standby_lag(&self) -> u64 {
-        self.standby.as_ref().map_or(0, |Standby { log, .. }| log.count_unapplied_entries(1 - log.get_leader_index()))
+        self.find_standby().map_or(0, |Standby { log, .. }| log.count_unapplied_entries(1 - log.get_leader_index()))
     }
 
     /// Applies one visit to the standby. Returns false if that is locked or has applied all.
     pub fn replay_visit(&self, node: &Node, replayer: &mut Replayer, host: &mut dyn Host) -> bool {
-        let Some(mut copy) = self.copies[1 - self.get_leader_index()].try_lock() else { return false };
+        let Some(mut copy) = self.try_lock_copy(1 - self.get_leader_index()) else { return false };
         self.replay_entry(node, &mut copy, replayer, host).is_some()
     }
 
@@ -134,15 +167,12 @@ impl ShardCopies {
         replayer: &mut Replayer,
         host: &mut dyn Host,
     ) -> Option<Time> {
-        let (Standby { log, replay_lane }, Replayer { visit, inbox, block }) = (self.standby.as_ref()?, replayer);
+        let (Standby { log, replay_lane }, Replayer { visit, inbox, block }) = (self.find_standby()?, replayer);
         let (mut choices, mut reader) = log.find_entry(&copy.cursor)?;
-        visit.outbox.clear();
-        visit.clock_outbox.clear();
-        visit.batch.clear();
+        visit.clear_output();
         visit.read_entry(inbox, &mut reader);
         let outcome = visit.advance_state(&mut copy.state, (node, replay_lane), (inbox, block), &mut choices, host);
-        visit.compare_output(&mut choices);
-        log.finish_entry(&mut copy.cursor);
+        self.finish_entry(log, &mut copy.cursor, visit.compare_output(&mut choices), host).then_some(())?;
         self.record_waiting_blocks(copy, replay_lane.shard.id, host);
         Some(outcome.caused_at)
     }
@@ -152,7 +182,7 @@ impl ShardCopies {
     fn lock_copy(&self, host: &mut dyn Host) -> Option<SpinMutexGuard<'_, StateCopy>> {
         let (mut now, mut deadline) = (Time::MIN, None);
         loop {
-            if let Some(copy) = self.find_free_copy(now).and_then(|index| self.copies[index].try_lock()) {
+            if let Some(copy) = self.find_free_copy(now).and_then(|index| self.try_lock_copy(index)) {
                 return Some(copy);
             }
             now = host.read_clock().monotonic;
@@ -184,45 +214,53 @@ impl ShardCopies {
         let Some(mut copy) = self.lock_copy(host) else { return drop_input() };
         let copy = &mut *copy;
         (visit.purpose, visit.is_repeat) = (purpose, false);
-        let mut choices = loop {
-            if let Some(replayer) = &mut replayer
-                && let Some(caused_at) = std::iter::from_fn(|| self.replay_entry(node, copy, replayer, host)).last()
-            {
+        let (mut choices, log) = loop {
+            let replay_entry = || self.replay_entry(node, copy, replayer.as_mut()?, host);
+            let last_caused_at = std::iter::from_fn(replay_entry).last();
+            if self.diverged_mask.load(Relaxed) >> copy.cursor.copy_index & 1 == 1 {
+                return drop_input();
+            }
+            if let Some((caused_at, replayer)) = last_caused_at.zip(replayer.as_mut()) {
                 // The author of the last entry has stalled, perhaps before it has sent anything or announced its task.
                 replayer.visit.outbox.send_messages(node, lane, sender, caused_at, host);
                 visit.is_repeat = true;
             }
             self.complete_input((node, lane), &copy.state, visit, host);
-            let (Some(Standby { log, .. }), Some(replayer)) = (&self.standby, &mut replayer) else {
-                break Choices::default();
+            let (Some(Standby { log, .. }), Some(replayer)) = (self.find_standby(), &mut replayer) else {
+                break (Choices::default(), None);
             };
             match log
                 .append_entry(&mut copy.cursor, Visit::count_choices(inbox), |writer| visit.write_entry(inbox, writer))
             {
-                Ok(choices) => break choices,
+                Ok(choices) => break (choices, Some(log)),
                 Err(AppendError::Outdated) => {}
                 // No worker has been idle.
                 Err(AppendError::Full) if self.replay_visit(node, replayer, host) => {
                     while self.replay_visit(node, replayer, host) {}
                 }
-                Err(AppendError::Full) => return drop_input(),
+                Err(AppendError::Full) => {
+                    self.is_log_full.store(true, Relaxed);
+                    return drop_input();
+                }
             }
         };
+        self.is_log_full.store(false, Relaxed);
         // If the process was stopped since the poll began, the next poll must still see that gap.
         lane.visited_at.store(inbox.polled_at, Relaxed);
         let outcome = visit.advance_state(&mut copy.state, (node, lane), (inbox, block), &mut choices, host);
         let number = copy.cursor.applied_count;
-        match &self.standby {
-            Some(standby) => {
-                visit.compare_output(&mut choices);
-                standby.log.finish_entry(&mut copy.cursor);
+        match log {
+            Some(log) if !self.finish_entry(log, &mut copy.cursor, visit.compare_output(&mut choices), host) => {
+                visit.clear_output();
+                return drop_input();
             }
+            Some(_) => {}
             None => copy.cursor.applied_count += 1,
         }
         self.record_visit((node, lane), (copy, number), visit, block, host);
         copy.state.publish_status(lane, backlog, outcome.clock);
         fence(SeqCst);
-        if self.standby.as_ref().is_some_and(|standby| standby.log.find_entry(&copy.cursor).is_some()) {
+        if log.is_some_and(|log| log.find_entry(&copy.cursor).is_some()) {
             // This worker has stalled, and may just have replaced the status of a later visit.
             lane.wake_at.store(Time::MIN, Relaxed);
         }
@@ -262,7 +300,7 @@ impl ShardCopies {
         host: &mut dyn Host,
     ) {
         self.record_waiting_blocks(copy, lane.shard.id, host);
-        if self.recorded_count.load(Acquire) != number {
+        if !self.is_next_to_record(number) {
             let bytes = block.find_block().unwrap_or_default();
             copy.unrecorded_visits.push_back((number, bytes.len()));
             return copy.unrecorded_bytes.extend_from_slice(bytes);
@@ -280,8 +318,13 @@ impl ShardCopies {
     }
 
     #[inline]
+    fn is_next_to_record(&self, number: u64) -> bool {
+        self.recorded_count.load(Acquire) == number || self.find_standby().is_none()
+    }
+
+    #[inline]
     fn record_waiting_blocks(&self, copy: &mut StateCopy, shard: ShardId, host: &mut dyn Host) {
-        let (mut offset, is_next) = (0, |(number, _): &mut (u64, usize)| *number == self.recorded_count.load(Acquire));
+        let (mut offset, is_next) = (0, |(number, _): &mut (u64, usize)| self.is_next_to_record(*number));
         while let Some((number, size)) = copy.unrecorded_visits.pop_front_if(is_next) {
             if size > 0 {
                 host.record_block(shard, &copy.unrecorded_bytes[offset..][..size]);

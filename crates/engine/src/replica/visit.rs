@@ -84,6 +84,12 @@ impl Visit {
         }
     }
 
+    pub fn clear_output(&mut self) {
+        self.outbox.clear();
+        self.clock_outbox.clear();
+        self.batch.clear();
+    }
+
     /// Call if the input could not be stored.
     pub fn drop_input(&mut self) {
         self.steps.clear();
@@ -164,12 +170,11 @@ impl Visit {
         Outcome { task: task.unwrap_or(Task::None), clock, caused_at }
     }
 
-    /// Panics if the other copy has derived other messages or steps from this visit. That is corrupt memory or a bug, and the
-    /// process must end before it contradicts itself.
-    pub fn compare_output(&mut self, choices: &mut Choices) {
+    /// Returns false if the other copy has derived other messages or steps from this visit.
+    pub fn compare_output(&mut self, choices: &mut Choices) -> bool {
         let candidate_ids =
             self.steps.get_steps().iter().fold(0, |hash: u64, step| hash.rotate_left(5) ^ step.job.candidate_id);
         let hash = self.outbox.get_payloads().fold(candidate_ids, |hash, payload| xxh3_64_with_seed(payload, hash)) / 2;
-        assert_eq!(choices.choose_value(hash), hash, "the two copies of a shard's state have diverged");
+        choices.choose_value(hash) == hash
     }
 }

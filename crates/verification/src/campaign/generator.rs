@@ -366,7 +366,7 @@ impl Generator {
             false => self.add_faulty_replica(0..60),
         }
         let (share, longest_us) =
-            (self.random.draw_item(&[0.02, 0.1, 0.3]), self.random.draw_item(&[400, 4000, 20_000]));
+            (self.random.draw_item(&[0.02, 0.1, 0.3]), self.random.draw_item(&[400, 4000, 20_000, 150_000]));
         let times = self.format_times(0..(self.end_period + 20) * PERIOD_US);
         self.faults.push(format!("kind = 'stall', share = {share}, longest_us = {longest_us}, {times}"));
         self.end_period += longest_us / PERIOD_US;
