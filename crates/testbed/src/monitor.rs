@@ -27,7 +27,7 @@ pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
 /// Pushed entries are checked once a shard has this many bytes of them.
 const BATCH_SIZE: usize = 512 << 10;
 /// Pulled entries end a chunk at this size, so that its columns stay in the cache.
-const PULLED_CHUNK_SIZE: usize = 4 << 20;
+const PULLED_CHUNK_SIZE: usize = 1 << 20;
 
 pub use crate::checker::Progress;
 

@@ -198,5 +198,5 @@ impl DropReason {
 /// A fast hash that identifies a state in a recording. It detects faults, not forgery.
 #[inline]
 pub fn hash_state(state: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(state)
+    twox_hash::XxHash3_64::oneshot(state)
 }

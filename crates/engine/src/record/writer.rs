@@ -5,7 +5,7 @@ use quorumloop_protocol::{Clock, allocate_vector};
 use quorumloop_wire::{LoopId, ReplicaSet, Sample, Time};
 
 /// The type and the small fields of a run's header, then its period and times.
-type RunKey = ([u8; 8], [i64; 4]);
+type RunKey = [i64; 5];
 
 /// Builds a block: one clock reading and the records of one visit to a shard.
 ///
@@ -85,7 +85,7 @@ impl BlockWriter {
             Record::Decision(ref decision) => return self.push_decision(20, decision),
             Record::Applied { loop_id, epoch, period, voters, delay, setpoints } => {
                 let [size_low, size_high] = (setpoints.len() as u16).to_le_bytes();
-                if self.start_run(([22, voters.to_bits(), size_low, size_high, 0, 0, 0, 0], [period, 0, 0, 0])) {
+                if self.start_run([22, voters.to_bits(), size_low, size_high, 0, 0, 0, 0], [period, 0, 0, 0]) {
                     self.put([22]).put(period.to_le_bytes()).put([voters.to_bits(), size_low, size_high]).start_rows();
                 }
                 self.put(encode_row_key(loop_id, epoch, delay)).bytes.extend_from_slice(setpoints);
@@ -145,8 +145,10 @@ impl BlockWriter {
 
     /// Returns false if the last run has the same header, so that the row joins it.
     #[inline(always)]
-    fn start_run(&mut self, key: RunKey) -> bool {
-        let is_new = self.run_key != key;
+    fn start_run(&mut self, small_fields: [u8; 8], numbers: [i64; 4]) -> bool {
+        let key = [i64::from_le_bytes(small_fields), numbers[0], numbers[1], numbers[2], numbers[3]];
+        // Comparing word by word keeps the key in registers.
+        let is_new = key.iter().zip(&self.run_key).fold(0, |bits, (new, last)| bits | new ^ last) != 0;
         if is_new {
             self.run_key = key;
         }
@@ -165,7 +167,7 @@ impl BlockWriter {
 
     #[inline(always)]
     fn push_frame(&mut self, sample: &Sample, recipients: ReplicaSet) {
-        if self.start_run(([21, recipients.to_bits(), 0, 0, 0, 0, 0, 0], [0; 4])) {
+        if self.start_run([21, recipients.to_bits(), 0, 0, 0, 0, 0, 0], [0; 4]) {
             self.put([21, recipients.to_bits()]).start_rows();
         }
         sample.encode(&mut self.bytes);
@@ -182,7 +184,7 @@ impl BlockWriter {
             [frame_count as u8, size_low, size_high, flags[0] | flags[1] << 1 | flags[2] << 2, execution_count];
         let times = [milestones.observed_at, milestones.committed_at, milestones.decided_at];
         let small_fields = [record_type, fields[0], fields[1], fields[2], fields[3], fields[4], 0, 0];
-        if self.start_run((small_fields, [period, times[0], times[1], times[2]])) {
+        if self.start_run(small_fields, [period, times[0], times[1], times[2]]) {
             self.put([record_type]).put(period.to_le_bytes()).put(fields);
             for time in times {
                 // A stage that was skipped, or is over 4 seconds old, is stored as the maximum age.
@@ -191,9 +193,9 @@ impl BlockWriter {
             self.start_rows();
         }
         self.put(encode_row_key(decision.loop_id, position.epoch, position.slot));
-        for frame in &decision.frames[..frame_count] {
-            self.put(frame.to_le_bytes());
-        }
+        // A copy of constant size needs no loop and no call.
+        self.bytes.extend_from_slice(decision.frames.map(u64::to_le_bytes).as_flattened());
+        self.bytes.truncate(self.bytes.len() - 8 * (decision.frames.len() - frame_count));
         self.bytes.extend_from_slice(decision.setpoints);
         self.put(decision.state_hash.to_le_bytes()).end_row();
     }

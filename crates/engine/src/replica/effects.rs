@@ -55,13 +55,15 @@ impl<'a> VisitEffects<'a> {
 fn describe_execution<'a>(execution: &Execution, setpoints: &'a mut Vec<u8>) -> Decision<'a> {
     setpoints.clear();
     encode_floats(execution.setpoints, setpoints);
+    let mut frames = [0; _];
+    for (source, (hash, readings)) in frames.iter_mut().zip(execution.input.frames).enumerate() {
+        *hash = hash_frame(execution.input.period, source, readings);
+    }
     Decision {
         loop_id: execution.loop_id,
         position: execution.position,
         period: execution.input.period,
-        frames: std::array::from_fn(|source| {
-            hash_frame(execution.input.period, source, execution.input.frames[source])
-        }),
+        frames,
         setpoints,
         state_hash: hash_state(execution.state),
         is_output: execution.is_output,

@@ -11,7 +11,7 @@ mod model;
 pub(crate) use decoder::Decompressor;
 pub use encoder::Compressor;
 
-/// The most bytes of entries in a chunk. A writer ends one after 4 MiB, and the largest block has under 10 MiB.
+/// The most bytes of entries in a chunk. A writer ends one after 1 MiB, and the largest block has under 10 MiB.
 pub(crate) const CHUNK_SIZE_MAX: usize = 16 << 20;
 
 /// Holds the index of a bit in a 32-bit word.
@@ -60,7 +60,7 @@ fn truncate_bits(value: u64, bit_count: u32) -> u64 {
 
 /// Covers the entries of a chunk before compression, so that a wrong model causes an error instead of wrong records.
 fn update_checksum(checksum: u64, entry: &[u8]) -> u64 {
-    checksum.rotate_left(1) ^ xxhash_rust::xxh3::xxh3_64(entry)
+    checksum.rotate_left(1) ^ twox_hash::XxHash3_64::oneshot(entry)
 }
 
 #[cfg(test)]

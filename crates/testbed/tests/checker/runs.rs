@@ -3,6 +3,7 @@
 use crate::fixture::{Trace, create_registry, format_scenario};
 use quorumloop_engine::{Block, BlockWriter, Clock, Decision, Item, Milestones, Record};
 use quorumloop_files::entry::Entry;
+use quorumloop_files::recording::{RecordingReader, RecordingWriter, encode_entry};
 use quorumloop_testbed::export::export_directory;
 use quorumloop_wire::{CheckpointId, Digest, ReplicaSet, Sample};
 use serde_json::Value;
@@ -110,4 +111,33 @@ fn the_export_has_the_digests_of_commands_and_of_slots_that_are_executed_after_a
     assert!(
         decisions.clone().any(|line| line["period"].as_i64() < Some(100) && line["time_us"].as_i64() > Some(2_200_000))
     );
+}
+
+#[test]
+fn damaged_runs_are_compressed_without_loss() {
+    let trace = Trace::simulate_text(&format_scenario(200, 12, &["kind = 'divergent_sensor', loops = [5]"]));
+    let (directory, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let (mut writer, mut expected) = (RecordingWriter::create(directory.path(), 64).unwrap(), Vec::new());
+    for entry in trace.get_entries() {
+        let Entry::Block { node, shard, bytes } = entry else { continue };
+        let mut bytes = bytes.to_vec();
+        let index = random.usize(..bytes.len());
+        match random.u8(..4) {
+            0 => bytes[index] = random.u8(..),
+            1 => bytes[index % 64] ^= 1 << random.u8(..8),
+            2 => bytes.truncate(index),
+            _ => {}
+        }
+        let entry = Entry::Block { node, shard, bytes: &bytes };
+        encode_entry(&entry, &mut expected);
+        writer.push_entry(&entry).unwrap();
+    }
+    writer.flush_chunk().unwrap();
+    let (mut reader, mut restored) = (RecordingReader::open(directory.path()).unwrap(), Vec::new());
+    let mut append_entry = |entry: Entry| {
+        encode_entry(&entry, &mut restored);
+        Ok(())
+    };
+    while reader.read_chunk(&mut append_entry).unwrap() {}
+    assert!(restored == expected);
 }
