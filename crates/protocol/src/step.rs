@@ -86,6 +86,43 @@ impl StepJob {
         (self.period, self.sources) = readings.write_row(&self.layout, &mut self.readings);
     }
 
+    /// Returns every field that is no buffer, so that a second copy of the replica can complete the step too.
+    #[inline]
+    pub fn encode_header(&self) -> [u64; 5] {
+        // Without `..`, so that a new field cannot be forgotten.
+        let Self {
+            loop_id,
+            period,
+            previous_period,
+            is_state_lost,
+            priority,
+            failure,
+            candidate_id,
+            sources,
+            result: _,
+            layout: _,
+            readings: _,
+        } = *self;
+        let flags = [is_state_lost.into(), priority as u8, failure.map_or(u8::MAX, |failure| failure as u8), sources];
+        [loop_id.into(), period as u64, previous_period as u64, candidate_id, u32::from_le_bytes(flags).into()]
+    }
+
+    #[inline]
+    pub fn decode_header(&mut self, [loop_id, period, previous_period, candidate_id, flags]: [u64; 5]) {
+        let [is_state_lost, priority, failure, sources, ..] = flags.to_le_bytes();
+        let priorities = [Priority::Alternative, Priority::Likely, Priority::Carried, Priority::Decided];
+        (self.loop_id, self.period, self.previous_period) =
+            (loop_id as LoopId, period as Period, previous_period as Period);
+        (self.candidate_id, self.is_state_lost, self.sources) = (candidate_id, is_state_lost != 0, sources);
+        (self.priority, self.failure) =
+            (priorities[usize::from(priority)], StepFailure::ALL.get(usize::from(failure)).copied());
+    }
+
+    /// Returns the buffer of the input's frames.
+    pub fn get_readings(&mut self) -> &mut [u8] {
+        &mut self.readings
+    }
+
     /// Returns the input, the state to update in place, and the setpoints to write.
     #[inline]
     pub fn get_arguments(&mut self) -> (Input<'_>, &mut [u8], &mut [f32]) {

@@ -263,12 +263,15 @@ impl StepBatch {
         self.get_steps().iter_mut().filter(|step| step.has_result)
     }
 
-    /// Writes the results without their readings and causes, on which no later state or task depends.
+    /// Writes the results without the causes of failures, which only the records need. Only a failed step is remembered with its readings.
     pub fn write_results(&mut self, writer: &mut EntryWriter) {
         writer.write_word(self.get_results().count() as u64);
         for ClaimedStep { loop_index, job, duration, .. } in self.get_results() {
-            writer.write_words([*loop_index as u64, job.loop_id.into(), job.candidate_id, job.period as u64]);
-            writer.write_words([*duration as u64, job.failure.map_or(u64::MAX, |failure| failure as u64)]);
+            writer.write_words([*loop_index as u64, *duration as u64]);
+            writer.write_words(job.encode_header());
+            if job.failure.is_some() {
+                writer.write_bytes(job.get_readings());
+            }
             let (_, state, setpoints) = job.get_arguments();
             writer.write_bytes(state);
             setpoints.iter().for_each(|setpoint| writer.write_word(setpoint.to_bits().into()));
@@ -278,11 +281,12 @@ impl StepBatch {
     pub fn read_results(&mut self, reader: &mut EntryReader) {
         self.step_count = reader.read_size();
         for step in self.get_steps() {
-            let ([loop_index, loop_id, candidate_id, period, duration, failure], job) =
-                (reader.read_words(), &mut step.job);
+            let ([loop_index, duration], job) = (reader.read_words(), &mut step.job);
             (step.loop_index, step.duration, step.has_result) = (loop_index as usize, duration as Time, true);
-            (job.loop_id, job.candidate_id, job.period) = (loop_id as u32, candidate_id, period as Period);
-            job.failure = StepFailure::ALL.get(failure as usize).copied();
+            job.decode_header(reader.read_words());
+            if job.failure.is_some() {
+                reader.read_bytes(job.get_readings());
+            }
             let (_, state, setpoints) = job.get_arguments();
             reader.read_bytes(state);
             setpoints.fill_with(|| f32::from_bits(reader.read_size() as u32));
