@@ -24,7 +24,25 @@ A scenario now has one shard per worker.
 | `95039cb` | Outputs are signed while the commits travel |
 | `d73971c` | A full batch of outputs leaves before the remaining steps run |
 
-RESULTS
+## Results
+
+Work is a replica's mean CPU time per period in `work/even`, in three alternating runs of 2 s on a host without AVX-512. All commits were run in one series, but on a busy
+host with up to 1.7% stolen, where only the first two steps exceed the spread. The floor took 383, 338 and 260 us there.
+
+| Commit | Work us | p50 us |
+|---|---|---|
+| `047bddb`, four shards | 1,548, 1,489, 1,296 | 1,027, 1,010, 877 |
+| `047bddb`, one shard | 847, 1,545, 1,082 | 1,105, 1,244, 1,167 |
+| `1b0f1fc` | 784, 889, 546 | 1,006, 1,119, 746 |
+| `b3eb0c8` | 839, 837, 659 | 1,063, 1,062, 860 |
+| `1e97399` | 898, 738, 555 | 1,066, 1,071, 713 |
+| `9f04ab9` | 752, 763, 523 | 1,032, 1,066, 872 |
+| `138bccb` | 843, 754, 638 | 1,009, 1,018, 803 |
+| `95039cb` | 877, 684, 599 | 1,110, 992, 759 |
+| `d73971c` | 759, 597, 490 | 981, 789, 638 |
+
+On quiet hosts, `1b0f1fc` took 513 to 529 us in six runs. Beside it, `b3eb0c8` took 471, 542 and 529, which is no gain, although callgrind counts a fifth fewer instructions
+outside the step and the cryptography. `d73971c` took 462, 463 and 506, with a p50 of 617, 613 and 656 us against 680, 753 and 707. The floor took 239 to 278.
 
 The digests are lazy through `Cell` and `OnceCell`, so the rules read a value as before and are still written once. The price is that `Agreement` is not `Sync`,
 so the exhaustive search puts it behind a mutex.
