@@ -100,3 +100,4 @@ describes the code at the time of writing, and later entries replace some of the
 - [mutation-coverage](mutation-coverage.md): the mutations that survived the new data path and timeline, and the tests that now catch them.
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
+- [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.
