@@ -154,8 +154,10 @@ fn a_late_status_repeats_the_choice() {
     }
     node.apply_rules();
     assert_eq!(node.get_prepares(), []);
+    // A third equal observation would be a choice by itself.
+    let late_status = crate::fixture::encode_status(create_input(ballot, b"else").compute_value());
     for _ in 0..2 {
-        node.receive_message(&[2], 1, Body::Status(ballot, Status::from_bytes(&true_status)));
+        node.receive_message(&[2], 1, Body::Status(ballot, Status::from_bytes(&late_status)));
         node.apply_rules();
         assert_eq!(node.get_prepares(), [observation]);
     }
