@@ -76,6 +76,12 @@ Two things went wrong on the way:
 
 The price: hung loops share the idle time, so 200 of them take seconds to time out, where the short timeout took 200 periods.
 
+## A decision that circulated
+
+The campaign's `failing-steps` 41007 never recovered from one step that timed out: 816 self-repairs and no new epoch. It did so with 24 of 150 seeds of the simulator. A restarted replica
+learns the decision again, and holds it while it repeats the 366 us steps before it. Two replicas in that phase answer the `FETCH` of a third, and each restart resets the stall's clock. A fenced
+replica already sent no `DECIDED` for this reason, but it still sent `LOGGED`. It now does so only once it has executed the slot, and all 150 seeds recover after 71 periods.
+
 ## The hand-over
 
 Measured on one core of a loaded virtual machine, as the median round trip of an empty batch:

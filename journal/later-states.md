@@ -62,4 +62,5 @@ last application was closer to its tick than the size of the move.
 | Test | Change |
 |---|---|
 | `a_move_back_across_a_tick_signals_no_miss_for_an_applied_period` | It ends exactly 2 periods after the application, and expected no miss. It now expects exactly the miss of the next period, so a miss for the applied one still fails it |
+| `a_late_status_repeats_the_choice`, `a_status_supports_every_earlier_prepare`, `a_full_table_of_values_…` | A whole status now also counts as an observation, so they passed without the rules that they test, and three mutations survived. Their peers now observe other values. No assertion changed |
 | `a_loop_of_the_droop_controller_stays_within_its_memory_limit` | 4,500 bytes more for shards of 64 and 512 loops |

@@ -182,7 +182,11 @@ impl Replica {
         for (distance, &(index, first_slot)) in
             (0..slot_count).flat_map(|distance| std::iter::repeat(distance).zip(&first_slots))
         {
-            if let Some(entry) = self.log.find_entry(index, first_slot + distance) {
+            // If a decided step aborts, replicas that have restarted would pass the decision on for ever, and never stall.
+            let is_executed = first_slot + distance <= self.executor.loops[index].position.slot;
+            if let Some(entry) =
+                self.log.find_entry(index, first_slot + distance).filter(|entry| entry.is_voted || is_executed)
+            {
                 let slot =
                     SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
                 let (open_slot, request) = &self.requests[peer].requests[index];

@@ -162,7 +162,7 @@ impl Replica {
             Recovery {
                 checkpoints: Checkpoints::new(timing, loop_id, &state, period),
                 epoch_change: EpochChange::default(),
-                recomputation: Recomputation::new(settings),
+                recomputation: Recomputation::new(settings, loop_id),
                 retained_frames: RetainedFrames::new(frame_layout),
                 fence: Fence::new(timing, clock),
                 origin: Default::default(),

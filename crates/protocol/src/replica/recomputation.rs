@@ -6,8 +6,8 @@ use super::Replica;
 use crate::executor::EagerResult;
 use crate::step::StepResult;
 use crate::{
-    EVIDENCE_PERIODS, Effects, Event, Execution, Milestones, Priority, REPORT_INTERVAL_PERIODS, Settings, StepFailure,
-    StepJob,
+    EVIDENCE_PERIODS, Effects, Event, Execution, Milestones, Priority, REPORT_INTERVAL_PERIODS, SHARD_SIZE_MAX,
+    Settings, StepFailure, StepJob,
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
@@ -47,7 +47,7 @@ pub struct Recomputation {
     verified_digests: [Option<Digest>; REPLICA_COUNT],
     run: Option<Run>,
     run_count: usize,
-    /// Counts down, so that no candidate of the executor has it.
+    /// Counts down in steps that keep the loops apart, so that no other step of the shard has it.
     step_id: u64,
     result: StepResult,
     /// Of the slots that this replica has decided, or has committed and then replaced by a certificate. The newest is last.
@@ -55,9 +55,10 @@ pub struct Recomputation {
 }
 
 impl Recomputation {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, loop_id: LoopId) -> Self {
+        let step_id = u64::MAX - u64::from(loop_id) % SHARD_SIZE_MAX as u64;
         let (head, verified_digests, run, run_count, own_tags) = Default::default();
-        Self { head, verified_digests, run, run_count, step_id: u64::MAX, result: StepResult::new(settings), own_tags }
+        Self { head, verified_digests, run, run_count, step_id, result: StepResult::new(settings), own_tags }
     }
 
     pub fn has_verified(&self, state_digest: Digest) -> bool {
@@ -207,7 +208,7 @@ impl Replica {
         };
         job.set_input(&input);
         let (value, recomputation) = (input.compute_value(), &mut self.recoveries[index].recomputation);
-        recomputation.step_id -= 1;
+        recomputation.step_id -= SHARD_SIZE_MAX as u64;
         (job.candidate_id, job.priority, job.failure) = (recomputation.step_id, Priority::Carried, None);
         (job.previous_period, job.is_state_lost) = (run.value.period, run.position.slot == 0);
         job.result.state.copy_from_slice(&recomputation.result.state);

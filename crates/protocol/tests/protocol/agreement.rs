@@ -236,6 +236,8 @@ fn a_full_table_of_values_keeps_the_votes_the_choice_and_the_decision() {
     };
     flood_values(&mut node);
     node.observe_slot(1);
+    // The peers' statuses would otherwise count as their observations.
+    (1..=3).for_each(|peer| node.receive_message(&[peer], 1, Body::Prepare(0, create_value(ballot, &[peer as u8; 4]))));
     let (input, status) = (create_input(ballot, b"else"), encode_status(create_value(ballot, b"else")));
     node.set_time(ballot, 3);
     node.receive_message(&[1, 2, 3], 1, Body::Status(ballot, Status::from_bytes(&status)));

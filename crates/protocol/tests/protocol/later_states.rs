@@ -73,16 +73,18 @@ fn a_later_state_is_signed_once_it_is_computed_from_received_frames() {
 fn frames_are_retained_after_the_last_decision_and_around_a_late_opening() {
     for slots in [[1, 2, 5], [1, 28, 33]] {
         let mut node = Node::start_voting(0);
-        for period in EPOCH + 1..=EPOCH + 30 {
-            node.advance_time(period, 0);
+        for period in EPOCH + 1..=EPOCH + 50 {
+            node.set_time(period, 0);
             node.receive_frame(period, b"true");
+            if period == EPOCH + 30 {
+                node.receive_decision(1, EPOCH + 1);
+            }
+            node.apply_rules();
         }
-        node.receive_decision(1, EPOCH + 1);
-        node.apply_rules();
         let leader =
             Peer { head_slot: slots[2], proposal: Some((3, 3)), values: create_values(slots), is_restarted: false };
         assert_eq!(
-            find_signed_state(&mut node, [leader, create_restarted_peer()], EPOCH + 31),
+            find_signed_state(&mut node, [leader, create_restarted_peer()], EPOCH + 51),
             Some(3),
             "slots={slots:?}"
         );

@@ -27,6 +27,21 @@ fn a_fenced_replica_announces_no_decision() {
 }
 
 #[test]
+fn a_fenced_replica_passes_a_decision_on_only_after_its_step() {
+    for (mut node, is_voting) in [(Node::start_voting(0), true), (Node::start_at(0, EPOCH + 1, 0), false)] {
+        node.receive_decision(1, EPOCH + 1);
+        node.replica.apply_rules(&mut node.recorder);
+        for (hop_count, is_expected) in [(1, is_voting), (3, true)] {
+            node.set_time(EPOCH + 1, hop_count);
+            node.receive_message(&[3], 1, crate::fixture::create_fetch(create_checkpoint(0).id));
+            node.replica.answer_requests(3, 1, &mut node.recorder);
+            assert_eq!(node.has_sent(1, |body| matches!(body, Body::Logged(_))), is_expected, "hop_count={hop_count}");
+            node.apply_rules();
+        }
+    }
+}
+
+#[test]
 fn an_epoch_needs_three_distinct_signers() {
     let (mut node, period) = (Node::start_at(0, EPOCH + 8, 0), EPOCH + 8);
     let reset = Checkpoint { id: CheckpointId { epoch: period, slot: 0 }, period, ..create_checkpoint(0) };

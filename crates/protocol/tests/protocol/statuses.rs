@@ -48,6 +48,8 @@ fn a_relay_counts_only_in_its_own_ballot() {
 #[test]
 fn a_status_supports_every_earlier_prepare() {
     let mut node = start_contested(1);
+    // The peers' statuses would otherwise count as their observations.
+    (1..=3).for_each(|peer| node.receive_message(&[peer], 1, Body::Prepare(0, create_value(BALLOT, &[peer as u8; 4]))));
     let prepares = [(BALLOT, b"left"), (BALLOT + 1, b"rite"), (BALLOT + 2, b"true")];
     for (ballot, readings) in prepares {
         let bytes = encode_status(create_value(BALLOT, readings));

@@ -124,6 +124,21 @@ fn a_hang_in_one_loop_does_not_shorten_the_timeout_of_another() {
     assert_eq!((list_missed_periods(&run, 1), list_failed_loops(&run, 0)), (vec![], [0].into()), "{run}");
 }
 
+/// Each restarted replica holds the decision while it repeats the slow steps before it, and so while its peers ask for it.
+#[test]
+fn replicas_do_not_pass_a_decision_whose_step_times_out_around_for_ever() {
+    let keys = "duration_ms = 260; worker_count = 3; execution = 'sequential'; receive_offload = false; replica_node_count = 5";
+    let faults = [
+        "kind = 'fail_step', failure = 'timeout', at_ms = 79.479, duration_ms = 6.606",
+        "kind = 'divergent_sensor', at_ms = 12.817, duration_ms = 158.357",
+        "kind = 'link', delay_us = 124, from = ['sensors'], to = ['replica1', 'replica2'], at_ms = 122.167",
+    ];
+    for seed in 1..=12 {
+        let run = Run::simulate(&format!("{keys}; seed = {seed}; load = [{{ extra_step_us = 366 }}]"), &faults);
+        assert_eq!(run.report.epoch_change_count, 1, "{run}");
+    }
+}
+
 #[test]
 fn a_c_step_that_recurses_and_allocates_costs_only_its_loop() {
     let source = include_str!("../../../../examples/c/pressure.c").replace(
