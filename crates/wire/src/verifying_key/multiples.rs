@@ -14,7 +14,7 @@ const MAGNITUDE_MAX: usize = 128;
 pub struct Multiples<Entry>(Vec<[Entry; MAGNITUDE_MAX + 1]>);
 
 /// An entry of a table, and whether it must be subtracted.
-pub type Term<Entry> = (Entry, bool);
+pub type Term<'a, Entry> = (&'a Entry, bool);
 
 impl<Entry: Copy> Multiples<Entry> {
     /// Computes `N` positions at once. `units` has `256^position * P` for `N` consecutive positions in each item, of which
@@ -36,19 +36,52 @@ impl<Entry: Copy> Multiples<Entry> {
         Self(rows)
     }
 
-    /// Returns the terms whose sum is `[scalar]P`. Copying them all first lets their cache misses overlap.
+    /// Returns the terms whose sum is `[scalar]P`.
     #[inline(always)]
-    pub fn get_terms(&self, scalar: &Scalar) -> [Term<Entry>; DIGIT_COUNT] {
-        let (mut terms, mut carry) = ([(self.0[0][0], false); _], 0);
+    pub fn get_terms(&self, scalar: &Scalar) -> [Term<'_, Entry>; DIGIT_COUNT] {
         // A scalar is below 2^253, so the last digit leaves no carry.
-        for (position, term) in terms.iter_mut().enumerate() {
+        let mut carry = 0;
+        std::array::from_fn(|position| {
             let sum = i16::from(scalar[position]) + carry;
             carry = (sum + 127) >> 8;
             let digit = sum - (carry << 8);
-            *term = (self.0[position][usize::from(digit.unsigned_abs())], digit < 0);
-        }
-        terms
+            (&self.0[position][usize::from(digit.unsigned_abs())], digit < 0)
+        })
     }
+}
+
+/// Returns `terms` in groups of `N`, and prefetches each group while the caller adds the one before. An entry is used too
+/// rarely to stay in the cache.
+#[inline(always)]
+pub fn list_groups<'a, Entry: Copy, const N: usize>(
+    terms: &'a [Term<'a, Entry>],
+) -> impl Iterator<Item = &'a [Term<'a, Entry>; N]> {
+    let groups = terms.as_chunks::<N>().0;
+    let prefetch_group = |index: usize| groups.get(index).into_iter().flatten().for_each(|term| prefetch_entry(term.0));
+    prefetch_group(0);
+    groups.iter().enumerate().inspect(move |(index, _)| prefetch_group(index + 1)).map(|(_, group)| group)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn prefetch_entry<Entry>(entry: &Entry) {
+    use fearless_simd::{Level, kernel};
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    kernel!(
+        #[inline(always)]
+        fn prefetch_line(_simd: Sse2, address: *const i8) {
+            _mm_prefetch::<_MM_HINT_T0>(address)
+        }
+    );
+    let (Some(simd), start) = (Level::baseline().as_sse2(), std::ptr::from_ref(entry).cast::<i8>()) else { return };
+    for offset in (0..size_of::<Entry>()).step_by(64).chain([size_of::<Entry>() - 1]) {
+        prefetch_line(simd, start.wrapping_add(offset));
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_entry<Entry: Copy>(entry: &Entry) {
+    std::hint::black_box(*entry);
 }
 
 /// Returns `256^position * point` for each position.
@@ -84,7 +117,7 @@ impl PortableTables {
 impl Tables for PortableTables {
     fn compute_commitment(&self, response: &Scalar, challenge: &Scalar) -> [u8; 32] {
         let terms = [self.basepoint.get_terms(response), self.negated_key.get_terms(challenge)];
-        let add_term = |sum, (point, is_negative): &Term<_>| if *is_negative { sum - point } else { sum + point };
-        terms.as_flattened().iter().fold(EdwardsPoint::identity(), add_term).compress().0
+        let add_term = |sum, &(point, is_negative): &Term<_>| if is_negative { sum - point } else { sum + point };
+        list_groups::<_, 4>(terms.as_flattened()).flatten().fold(EdwardsPoint::identity(), add_term).compress().0
     }
 }

@@ -1,7 +1,7 @@
 //! Sums the terms of a verification in the 8 lanes of a vector.
 
 use super::field::{Elements, LANE_COUNT, Limbs, PRIME, join_limbs, split_integer};
-use super::multiples::{Multiples, Tables, list_units};
+use super::multiples::{Multiples, Tables, list_groups, list_units};
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use fearless_simd::{Avx512, mask64x8, prelude::*};
@@ -134,8 +134,8 @@ impl VectorTables {
     fn add_terms(&self, response: &Scalar, challenge: &Scalar) -> Lane {
         let terms = [self.basepoint.get_terms(response), self.negated_key.get_terms(challenge)];
         let mut sums = Points::splat_point(self.simd, &IDENTITY);
-        for terms in terms.as_flattened().as_chunks::<LANE_COUNT>().0 {
-            let addends = Addends(gather_lanes(self.simd, terms.each_ref().map(|(entry, _)| entry)));
+        for terms in list_groups(terms.as_flattened()) {
+            let addends = Addends(gather_lanes(self.simd, terms.map(|(entry, _)| entry)));
             let negative_lanes = terms.iter().rfold(0, |bits, &(_, is_negative)| bits << 1 | u64::from(is_negative));
             sums = sums.add_points(self.simd, addends, negative_lanes);
         }
