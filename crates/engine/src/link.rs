@@ -7,7 +7,9 @@ use crate::timeline::select_roles;
 use crate::visit_log::{Choices, EntryReader, EntryWriter};
 use crate::{BlockWriter, DropReason, Host, LinkSet, Node, RECEIVE_SIZE_MAX, Record, Role};
 use quorumloop_protocol::{Clock, LOG_LENGTH, allocate_bytes};
-use quorumloop_wire::{DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, Time, open_datagram};
+use quorumloop_wire::{
+    DatagramBuffer, Fingerprint, Header, Kind, NonceSequence, REPLICA_COUNT, SignedBatch, Time, open_datagram,
+};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -140,7 +142,9 @@ impl Inbox {
             for index in 0..self.datagrams.len() {
                 let Entry { link_index, is_pending: true, .. } = self.datagrams[index] else { continue };
                 let must_wait = waiting_links >> link_index & 1 == 1
-                    || choices.choose_postponement(now >= quantum_ends_at && queue.is_leading_replica(link_index));
+                    || choices.choose_postponement(
+                        now >= quantum_ends_at && queue.is_leading_replica(link_index) && !self.is_within_votes(index),
+                    );
                 waiting_links |= LinkSet::from(must_wait) << link_index;
                 if !must_wait {
                     serve(self.get_datagram(index), host);
@@ -187,6 +191,19 @@ impl Inbox {
             self.used_size = payload.end;
             self.push_entry(link_index as usize, (kind.expect("it was a kind"), timeline_id as u32), payload);
         }
+    }
+
+    /// True if the datagram continues the batch of votes before it. A quantum does not end there, because the verification that
+    /// has been paid for would yield only part of its votes.
+    fn is_within_votes(&self, index: usize) -> bool {
+        let Some(previous_index) = index.checked_sub(1) else { return false };
+        let [previous, next] = [previous_index, index].map(|index| self.get_datagram(index));
+        (previous.link_index, previous.kind) == (next.link_index, next.kind)
+            && next.kind.has_votes()
+            && matches!(
+                [previous.payload, next.payload].map(SignedBatch::parse),
+                [Ok(previous), Ok(next)] if next.is_continuation(&previous)
+            )
     }
 
     #[cold]

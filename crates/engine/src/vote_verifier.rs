@@ -7,7 +7,7 @@ use crate::roots::RootCache;
 use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
 use crate::{Clock, DropReason, Host, Node, Role, Shard, Work};
-use quorumloop_wire::{Kind, OutputStatement, Period, SignedBatch};
+use quorumloop_wire::{Kind, NodeId, OutputStatement, Period, SignedBatch};
 
 /// What the workers of an actuator node use of a lane without taking its lock.
 pub struct SharedLane {
@@ -25,11 +25,13 @@ impl SharedLane {
 pub struct VoteVerifier {
     roots: RootCache,
     digests: DigestCache,
+    /// The signer and the signature that were checked last.
+    last_signature: Option<(NodeId, [u8; 64])>,
 }
 
 impl VoteVerifier {
     pub fn new() -> Self {
-        Self { roots: RootCache::new(), digests: DigestCache::new() }
+        Self { roots: RootCache::new(), digests: DigestCache::new(), last_signature: None }
     }
 
     /// Returns false, without verifying it, if no vote of the batch is needed in `period` or later.
@@ -55,6 +57,11 @@ impl VoteVerifier {
             }
             if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
                 let root = self.digests.compute_root(&batch, |count| host.note_work(Work::Hashes(count)))?;
+                // A signature is valid for at most one root, so the datagrams of a batch cost at most one verification.
+                let signature = (link.peer, root.signature);
+                if self.last_signature.replace(signature) == Some(signature) && !self.roots.has_root(link.peer, &root) {
+                    return Err(DropReason::InvalidSignature);
+                }
                 return self.roots.verify_root(node, link.peer, &root, host).map(|()| true);
             }
         }

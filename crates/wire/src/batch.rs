@@ -159,6 +159,13 @@ impl<'a> SignedBatch<'a> {
         self.statements.chunks_exact(self.statement_size)
     }
 
+    /// True if these are the next statements under the signature of `previous`, which fill at least half of a datagram.
+    pub fn is_continuation(&self, previous: &Self) -> bool {
+        let next_index = usize::from(previous.proof.first_index) + previous.get_statements().len();
+        (self.proof.signature, usize::from(self.proof.first_index)) == (previous.proof.signature, next_index)
+            && 2 * previous.statements.len() >= PAYLOAD_SIZE_MAX
+    }
+
     /// The statements that parse as votes. A faulty replica can sign others.
     pub fn get_votes(&self) -> impl Iterator<Item = OutputStatement<'a>> + use<'a> {
         self.get_statements().filter_map(|statement| OutputStatement::parse(statement).ok())

@@ -354,3 +354,40 @@ fn input_beyond_a_share_waits_for_an_idle_worker_or_the_next_period() {
         assert_eq!(host.queues[&sender].len(), 0, "sender={sender}");
     }
 }
+
+/// Gives an actuator node of 200 loops the two batches of each of `senders`, after `alter_payload`. Returns the verifications
+/// and the applications.
+fn deliver_batches(senders: &[NodeId], alter_payload: fn(&mut [u8])) -> (usize, usize) {
+    let (cluster, applied_count) = (create_cluster(200), Arc::new(Mutex::new(0)));
+    let (host, setpoints) = (&mut QueueHost::new(&cluster, ACTUATOR), cluster.program.get_default_setpoints());
+    let create_device = |_| Box::new(ApplicationCounter(applied_count.clone())) as _;
+    let mut workers = create_actuator_workers(create_node(&cluster, ACTUATOR), host.read_clock(), create_device);
+    host.replicas = (0..4).map(|id| create_node(&cluster, id)).collect();
+    host.poll_until_idle(&mut *workers[0], host.now);
+    for replica in senders.iter().map(|&id| create_node(&cluster, id)) {
+        let (mut batch, [mut signed, mut altered]) = (BatchBuilder::default(), [16; 2].map(DatagramBuffer::new));
+        for loop_id in 0..200 {
+            batch.add_statement(|bytes| OutputStatement::encode(loop_id, 1, FIRST_PERIOD, None, &setpoints, bytes));
+        }
+        batch.sign_batch(Kind::Outputs, &replica.keyring, &mut signed);
+        for (kind, mut payload) in signed.get_payloads().map(|(kind, payload)| (kind, payload.to_vec())) {
+            alter_payload(&mut payload);
+            altered.push_datagram(kind, &payload);
+        }
+        host.push_datagrams(replica.get_id(), &seal_buffer(altered, &replica, ACTUATOR));
+    }
+    host.poll_until_idle(&mut *workers[0], TIMING.get_tick(FIRST_PERIOD));
+    (host.verification_count, *applied_count.lock().unwrap())
+}
+
+/// A quantum ends within each verification. If that postponed the rest of the batch, the other replicas would be verified too.
+#[test]
+fn an_actuator_verifies_each_batch_of_only_two_replicas() {
+    assert_eq!(deliver_batches(&[0, 1, 2, 3], |_| ()), (4, 200));
+}
+
+#[test]
+fn datagrams_with_one_signature_and_different_roots_cost_one_verification() {
+    let alter_first_setpoint = |payload: &mut [u8]| payload[2 + 21] ^= 1;
+    assert_eq!(deliver_batches(&[2, 3], alter_first_setpoint), (4, 0));
+}
