@@ -12,9 +12,9 @@ pub const LOCK_TIMEOUT: Time = 1_000_000;
 pub const LOCK_RETRY_DELAY: Time = 20_000;
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 pub const LEASE_RENEWAL_INTERVAL: Time = 20_000;
-/// The steps per second and worker up to which a replica keeps a second copy of its shards: 100 loops at 500 Hz. Beyond that,
+/// The steps per second and worker up to which a replica keeps a second copy of its shards: 70 loops at 500 Hz. Beyond that,
 /// a worker may lack the time to replay the visits of a period in which every loop needs a recovery ballot.
-pub const STANDBY_STEP_RATE_MAX: f64 = 50_000.0;
+pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;
 /// The visits of a few periods. A takeover must first replay them.
 pub const REPLAY_LAG_MAX: u64 = 32;
 
