@@ -192,18 +192,15 @@ impl Coder for Encoder {
     }
 }
 
-/// False for an empty `prefix`. For up to 3 words, a call to `memcmp` takes twice as long.
+/// False for an empty `prefix`. Most differ in their first word or have only two, and then need no call to `memcmp`.
 #[inline(always)]
 fn has_prefix(bytes: &[u8], prefix: &[u8]) -> bool {
     let Some(bytes) = bytes.get(..prefix.len()).filter(|bytes| !bytes.is_empty()) else { return false };
-    let Some((last, expected_last)) = bytes.last_chunk().zip(prefix.last_chunk()).filter(|_| prefix.len() <= 24) else {
-        return bytes == prefix;
-    };
-    let get_word = |bytes: &[u8], offset: usize| bytes[offset..].first_chunk().map(|&word| u64::from_le_bytes(word));
-    let middle = (prefix.len() - 8) / 2;
-    u64::from_le_bytes(*last) == u64::from_le_bytes(*expected_last)
-        && get_word(bytes, 0) == get_word(prefix, 0)
-        && get_word(bytes, middle) == get_word(prefix, middle)
+    bytes.first_chunk::<8>() == prefix.first_chunk()
+        && match prefix.len() {
+            8..=16 => bytes.last_chunk::<8>() == prefix.last_chunk(),
+            _ => bytes == prefix,
+        }
 }
 
 pub struct Compressor {

@@ -4,7 +4,7 @@
 //! Correct replicas record the same rows, and sign the same statements, so most of those are copied from a [`RowTable`].
 //! Every prediction is part of the file format, so a change here needs a new version.
 
-use super::{Coder, Column};
+use super::{Coder, Column, truncate_bits};
 use quorumloop_wire::{Period, SOURCE_COUNT_MAX, hash_frame, truncate_frame_digest};
 
 const BLOCK_ENTRY_TYPE: u8 = 1;
@@ -38,8 +38,10 @@ impl RecentValues {
 
     #[inline(always)]
     fn transfer_setpoints(&mut self, coder: &mut impl Coder, size: usize) {
-        if self.0.iter().any(|value| value.len() == size && coder.transfer_match(value)) {
-            return;
+        for value in &self.0 {
+            if value.len() == size && coder.transfer_match(value) {
+                return;
+            }
         }
         self.0.swap(0, 1);
         let [newest, previous] = &mut self.0;
@@ -314,13 +316,12 @@ impl Model {
                 index = self.loops.select_loop(self.loops.last_loop_id + 1);
                 source = self.loops.models[index].find_source(0);
             }
-            let (source, loop_id) = (source.unwrap_or(0), self.loops.last_loop_id as u32);
+            let (source, loop_id) = (source.unwrap_or(0), truncate_bits(self.loops.last_loop_id, 32));
             let frame = &mut self.loops.models[index].frames[source];
-            let mut header = [source as u8; 15];
-            header[..4].copy_from_slice(&loop_id.to_le_bytes());
-            header[4..12].copy_from_slice(&self.last.period.to_le_bytes());
-            header[13..].copy_from_slice(&(frame.readings.len() as u16).to_le_bytes());
-            if coder.transfer_match(&header) {
+            let fields =
+                [(loop_id, 0), (self.last.period, 32), (source as u64, 96), (frame.readings.len() as u64, 104)];
+            let header = fields.iter().fold(0, |bits, &(value, shift)| bits | u128::from(value) << shift).to_le_bytes();
+            if coder.transfer_match(&header[..15]) {
                 (frame.period, next_source) = (self.last.period, source + 1);
                 if !coder.transfer_match(&frame.readings) {
                     coder.transfer_noisy_floats(&mut frame.readings);
