@@ -14,10 +14,14 @@ worker in use. The host was busy, so these are counts, not timings.
 | Normal | 40 kB: a digest per loop, and commits as masks |
 | After the sensor node or a correct replica was stopped for 1 to 5 ms | 250 to 650 kB of statuses, relays, readings and whole votes, for 26 periods. Then normal again |
 
-The first guess was that slots stay open and repeat their ballots, which a backoff would cure. That is wrong: the slots decide every 2 or 3 periods. But each
-decides late, and at another time in each replica. The replicas then join different periods in the next slot, so their observations differ although the sources are
-consistent. Differing observations need whole values and readings, which takes about three times the normal work and makes that slot late too. The chain ends only
-if the worker has that much room.
+The first guess was that slots stay open and repeat their ballots, which a backoff would cure. But they decide every 2 or 3 periods. The second guess was that
+the replicas then join different periods. A trace of one loop's votes, in another run, refuted that too: the observations of the correct replicas were equal in every slot. It shows this chain instead:
+
+1. The liar announces a contest, and one correct replica is busy with another shard, so the other two start a ballot.
+2. The liar's observation differs. A replica cannot tell it from an outvoted correct peer, so it hashes its frames and sends it readings and whole votes.
+3. The ballot's rounds outlast the period, and the next tick starts them again. That keeps a worker busy while its next shard's frames wait.
+
+The chain ends only if the workers have room for it.
 
 ## Options
 
@@ -25,5 +29,5 @@ if the worker has that much room.
 |---|---|
 | Drop the `FETCH`es that their senders have outrun, and let a status refer to the recipient's observation | Built; see the entries on recovery ballots. They make a stall cheap while the observations stay equal |
 | Back off the ballots of old slots | Not built, because old slots are not the cause |
-| After two late decisions in a row, round the next slot's earliest period up to a multiple of 4, so that all replicas join the same one | Not built. It changes the rule that keeps a liar from splitting the replicas ([late-decisions](late-decisions.md)), and needs the swarm's liveness scenarios and a quiet host. It is the next step |
+| Once a slot has missed its deadline, send a differing peer its readings and whole votes only on request | Not built. It costs no promised deadline, but changes when a lagging replica catches up, and needs the swarm's liveness scenarios. It is the next step |
 | Size for it | `docs/performance.md` gives the load at which ballots in all loops still fit |
