@@ -11,8 +11,8 @@ use crate::{
 };
 use arrayvec::ArrayVec;
 use quorumloop_wire::{
-    CheckpointId, Digest, EpochProposal, Input, LoopId, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX, ReplicaSet, Value,
-    ValueTag,
+    Checkpoint, CheckpointId, Digest, EpochProposal, Input, LoopId, Period, REPLICA_COUNT, REPORT_TAG_COUNT_MAX,
+    ReplicaSet, Value, ValueTag,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,7 +29,9 @@ enum Stage {
 #[derive(Clone, Copy)]
 struct Run {
     peer: usize,
-    state_digest: Digest,
+    /// The peer's state. Its base is the last slot of this run whose checkpoint another peer reports, and at first the last decided
+    /// one. A restarted replica keeps its certified slots by comparing bases, so the peer's own claim must not be repeated.
+    proposal: EpochProposal,
     /// Replaces the peer's tags up to its period. A peer that has installed a certificate does not know that slot's value.
     first_tag: Option<ValueTag>,
     /// The slot and the value of the last step that was claimed. At first the last decided slot, and only its period.
@@ -41,10 +43,10 @@ struct Run {
 /// One loop's state of rule L.
 #[derive(Clone)]
 pub struct Recomputation {
-    /// The last decided slot, from which `run` and `verified_digests` derive.
+    /// The last decided slot, from which `run` and `verified_proposals` derive.
     head: CheckpointId,
     /// By peer: the last of its proposed states that this replica has computed too.
-    verified_digests: [Option<Digest>; REPLICA_COUNT],
+    verified_proposals: [Option<EpochProposal>; REPLICA_COUNT],
     run: Option<Run>,
     run_count: usize,
     /// Counts down in steps that keep the loops apart, so that no other step of the shard has it.
@@ -57,12 +59,12 @@ pub struct Recomputation {
 impl Recomputation {
     pub fn new(settings: &Settings, loop_id: LoopId) -> Self {
         let step_id = u64::MAX - u64::from(loop_id) % SHARD_SIZE_MAX as u64;
-        let (head, verified_digests, run, run_count, own_tags) = Default::default();
-        Self { head, verified_digests, run, run_count, step_id, result: StepResult::new(settings), own_tags }
+        let (head, verified_proposals, run, run_count, own_tags) = Default::default();
+        Self { head, verified_proposals, run, run_count, step_id, result: StepResult::new(settings), own_tags }
     }
 
     pub fn has_verified(&self, state_digest: Digest) -> bool {
-        self.verified_digests.contains(&Some(state_digest))
+        self.verified_proposals.iter().flatten().any(|proposal| proposal.state_digest == state_digest)
     }
 
     fn push_tag(&mut self, tag: ValueTag) {
@@ -127,14 +129,20 @@ impl Replica {
         let proposals: [_; REPLICA_COUNT] =
             std::array::from_fn(|peer| self.find_later_proposal(index, peer, restarted));
         let recomputation = &self.recoveries[index].recomputation;
-        let is_verified = |peer: usize| {
-            proposals[peer].is_some_and(|proposal| recomputation.verified_digests[peer] == Some(proposal.state_digest))
+        let find_verified = |peer: usize| {
+            let state_digest = proposals[peer]?.state_digest;
+            recomputation.verified_proposals[peer].filter(|verified| verified.state_digest == state_digest)
         };
-        let accepted = members.iter().filter(|&peer| is_verified(peer)).filter_map(|peer| proposals[peer]);
-        let accepted = accepted.max_by_key(|proposal| proposal.base);
+        let accepted = members.iter().filter_map(|peer| Some((proposals[peer]?.base, find_verified(peer)?)));
+        let accepted = accepted.max_by_key(|&(claimed_base, _)| claimed_base).map(|(_, verified)| verified);
         // One run per round of reports limits the steps that a state which cannot be verified costs.
         if recomputation.run.is_none() && (self.period + 1) % REPORT_INTERVAL_PERIODS == 0 {
-            let pending = ReplicaSet::from_predicate(|peer| proposals[peer].is_some() && !is_verified(peer));
+            let reports = &self.recoveries[index].epoch_change.reports;
+            let is_base_too_old = |verified: EpochProposal| {
+                !reports.select_peers(|report| report.has_restarted && report.certified > verified.base).is_empty()
+            };
+            let is_pending = |peer: usize| proposals[peer].is_some() && find_verified(peer).is_none_or(is_base_too_old);
+            let pending = ReplicaSet::from_predicate(is_pending);
             self.start_run(index, pending, |peer| Some(proposals[peer]?.state_digest));
         }
         accepted
@@ -145,15 +153,15 @@ impl Replica {
         let (loop_id, head, period) = (self.get_loop_id(index), self.log.heads[index].position, self.period);
         let recomputation = &mut self.recoveries[index].recomputation;
         if std::mem::replace(&mut recomputation.head, head) != head {
-            (recomputation.verified_digests, recomputation.run) = Default::default();
+            (recomputation.verified_proposals, recomputation.run) = Default::default();
         }
         let run = recomputation.run.take_if(|run| match run.stage {
             Stage::Queued => false,
             Stage::Running(claimed_in) => (period - claimed_in).abs() > EVIDENCE_PERIODS,
             Stage::Matched(_) => true,
         });
-        if let Some(Run { peer, state_digest, position, value, stage: Stage::Matched(failure), .. }) = run {
-            recomputation.verified_digests[peer] = Some(state_digest);
+        if let Some(Run { peer, proposal, position, value, stage: Stage::Matched(failure), .. }) = run {
+            recomputation.verified_proposals[peer] = Some(proposal);
             let StepResult { state, setpoints } = &recomputation.result;
             report_carried_step(effects, loop_id, position, &value, (state, failure.map_or(Ok(setpoints), Err)));
         }
@@ -170,7 +178,7 @@ impl Replica {
         let (position, value) = (execution.position, Value::create_empty(execution.period));
         recomputation.run = find_digest(peer).map(|state_digest| Run {
             peer,
-            state_digest,
+            proposal: EpochProposal { base: position, state_digest },
             first_tag,
             position,
             value,
@@ -220,12 +228,18 @@ impl Replica {
     /// Ignores `job` unless it is the running step of the loop's run.
     #[cold]
     pub(super) fn complete_recomputed_step(&mut self, index: usize, job: &mut StepJob) {
-        let recomputation = &mut self.recoveries[index].recomputation;
+        let recovery = &mut self.recoveries[index];
+        let recomputation = &mut recovery.recomputation;
         let run =
             recomputation.run.take_if(|run| run.stage != Stage::Queued && job.candidate_id == recomputation.step_id);
-        let Some(run) = run.filter(|_| !job.failure.is_some_and(StepFailure::is_abort)) else { return };
+        let Some(mut run) = run.filter(|_| !job.failure.is_some_and(StepFailure::is_abort)) else { return };
         std::mem::swap(&mut recomputation.result, &mut job.result);
-        let is_matched = Digest::compute(&[&recomputation.result.state]) == run.state_digest;
+        let state_digest = Digest::compute(&[&recomputation.result.state]);
+        let checkpoint = Checkpoint { loop_id: job.loop_id, id: run.position, period: run.value.period, state_digest };
+        if !recovery.epoch_change.reports.find_vouchers(&checkpoint).remove_replica(run.peer).is_empty() {
+            run.proposal.base = run.position;
+        }
+        let is_matched = state_digest == run.proposal.state_digest;
         recomputation.run =
             Some(Run { stage: if is_matched { Stage::Matched(job.failure) } else { Stage::Queued }, ..run });
         self.recomputing_loops.set_member(index, !is_matched);
