@@ -306,9 +306,13 @@ impl Agreement {
     /// True if `peer`, which stores `stored_votes`, has observed the decision of `slot` and knows that this replica has. A
     /// `DECIDED` without a row then tells it as much as a `LOGGED`.
     pub fn is_decision_shared(&self, peer: usize, slot: usize, stored_votes: StoredVotes) -> bool {
-        let has_observed =
-            |replica| stored_votes.observations.contains(replica) && self.observations.matching[replica].contains(slot);
-        self.masks.decided_observed.contains(slot) && has_observed(self.replica_index) && has_observed(peer)
+        [self.replica_index, peer].iter().all(|&replica| stored_votes.observations.contains(replica))
+            && self.has_observed_decision(peer, slot)
+    }
+
+    /// True if both this replica and `peer` have observed the decision of `slot`.
+    pub fn has_observed_decision(&self, peer: usize, slot: usize) -> bool {
+        self.masks.decided_observed.contains(slot) && self.observations.matching[peer].contains(slot)
     }
 
     /// Repeats this replica's votes in `slots`, other than `DECIDED` and those that the request for the slot lists as stored.

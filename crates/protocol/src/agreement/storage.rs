@@ -187,8 +187,10 @@ impl Agreement {
 
     #[inline(always)]
     fn find_value_id(&self, slot: usize, value: &Value) -> Option<ValueId> {
-        let first_id = self.find_observation_id(slot).unwrap_or(OBSERVED_ID + 1);
-        (first_id..self.slots[slot].last_value_id + 1).find(|&id| self.get_value(slot, id) == value)
+        // The observation may also be stored under an id that it had before. Of the others, the newest is the likeliest.
+        let is_equal = |&id: &ValueId| self.get_value(slot, id) == value;
+        let find_other = || (OBSERVED_ID + 1..self.slots[slot].last_value_id + 1).rfind(is_equal);
+        self.find_observation_id(slot).filter(is_equal).or_else(find_other)
     }
 
     /// Gives [`OBSERVED_ID`] to whatever names the new observation of `slot` by another id. The caller then stores its vote.

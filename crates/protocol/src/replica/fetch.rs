@@ -218,6 +218,33 @@ impl Replica {
         });
     }
 
+    /// After a stall, this replica finds requests for all loops, and the replies would delay the next period. Call with
+    /// each visit, because a reply may be due long after the votes that have answered its request.
+    #[inline]
+    pub(super) fn drop_obsolete_requests(&mut self) {
+        for peer in self.get_peers().iter() {
+            let loops = self.requests[peer].unanswered_loops;
+            self.requests[peer].unanswered_loops = loops.select_members(|index| !self.is_request_obsolete(peer, index));
+        }
+    }
+
+    /// True if `peer` has since observed in a later slot, or this replica's votes in the requested one are on their way.
+    fn is_request_obsolete(&self, peer: usize, index: usize) -> bool {
+        let ((requested_id, request), open_slot) =
+            (&self.requests[peer].requests[index], self.agreement.get_open_slot(index));
+        let has_observed = |replica, slot| self.agreement.find_observed_period(replica, slot).is_some();
+        let is_later = |slot| self.agreement.get_slot_id(slot) > *requested_id && has_observed(peer, slot);
+        let is_crossed = || match self.agreement.find_slot(index, *requested_id) {
+            _ if self.clock.monotonic >= self.progress[index].in_flight_until => false,
+            Some(slot) if slot == open_slot => request.missing_value.is_none(),
+            Some(slot) => {
+                !has_observed(self.replica_index, open_slot) && self.agreement.has_observed_decision(peer, slot)
+            }
+            None => false,
+        };
+        request.is_current && (is_later(open_slot) || is_later(get_other_slot(open_slot)) || is_crossed())
+    }
+
     /// Returns the loop's certificate if it is newer than that of `peer` and needed, and otherwise no bytes.
     fn get_reply_certificate(&self, peer: usize, index: usize) -> &[u8] {
         let checkpoints = &self.recoveries[index].checkpoints;

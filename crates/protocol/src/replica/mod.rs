@@ -274,6 +274,7 @@ impl Replica {
         }
         self.update_backlog();
         self.schedule_candidates();
+        self.drop_obsolete_requests();
         self.send_fetches(effects);
         self.report_rejoins(effects);
         self.wake_at = self.find_next_timer();

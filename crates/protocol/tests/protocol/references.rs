@@ -142,3 +142,18 @@ fn a_whole_status_replaces_the_whole_observation() {
     assert!(node.has_sent(1, |body| matches!(body, Body::Readings(_))));
     assert!(!node.has_sent(1, |body| matches!(body, Body::Prepare(0, _))));
 }
+
+/// A peer may have committed the value in the first ballot, and needs this replica's support.
+#[test]
+fn a_status_after_a_prepare_is_no_reference() {
+    let mut node = start_ballot(1);
+    node.receive_message(&[1, 2, 3], 1, Body::Status(BALLOT, PLAIN));
+    node.receive_message(&[1, 2, 3], 1, Body::Relay(BALLOT, [Some(PLAIN); 2]));
+    node.apply_rules();
+    node.advance_time(BALLOT + 1, 0);
+    let is_supporting = |history: History| history.supports_commit(BALLOT, &create_value(BALLOT, b"true"));
+    assert!(node.has_sent(
+        1,
+        |body| matches!(body, Body::Status(_, status) if status.decode_history().is_some_and(is_supporting))
+    ));
+}

@@ -1,5 +1,6 @@
 //! The promises under each fault, on the full stack in virtual time. Each test also shows that its fault took effect.
 
+mod ballot_traffic;
 mod clocks;
 mod contested_steps;
 mod deadlines;

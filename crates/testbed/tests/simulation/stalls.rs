@@ -10,7 +10,8 @@ fn a_sole_worker_misses_about_its_stalled_share_beside_a_liar() {
     let faults = ["kind = 'stall', node = 'replica0', share = 0.1, duration_ms = 1000", QUIET_LIAR];
     let run =
         Run::simulate("duration_ms = 1100; worker_count = 1", &faults).expect_misses(MissCause::NodeStall, 0..503);
-    assert!((15..60).contains(&run.report.missed_count), "{run}");
+    // The late periods show that the share was injected. How few of them are missed is up to the replicas.
+    assert!((40..70).contains(&run.report.late_count) && run.report.missed_count < 60, "{run}");
 }
 
 #[test]
