@@ -40,6 +40,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [excess-input](excess-input.md): authentic input must also be recent and worth its cost.
 - [link-budget](link-budget.md): budgets per link bounded what a faulty replica can make a correct one do.
 - [fair-queueing](fair-queueing.md): fair queueing replaces those budgets, so that a flood gets only idle time.
+- [references](references.md): recovery ballots name the recipient's observation, and requests that a stall has outdated get no reply.
 - [lockstep](lockstep.md): one digest per loop rather than per range, votes as bits, and what made a stall feed itself.
 - [frames-on-demand](frames-on-demand.md): a loop in lockstep has no value and one hash, and a worker has one shard.
 - [overload-after-stalls](overload-after-stalls.md): why a replica at half its capacity needs many periods to recover.

@@ -72,7 +72,7 @@ skipping that needs a hook in production code.
 
 ## A liar that sends what a correct replica would
 
-After correct replicas went to one digest per loop, the liar still sent each peer a whole observation and its readings: 244 bytes and 3 frame
+After correct replicas went to one digest per loop, the liar still sent each peer a whole observation and its readings: 254 bytes and 3 frame
 hashes per loop and peer. It was the slowest replica, recovery ballots waited for it, and it caused most of a host's traffic.
 
 Now it rewrites each message into a false one of the same form. A false digest is the true one with a flipped byte per peer, which no receiver can tell from the
@@ -88,6 +88,9 @@ CPU time per period in us under `perf`, 200 `inverter` loops on one sleeping wor
 |---|---|---|---|---|
 | Consistent sources | 3,022 | 2,031 to 2,077 | 2,289 | 1,767 to 1,931 |
 | All sources inconsistent | 5,602 | 4,410 to 4,747 | 4,632 | 3,977 to 4,025 |
+
+In ballots it still took 2,330 us against 1,069, once correct replicas had become cheaper. So outside those 8 loops it now only changes one byte of each digest and frame,
+and no longer confirms a peer's own readings there. That made it 1,190 us against 1,291.
 
 What remains is the second signature and tree of the false outputs, and sealing each datagram twice. **Comparisons with earlier versions include this change:** their
 quiet liar sends 12 times the bytes, which costs a correct replica about a tenth of its work.
