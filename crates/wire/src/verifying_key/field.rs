@@ -1,11 +1,11 @@
 //! Arithmetic modulo `2^255 - 19` on 8 elements at once, with the 52-bit multiplier of AVX-512.
 
+use super::curve::PRIME;
 use fearless_simd::{Avx512, kernel, mask64x8, prelude::*, u64x8};
 use ruint::aliases::U256;
 use std::arch::x86_64::{_mm512_madd52hi_epu64, _mm512_madd52lo_epu64};
 use std::ops::{Add, Mul, Sub};
 
-pub const PRIME: U256 = ruint::uint!(0x7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed_U256);
 pub const LANE_COUNT: usize = 8;
 const LIMB_COUNT: usize = 5;
 const LIMB_WIDTH: u32 = 51;

@@ -5,9 +5,11 @@
 //! precompute the multiples of `A` as well as of `B`, which leaves 64 independent additions. All inputs are public, so variable
 //! time is safe. All paths check the same equation and reach the same verdict on every input.
 
+mod curve;
 #[cfg(target_arch = "x86_64")]
 mod field;
 mod multiples;
+mod portable;
 #[cfg(target_arch = "x86_64")]
 mod vector;
 
@@ -15,7 +17,8 @@ use crate::{KeyError, NodeId, PublicKey};
 use aws_lc_rs::signature::{ED25519, ParsedPublicKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use multiples::{PortableTables, Tables};
+use multiples::Tables;
+use portable::PortableTables;
 use sha2::{Digest, Sha512};
 use std::sync::OnceLock;
 
@@ -45,7 +48,7 @@ impl VerifyingKey {
         Ok(Self { bytes: key.signing, point, parsed, tables: OnceLock::new() })
     }
 
-    /// Spends about a millisecond and 660 kB to make each later verification faster; see `journal/signatures.md`.
+    /// Spends about a millisecond and up to 660 kB to make each later verification faster; see `journal/signatures.md`.
     pub fn precompute_multiples(&self) {
         self.tables.get_or_init(|| create_tables(self.point));
     }

@@ -1,16 +1,13 @@
 //! Tables that turn the multiplication of a fixed point by a scalar into one addition per digit of the scalar.
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::traits::Identity;
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 use std::iter::successors;
-use std::sync::LazyLock;
 
 /// Digits are signed bytes.
 const DIGIT_COUNT: usize = 32;
 const MAGNITUDE_MAX: usize = 128;
 
-/// `magnitude * 256^position * P` for every position and magnitude: 660 kB.
+/// `magnitude * 256^position * P` for every position and magnitude: 530 or 660 kB.
 pub struct Multiples<Entry>(Vec<[Entry; MAGNITUDE_MAX + 1]>);
 
 /// An entry of a table, and whether it must be subtracted.
@@ -95,29 +92,4 @@ pub fn list_units<Point>(point: Point, add_points: impl Fn(&Point, &Point) -> Po
 pub trait Tables: Send + Sync {
     /// Returns the encoding of `[response]B - [challenge]A`.
     fn compute_commitment(&self, response: &Scalar, challenge: &Scalar) -> [u8; 32];
-}
-
-/// With the arithmetic of `curve25519-dalek`.
-pub struct PortableTables {
-    basepoint: &'static Multiples<EdwardsPoint>,
-    negated_key: Multiples<EdwardsPoint>,
-}
-
-impl PortableTables {
-    pub fn new(key: EdwardsPoint) -> Self {
-        static BASEPOINT: LazyLock<Multiples<EdwardsPoint>> = LazyLock::new(|| create_table(ED25519_BASEPOINT_POINT));
-        fn create_table(point: EdwardsPoint) -> Multiples<EdwardsPoint> {
-            let add_points = |left: &EdwardsPoint, right: &EdwardsPoint| left + right;
-            Multiples::new((EdwardsPoint::identity(), list_units(point, add_points)), add_points, |&point| [point])
-        }
-        Self { basepoint: &BASEPOINT, negated_key: create_table(-key) }
-    }
-}
-
-impl Tables for PortableTables {
-    fn compute_commitment(&self, response: &Scalar, challenge: &Scalar) -> [u8; 32] {
-        let terms = [self.basepoint.get_terms(response), self.negated_key.get_terms(challenge)];
-        let add_term = |sum, &(point, is_negative): &Term<_>| if is_negative { sum - point } else { sum + point };
-        list_groups::<_, 4>(terms.as_flattened()).flatten().fold(EdwardsPoint::identity(), add_term).compress().0
-    }
 }
