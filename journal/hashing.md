@@ -38,7 +38,7 @@ groups of 128 independent messages, the lower of two runs, on a loaded machine:
 | 249 | 262 | 262 | 282 | 302 | 263 | 292 |
 
 All use the SHA instructions, so they differ only in call overhead. `sha2` 0.10 is the fastest and was already a
-dependency. A tree costs about 150 ns per statement again, where the vectors took 70 to 85.
+dependency. A tree costs about 150 ns per statement again, where the vectors took 70 to 85. [device-path.md](device-path.md) brings them back.
 
 ## GMAC
 

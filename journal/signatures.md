@@ -29,7 +29,7 @@ in one process on a loaded machine), and an actuator does two or three in a row.
 arithmetic. Commit `09ee0f9` has them, with tests against the library's on every table entry and at the bounds of the limbs.
 
 They were removed again, together with `crypto-bigint`. They gain about 11 us per verification, a few times per shard, and
-only on CPUs with AVX-512, which does not justify unreviewed cryptography in a safety system.
+only on CPUs with AVX-512, which does not justify unreviewed cryptography in a safety system. [device-path.md](device-path.md) reverses that.
 
 ## Replicas' tables, and signing
 

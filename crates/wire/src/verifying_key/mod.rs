@@ -48,7 +48,7 @@ impl VerifyingKey {
         Ok(Self { bytes: key.signing, point, parsed, tables: OnceLock::new() })
     }
 
-    /// Spends about a millisecond and up to 660 kB to make each later verification faster; see `journal/signatures.md`.
+    /// Spends about a millisecond and up to 660 kB to make each later verification faster; see `journal/device-path.md`.
     pub fn precompute_multiples(&self) {
         self.tables.get_or_init(|| create_tables(self.point));
     }
