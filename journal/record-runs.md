@@ -53,7 +53,8 @@ A replica hashes and encodes 200 decisions in 11.3 to 11.8 us on the loaded mach
 | XXH3 with AVX2 for states | 25 ns | 19 ns | 656 bytes, best of 300. For a frame that library is slower |
 | The writer keeps a run's key and the frames' hashes in registers | 19.2 to 19.7 | 11.3 to 11.8 | A replica's 200 decisions |
 
-The report of a real recording was bit for bit the same before and after the changes to the checks.
+The report of a real recording was bit for bit the same before and after the changes to the checks. For 24 simulations by `64de24e` with random and
+double faults, `check`, `export` and `replay` print the same in both versions.
 
 ## What failed
 
