@@ -43,7 +43,7 @@ An experiment withdrew the swarm's excuse wherever B had stored every frame, on 
 | The 16 closest to the last decision or to the opening | 54 | 4 |
 
 A replica that learns a decision late opens the next slot long after its peers, and had overwritten the frames of their period. In the last 4, that period was 7 to 10 after the
-decision and over 10 before the opening. No finite store covers every lag, and no rule can tell a frame that B never had from a forgery. So the swarm's excuse and the manual's caveat remain for these.
+decision and over 10 before the opening. An audit then found that installing a certificate counted as a late opening, and evicted frames of a lag of 12 periods; it no longer does. No finite store covers every lag, and no rule can tell a frame that B never had from a forgery. So the swarm's excuse and the manual's caveat remain for these.
 
 A loop of `droop` needs 4.5 kB more, nearly all for 16 rows of readings in place of 8 rows of digests. A healthy loop never touches them.
 

@@ -130,7 +130,11 @@ impl Replica {
     /// Offers each undecided period that gets no more frames once. After a pause, the frames from before it are still stored.
     fn retain_local_frames(&mut self, index: usize) {
         let (decided_period, recovery) = (self.log.heads[index].period, &self.recoveries[index]);
-        let opening_period = self.period - self.count_periods_since(self.progress[index].opened_at);
+        // When a certificate arrives says nothing about when the peers opened the slot after it.
+        let opening_period = match self.log.find_entry(index, self.log.heads[index].position.slot) {
+            Some(_) => self.period - self.count_periods_since(self.progress[index].opened_at),
+            None => decided_period,
+        };
         let first_period = recovery.epoch_change.retained_period.max(decided_period) + 1;
         let (last_period, recovery) = (self.period - FRAME_PERIODS, &mut self.recoveries[index]);
         recovery.epoch_change.retained_period = last_period;

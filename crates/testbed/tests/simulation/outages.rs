@@ -59,12 +59,14 @@ fn a_restart_recovers_while_another_replica_is_down_for_good() {
 /// Replica 1 alone holds the last slots, and replica 0 has only received their frames.
 #[test]
 fn a_restart_beside_a_crash_loses_no_slot_that_a_third_replica_has_missed() {
-    for (lag_periods, end_ms) in [(2, 24), (5, 32), (10, 40), (10, 52)] {
+    for (lag_periods, end_ms, disk) in
+        [(2, 24, "empty"), (5, 32, "empty"), (10, 40, "empty"), (10, 52, "empty"), (12, 68, "intact")]
+    {
         let (from, duration_ms) = ("['replica1', 'replica2', 'replica3']", 2 * lag_periods);
         let times = format!("at_ms = {}, duration_ms = {duration_ms}", end_ms - duration_ms);
         let faults = [
             format!("kind = 'link', from = {from}, to = ['replica0'], loss = 1, {times}"),
-            format!("kind = 'restart', node = 'replica2', disk = 'empty', at_ms = {end_ms}"),
+            format!("kind = 'restart', node = 'replica2', disk = '{disk}', at_ms = {end_ms}"),
             format!("kind = 'crash', node = 'replica3', at_ms = {end_ms}"),
         ];
         expect_lossless_epoch(&simulate_outage(&faults, end_ms, MissCause::FaultLimit), &[0, 1]);
