@@ -18,7 +18,9 @@ impl Replica {
                 // After the outputs, and 3 hops before the tick: the signature, a lagging peer's `FETCH`, and the certificate
                 // then reach that peer in time for its next step. Checkpoints within Δ of each other share a signature.
                 let timing = self.settings.timing;
-                let delay = timing.get_hop_time(self.period + 1, -3) - self.clock.now;
+                // The replicas take turns, so that no signature waits while its recipient signs and verifies the other three.
+                let lead = self.replica_index as Time * timing.delay_bound_ns / 2;
+                let delay = timing.get_hop_time(self.period + 1, -3) - lead - self.clock.now;
                 self.signing_at = self.clock.monotonic + delay.max(timing.delay_bound_ns);
             }
             self.unsigned_loops.add_member(index);
