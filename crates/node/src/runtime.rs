@@ -32,7 +32,7 @@ const FIFO_PRIORITY: i32 = 10;
 pub enum Polling {
     /// The lowest latency and miss rate. Needs a core per worker.
     Busy,
-    /// Polls, and lets the other threads of its core run whenever it is idle. For workers that share cores only with each other.
+    /// Polls, and lets the other threads of its core run between its polls. For workers that share cores only with each other.
     Yield,
     /// The least CPU time. For machines with fewer cores than workers.
     Sleep,
@@ -208,11 +208,11 @@ fn run_workers(
         if let Some(limit) = &mut duty_limit {
             limit.pause_if_due(&mut hosts[0]);
         }
-        if is_busy {
-            continue;
-        }
-        if polling == Polling::Yield {
+        // Also while it is busy, or a replica that catches up would keep a device node from their common core.
+        if polling == Polling::Yield || polling == Polling::Hybrid {
             std::thread::yield_now();
+        }
+        if is_busy || polling == Polling::Yield {
             continue;
         }
         let clock = hosts[0].read_clock();
@@ -242,8 +242,6 @@ fn run_workers(
             if let Some(limit) = &mut duty_limit {
                 limit.note_sleep(clock.monotonic, hosts[0].read_clock().monotonic);
             }
-        } else if polling == Polling::Hybrid {
-            std::thread::yield_now();
         }
     }
 }
