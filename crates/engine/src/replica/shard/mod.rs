@@ -37,6 +37,9 @@ pub struct ReplicaShard {
     unspeculated_loops: LoopSet,
     /// The monotonic time of the replica's next timer.
     wake_at: Time,
+    /// The loops that have started a slow step before every loop had to observe, and that monotonic time. Until then a
+    /// further likely step of theirs waits like an alternative.
+    started_loops: (LoopSet, Time),
     outputs: OutputQueue,
     early_outputs: OutputQueue,
     /// The last period whose outputs were signed before their decision. `None` if a worker has several lanes: it keeps the
@@ -72,6 +75,7 @@ impl ReplicaShard {
             held_loops: LoopSet::EMPTY,
             unspeculated_loops: LoopSet::EMPTY,
             wake_at: clock.monotonic,
+            started_loops: (LoopSet::EMPTY, Time::MIN),
             outputs: OutputQueue::new(settings.timing, shard),
             early_outputs: OutputQueue::new(settings.timing, shard),
             expected_period: (node.get_shards().count() <= node.worker_count).then_some(0),

@@ -15,6 +15,7 @@ impl ReplicaShard {
     #[inline]
     fn get_waiting_loops(&self, is_slow: bool, priority_min: Priority) -> LoopSet {
         let speculating = self.replica.get_waiting_loops(priority_min) - self.unspeculated_loops - self.suspended_loops;
+        let speculating = speculating - self.started_loops.0.keep_if(priority_min == Priority::Likely);
         let loops = (speculating | self.replica.get_waiting_loops(Priority::Decided)) - self.held_loops;
         if is_slow { loops - self.quick_step_loops } else { loops & self.quick_step_loops }
     }
@@ -62,7 +63,14 @@ impl ReplicaShard {
     pub fn take_slow_step(&mut self, steps: &mut StepBatch, priority_min: Priority, clock: Clock) -> bool {
         let allows_alternative = clock.monotonic >= self.get_alternative_time(clock);
         let priority_min = if allows_alternative { priority_min } else { priority_min.max(Priority::Likely) };
-        self.take_steps(steps, true, priority_min, 1)
+        let waiting_loops = self.get_waiting_loops(true, Priority::Likely);
+        let has_step = self.take_steps(steps, true, priority_min, 1);
+        let observed_at = self.timing.get_hop_time(self.timing.get_period(clock.now), 1) - clock.get_offset();
+        if clock.monotonic < observed_at {
+            let started_loops = waiting_loops - self.get_waiting_loops(true, Priority::Likely);
+            self.started_loops = (self.started_loops.0 | started_loops, observed_at);
+        }
+        has_step
     }
 
     /// Outputs wait for the quick steps that are already decided, to share their signature, but not for long.

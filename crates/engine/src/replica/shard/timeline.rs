@@ -37,6 +37,7 @@ impl ReplicaShard {
     /// Call before a visit stores its input.
     #[inline]
     pub fn set_clock(&mut self, clock: Clock, effects: &mut VisitEffects) {
+        self.started_loops.0 = self.started_loops.0.keep_if(clock.monotonic < self.started_loops.1);
         if self.fence_guard.set_clock(&self.timeline.timeline, clock, &mut self.replica, effects) {
             self.wake_at = clock.monotonic;
         }
