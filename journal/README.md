@@ -104,5 +104,6 @@ describes the code at the time of writing, and later entries replace some of the
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
 - [mutation-coverage](mutation-coverage.md): the mutations that survived the new data path and timeline, and the tests that now catch them.
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
+- [hosting](hosting.md): workers, shards and waiting from the work and the cores, and the hops that exceeded the delay bound.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.

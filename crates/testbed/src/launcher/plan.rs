@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 const RESERVED_CORE_DIVISOR: usize = 8;
 /// With fewer, all workers of a node stall at once too often.
 const REDUNDANT_WORKER_COUNT: f64 = 3.0;
-/// A shard's system calls and signatures cost a replica as much as about 70 loops, but its stages do not overlap.
+/// A shard's system calls and signatures cost a replica as much as about 70 loops, so a worker with up to this many has one
+/// shard. With more loops, shards of half this size miss less, because their stages overlap; see `journal/hosting.md`.
 const SHARD_SIZE: usize = 200;
 /// In datagrams per second. Sending and dropping so many takes under a tenth of a core.
 const LIGHT_FLOOD_RATE_MAX: f64 = 10_000.0;
@@ -134,7 +135,11 @@ impl Plan {
             total_worker_count,
             // Half of a thread's time is left for catching up. An idle thread sleeps.
             checker_thread_count: (2.0 * checker_us / period_us).ceil() as usize,
-            shard_size: if scenario.has_default_shard_size { SHARD_SIZE } else { scenario.shard_size },
+            shard_size: match scenario.loop_count * REPLICA_COUNT / scenario.replica_node_count.max(REPLICA_COUNT) {
+                _ if !scenario.has_default_shard_size => scenario.shard_size,
+                loop_count if loop_count <= SHARD_SIZE * replica_worker_count => SHARD_SIZE,
+                _ => SHARD_SIZE / 2,
+            },
             sensor_delay_ns: timing
                 .sensor_delay_ns
                 .max(shared_delay_ns.filter(|_| scenario.has_default_sensor_delay).unwrap_or(0)),

@@ -59,6 +59,18 @@ fn every_replica_worker_has_the_same_shard_count() {
 }
 
 #[test]
+fn a_worker_has_one_shard_unless_that_would_exceed_200_loops() {
+    for (text, core_count, expected) in [
+        ("loop_count = 200", 4, 200),
+        ("loop_count = 1000", 32, 200),
+        ("loop_count = 2000", 32, 100),
+        ("shard_size = 7", 4, 7),
+    ] {
+        assert_eq!(Plan::for_cores(&parse_scenario(text), core_count, true).shard_size, expected, "{text}");
+    }
+}
+
+#[test]
 fn only_a_load_that_cannot_saturate_the_cores_gets_real_time_priority() {
     for (text, expected) in [
         ("loop_count = 50", true),
