@@ -76,6 +76,12 @@ Three runs on Zen 3 with at most 0.3% of the time stolen, of 3 s, 5 s on few cor
 | `network/offload` | 0, 0, 0 | 0 | 0, 0, 0 | 17 to 27 |
 | `network/no-offload` | 0, 0, 0 | 0 | 0, 0, 0 | 39 to 58 |
 
+On 2 cores the restart in the default run costs 5 to 14 periods. The old process's exit, the new one's start and its key tables take about 20 ms of a core that a needed replica
+shares, and an unprivileged launcher cannot lower their priority without lowering that of the new workers. On 32 cores the target of 2% late is missed on Zen 3: the last vote is
+read after 203, 222 and 254 us (p10, p50, p90 of the late ones) in a fifth of the shards' periods, and hops between replicas, mostly of checkpoints, are late in 4%.
+
+64 sites also ran as 132 deployed daemons with a period of 40 ms, on a loaded machine. All stayed controlled after a replica was killed, and `check` found no miss in 8,704 loop periods.
+
 ## Tests that changed
 
 | Test | Change |
