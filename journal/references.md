@@ -31,6 +31,25 @@ references are expanded to the bytes that they stand for, and the one function t
 The last row was the cliff that remained after a stall with consistent sources. Such a stall rarely causes a ballot: in `simulate`, none of 120 pauses of one replica for 1 to 3 ms did, and the pauses of 1 ms missed nothing. A ballot needs
 frames that reach one replica after its cutoff, or two stalled replicas. The observations then differ, so the late replica and a liar still get values and readings, per loop.
 
+## Results
+
+Three alternating runs of 2 s on 32 cores (Zen 3, thin LTO), at `ff573af` with all other changes of this version, all sources inconsistent and each version's quiet liar. Up to 0.5% of the time was stolen, and 5.5% in the first run of 0.2.0.
+
+| Case | Figure | 0.2.0 | Now |
+|---|---|---|---|
+| 200 loops, default workers | Missed ppm | 31,540, 2,000, 1,250 | 160, 0, 200 |
+| | p50 us | 1,233, 1,142, 1,115 | 898, 856, 776 |
+| | Work us | 3,308, 2,798, 2,734 | 5,119, 4,975, 4,550 |
+| 400 loops | Missed ppm | 208,805, 201,650, 107,275 | 5,283, 8,478, 420 |
+| 200 loops in one shard on one worker | Missed ppm | 783,345, 984,500, 330,190 | 707,285, 892,190, 327,540 |
+| | Work us | 1,498, 1,838, 1,444 | 1,780, 1,510, 1,351 |
+
+**The targets for work are missed.** With several workers, the work includes the replays on the standby copies. With one worker it equals that of 0.2.0 instead of 0.6 times it. With a period of 8 ms, which one worker meets, it was 1,680, 1,432 and
+1,550 us against 1,344, 1,552 and 1,616 on a loaded machine, where only 0.2.0 had fat LTO. A ballot has six rounds, and still 449 bytes per loop and peer, of which the bound of 8 hops seems to need all but the votes.
+
+With consistent sources and one worker, the same runs took 446, 483 and 395 us per period beside the quiet liar, which itself took 518, 580 and 624, and a replica received 271 Mbit/s. Beside the worst liar
+they took 809, 778 and 630 us, at 503 to 518 Mbit/s. With a pause of 1 ms every 100 ms, a paused period took 891, 696 and 622 us. One of those runs missed 5,000 ppm, 3 in a row, and its 3 periods with a ballot took 1,881 us, 3.4 times the median; the others had neither.
+
 ## Rejected
 
 | Option | Why not |
