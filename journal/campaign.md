@@ -152,7 +152,7 @@ It used 4161ee5, in the dev profile, so with overflow checks. Its seeds had not 
 The runs before it, on earlier commits, had about 11,000 scenarios and 126,000 schedules, and the failures of the first table. The longest recovery that passed took 248 of the 250
 periods, in `clock-byzantine`.
 
-### Failures that remain
+### Failures that remained after that run
 
 None is one of safety. The last two also fail without the fixes of the workers, the queue and the fence.
 
@@ -167,3 +167,19 @@ In the last two, the proposals differ for as long as the trace runs, so they nee
 the faulty replica's restart. `docs/promises.md` now describes them, but the swarm still counts them as failures. The replica that is ahead cannot follow the other two: if the restart
 were a lie and the silent replica only slow, one faulty replica would cost a decided slot.
 Both need a change of rule N: it would have to accept a peer's later state if the replica can compute that state from frames that it has received. [later-states](later-states.md) does that, and also fixes the actuator.
+
+## The runs after the new data path
+
+| Commit | Check | Size | Failures |
+|---|---|---|---|
+| Before cb07356 | Campaign, from seeds 40,000 and 41,000 | 1,752 scenarios | 1: [a decision that circulated](failing-steps.md), now fixed |
+| cb07356 | Campaign of all families, from seed 50,000 | 840 scenarios | 0 |
+| cb07356 | Swarm, from seed 50,000 | 28,270 schedules | 0 |
+| fab9cc6 | Campaign of 13 families, from seed 60,000 | 1,950 scenarios | 0 |
+| fab9cc6 | Swarm, from seed 60,000 | 28,270 schedules | 1 |
+
+The last is `clock-async` 60033, which also fails on 64de24e: "no correct replica accused". A replica restarts, its clock steps back by 14 periods while it is fenced, and it observes a second value
+in a slot that is still open. That scenario has no timeline, and the swarm already allowed the second vote. The evidence against the replica is therefore true. **The check changed:** it also allows evidence
+against a replica that has really observed twice in one slot of that loop.
+
+A run of all 253 mutations found 5 that survived, 1 that no longer compiled and 1 that made its test loop for ever. All 7 are caught again, as are those with pinned schedules.

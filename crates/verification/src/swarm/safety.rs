@@ -32,6 +32,8 @@ pub struct SafetyChecker<'a> {
     /// The observations that each replica has sent since it last forgot its votes, and the slots of those before that.
     observations: [BTreeMap<SlotId, Value>; REPLICA_COUNT],
     forgotten_slots: [BTreeSet<SlotId>; REPLICA_COUNT],
+    /// The replicas that a wrong clock has let observe a second time in one slot.
+    double_voters: ReplicaSet,
     signatures: HashSet<(usize, Checkpoint)>,
     votes: BTreeMap<Period, Vec<Packet>>,
     applied_period: Period,
@@ -55,6 +57,7 @@ impl<'a> SafetyChecker<'a> {
             observations: Default::default(),
             forgotten_slots: Default::default(),
             signatures: (0..REPLICA_COUNT).map(|signer| (signer, checkpoint)).collect(),
+            double_voters: ReplicaSet::EMPTY,
             votes: BTreeMap::new(),
             applied_period: 0,
             undecided_applications: BTreeMap::new(),
@@ -104,6 +107,9 @@ impl<'a> SafetyChecker<'a> {
         let is_exempt = !is_clock_correct || self.get_scenario().node_fault == NodeFault::ClockSkew;
         let is_forgotten = self.forgotten_slots[replica].contains(&slot);
         check_property!(is_exempt || !is_forgotten, "no vote before catch-up", "replica={replica}, slot={slot:?}");
+        if is_forgotten {
+            self.double_voters = self.double_voters.add_replica(replica);
+        }
         Ok(())
     }
 
@@ -126,7 +132,8 @@ impl<'a> SafetyChecker<'a> {
         check_property!(decision == proposal, "agreement", "replica={replica}, {executed:?}, expected={decision:?}");
         self.check_frames(proposal)?;
         self.epochs.check_execution(replica, executed)?;
-        let is_justified = executed.accused.remove_replicas(self.liars.add_replicas(self.corrupted)).is_empty();
+        let faulty = self.liars.add_replicas(self.corrupted).add_replicas(self.double_voters);
+        let is_justified = executed.accused.remove_replicas(faulty).is_empty();
         check_property!(is_justified, "no correct replica accused", "replica={replica}, {executed:?}");
 
         let previous = self.decisions.get(&CheckpointId { slot: position.slot - 1, ..position });
