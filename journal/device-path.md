@@ -56,6 +56,9 @@ This change, the prefetch and the 64-bit words were measured together:
 | 64 devices | 738, 762, 764 | 671, 671, 681 | 8,394, 8,480, 8,247 | 5,822, 5,611, 5,860 |
 | 1,000 `droop` loops | 916, 860, 908 | 760, 765, 763 | 2,930, 2,714, 2,923 | 1,788, 1,789, 1,799 |
 
+The same log showed batches of 128, 24 and 48 outputs from one replica. The remainder of a full batch had kept the older outputs' time, so it
+did not wait for the last steps. It now has its own; that saves a signature on a slow host, and was not measured.
+
 ## Hashing
 
 [Vectors of 16 messages](hashing.md) are back, because a replica now hashes its observations in groups too. A message of 41 bytes takes

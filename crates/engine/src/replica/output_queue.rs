@@ -13,6 +13,8 @@ pub struct OutputQueue {
     device_starts: LoopSet,
     /// When the oldest of the waiting outputs became ready.
     pub oldest_at: Time,
+    /// The loops that the last addition brought, and its time.
+    newest: (LoopSet, Time),
     /// The period of the last batch, and the batches signed in it.
     batches: (Period, usize),
     next_batch_at: Time,
@@ -22,7 +24,15 @@ impl OutputQueue {
     pub fn new(timing: Timing, shard: &Shard) -> Self {
         let device_starts =
             shard.devices.iter().map(|device| (device.loops.start - shard.loops.start) as usize).collect();
-        Self { timing, loops: LoopSet::EMPTY, device_starts, oldest_at: 0, batches: (0, 0), next_batch_at: Time::MIN }
+        Self {
+            timing,
+            loops: LoopSet::EMPTY,
+            device_starts,
+            oldest_at: 0,
+            newest: (LoopSet::EMPTY, 0),
+            batches: (0, 0),
+            next_batch_at: Time::MIN,
+        }
     }
 
     #[inline]
@@ -32,8 +42,12 @@ impl OutputQueue {
 
     #[inline]
     pub fn set_loops(&mut self, loops: LoopSet, now: Time) {
-        if std::mem::replace(&mut self.loops, loops).is_empty() {
+        let older_loops = std::mem::replace(&mut self.loops, loops);
+        if older_loops.is_empty() {
             self.oldest_at = now;
+        }
+        if !(loops - older_loops).is_empty() {
+            self.newest = (loops - older_loops, now);
         }
     }
 
@@ -55,6 +69,9 @@ impl OutputQueue {
             self.device_starts.into_iter().filter(|start| (first + 1..=end).contains(start)).last().unwrap_or(end);
         let loops = self.loops.select_members(|index| index < end);
         self.loops -= loops;
+        if (self.loops - self.newest.0).is_empty() {
+            self.oldest_at = self.newest.1;
+        }
         Some(loops)
     }
 
@@ -73,5 +90,22 @@ impl OutputQueue {
         let slack = self.timing.get_tick(period + 1) - self.timing.delay_bound_ns - clock.now;
         self.next_batch_at = clock.monotonic + if self.batches.1 < IMMEDIATE_BATCH_COUNT { 0 } else { slack / 2 };
         std::mem::take(&mut self.loops)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_remainder_of_a_full_batch_waits_from_the_time_of_its_oldest_output() {
+        let shard = &crate::place_loops(200, 200, 1, &[0, 1, 2, 3], &[4], 5)[0];
+        for (first_loops, expected_time) in [(0..100, 1_100), (50..150, 100)] {
+            let mut queue = OutputQueue::new(Timing::new(2_000_000, 200_000), shard);
+            queue.set_loops(first_loops.collect(), 0);
+            queue.set_loops((0..150).collect(), 1_000);
+            assert_eq!(queue.take_loops(Clock { now: 1_000, monotonic: 1_000 }).count_members(), BATCH_SIZE_MAX);
+            assert_eq!(queue.get_flush_time(|| 100), expected_time);
+        }
     }
 }

@@ -83,10 +83,11 @@ impl ReplicaShard {
         if clock.monotonic < self.get_flush_time() {
             return None;
         }
+        let ready_at = self.outputs.oldest_at + clock.get_offset();
         for output in self.outputs.take_loops(clock).into_iter().filter_map(|index| self.replica.find_output(index)) {
             batch.add_statement(|bytes| output.encode(bytes));
         }
-        (!batch.is_empty()).then_some(self.outputs.oldest_at + clock.get_offset())
+        (!batch.is_empty()).then_some(ready_at)
     }
 
     /// Early outputs wait for the quick steps of all likely values in the same way.
