@@ -48,6 +48,19 @@ six runs. No run with a standby missed two periods in a row under interference. 
 The fifth row is the real cost: a period with a ballot in each of 100 loops leaves no time for its replay. So a standby exists only up to 70 loops per
 worker. Dropping it under overload and cloning it afterwards would lift that limit, but the clone would hold the lock for milliseconds.
 
+With that limit, at `b462111` and with the default workers, three alternating runs of 15 s for the first case and 2 s for the others, with 0 to 0.4% stolen:
+
+| Case | Missed ppm without a standby | With one |
+|---|---|---|
+| `machine/interference` | 1,026, 1,243, 1,098 | 134, 89, 89, at most 2 in a row, with 176 to 311 ppm of stale inputs |
+| `latency/200`, `fleet/quiet-liar`, `fleet/worst-liar`, `steps/process-200` | 0 | 0; the p50 of the first is 342 to 372 us against 355 to 370 |
+| `contested-step/eager` | 2,000, 0, 0 | 2,000, 1,000, 0 |
+| `divergent/200` | 760, 200, 0 | 0, 0, 0 |
+| `divergent/worst-liar` | 5,120, 200, 2,855 | 40,595, 29,625, 17,585 |
+
+The last case decides at about 1,650 us in every period, so it has no time for a replay either. It stays worse: a busy host is far more likely than
+every source inconsistent beside that liar. The nine runs under interference average 76 ppm. I did not trace the remaining misses.
+
 In virtual time, 4 s with 4 workers per node missed 730 ppm before and 0 after. An earlier pair of commits, `138bccb` and `0916ad0`, met a host
 that stole 0.1 to 14%. In the order of their stolen time, `machine/interference` missed 851 (0.1%), 12,824 (4.8%) and 37,251 ppm (14.4%) without a standby, and 37
 (0.1%), 42 (0.2%) and 8,343 (6.3%) with one. So it does little against a host that takes several percent.
