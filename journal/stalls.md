@@ -59,7 +59,7 @@ With that limit, at `b462111` and with the default workers, three alternating ru
 | `divergent/worst-liar` | 5,120, 200, 2,855 | 40,595, 29,625, 17,585 |
 
 The last case decides at about 1,650 us in every period, so it has no time for a replay either. It stays worse: a busy host is far more likely than
-every source inconsistent beside that liar. The nine runs under interference average 76 ppm. I did not trace the remaining misses.
+every source inconsistent beside that liar. The nine runs with 3 workers under interference missed 77 ppm in all. I did not trace the remaining misses.
 
 In virtual time, 4 s with 4 workers per node missed 730 ppm before and 0 after. An earlier pair of commits, `138bccb` and `0916ad0`, met a host
 that stole 0.1 to 14%. In the order of their stolen time, `machine/interference` missed 851 (0.1%), 12,824 (4.8%) and 37,251 ppm (14.4%) without a standby, and 37
