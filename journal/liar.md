@@ -96,3 +96,8 @@ What remains is the second signature and tree of the false outputs, and sealing 
 quiet liar sends 12 times the bytes, which costs a correct replica about a tenth of its work.
 
 `equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more` looked for the false readings. It now requires 4 distinct digests in every slot, and that the liar sends nothing else.
+
+## The full lies are the default again
+
+The [audit](audit-data-path.md) found that the limit of 8 loops weakened every fault test with more. It is now the key `focus_loop_count`, which only the default scenario, the benchmark's quiet
+liar and the two tests that count a quiet liar's traffic set. All other tests, the campaign and users' scenarios have the costly lies in all loops, and all four copies of a false output.

@@ -56,6 +56,11 @@ fn check_names_a_replica_that_computes_wrong_results_and_finds_no_violation() {
     command.env("IS_FAULTY", "1").stderr(fs::File::create(site.get_path("replica1.log")).unwrap());
     site.processes.insert("replica1", command.spawn().unwrap());
     site.run_command("status --wait-s 60", 0);
+    // `check` and `export` refuse recordings that share only a few periods.
+    wait_until("10 periods are applied", || {
+        let output = site.create_command("export data/actuator0 --controller-library libpressure.so").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).matches(r#""type":"applied""#).count() >= 10
+    });
     fs::write(site.get_path("fault"), "").unwrap();
     wait_until("replica1 has failed", || site.fetch_node_status("replica1")["state"] == "disagreeing");
     NODE_NAMES.into_iter().for_each(|name| site.stop_node(name, Signal::TERM));

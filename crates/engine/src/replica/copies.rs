@@ -34,7 +34,7 @@ struct StateCopy {
     unrecorded_bytes: Vec<u8>,
 }
 
-struct Standby {
+pub struct Standby {
     log: VisitLog,
     /// Replays use it in place of the shard's lane, so that nothing is counted or published twice.
     replay_lane: Lane<()>,
@@ -78,18 +78,21 @@ pub fn count_copies(node: &Node) -> usize {
     1 + usize::from(node.worker_count > 1 && step_rate <= STANDBY_STEP_RATE_MAX * node.worker_count as f64)
 }
 
-impl ShardCopies {
-    /// `states` must be identical.
-    pub fn new(node: &Node, shard: &Shard, states: Vec<ReplicaShard>) -> Self {
+impl Standby {
+    pub fn new(node: &Node, shard: &Shard) -> Self {
         let settings = &node.cluster.settings;
-        let standby = (states.len() > 1).then(|| {
-            // The largest visit, and the usual ones of a checkpoint interval.
-            let loop_size = 256 + settings.frame_layout.get_total_size() + settings.state_size;
-            let size = 2 * INBOX_SIZE + (CHECKPOINT_PERIODS as usize * shard.loops.len() + 64) * loop_size;
-            let mut replay_lane = Lane::new(node, shard, ());
-            replay_lane.timeline = Arc::default();
-            Standby { log: VisitLog::new(CHECKPOINT_PERIODS as usize * 64, size), replay_lane }
-        });
+        // The largest visit, and the usual ones of a checkpoint interval.
+        let loop_size = 256 + settings.frame_layout.get_total_size() + settings.state_size;
+        let size = 2 * INBOX_SIZE + (CHECKPOINT_PERIODS as usize * shard.loops.len() + 64) * loop_size;
+        let mut replay_lane = Lane::new(node, shard, ());
+        replay_lane.timeline = Arc::default();
+        Self { log: VisitLog::new(CHECKPOINT_PERIODS as usize * 64, size), replay_lane }
+    }
+}
+
+impl ShardCopies {
+    /// `states` must be identical, and two if there is a `standby`.
+    pub fn new(node: &Node, shard: &Shard, states: Vec<ReplicaShard>, standby: Option<Standby>) -> Self {
         let create_copy = |(index, state)| {
             let (unrecorded_visits, unrecorded_bytes) = (VecDeque::with_capacity(64), allocate_vector(1 << 16));
             SpinMutex::new(StateCopy { state, cursor: LogCursor::new(index), unrecorded_visits, unrecorded_bytes })

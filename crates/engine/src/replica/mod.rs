@@ -18,7 +18,7 @@ use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::{Backlogs, Purpose};
-use copies::{Replayer, ShardCopies, count_copies};
+use copies::{Replayer, ShardCopies, Standby, count_copies};
 pub(crate) use effects::VisitEffects;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
@@ -53,10 +53,17 @@ pub fn create_replica_workers<'a>(
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
-    let create_state = |(shard, states): &(&Shard, Vec<_>)| ReplicaShard::new(&node, shard, states, clock);
+    // Touching this memory is most of a rejoin, so each copy and each log gets a thread.
     let copy_count = count_copies(&node);
-    let copies: Vec<_> = shards.iter().flat_map(|shard| std::iter::repeat_n(shard, copy_count)).collect();
-    let mut states = map_in_parallel(&copies, node.worker_count, |shard| create_state(shard)).into_iter();
+    let part_count = 2 * copy_count - 1;
+    let parts: Vec<_> = shards.iter().flat_map(|shard| (0..part_count).map(move |index| (shard, index))).collect();
+    let create_part = |&((shard, states), index): &(&(&Shard, Vec<_>), usize)| match index < copy_count {
+        true => (Some(ReplicaShard::new(&node, shard, states, clock)), None),
+        false => (None, Some(Standby::new(&node, shard))),
+    };
+    let (states, standbys): (Vec<_>, Vec<_>) =
+        map_in_parallel(&parts, part_count * node.worker_count, create_part).into_iter().unzip();
+    let (mut states, mut standbys) = (states.into_iter().flatten(), standbys.into_iter().flatten());
     let create_copies = |shard: &Shard| {
         let mut states: Vec<_> = states.by_ref().take(copy_count).collect();
         for state in &mut states {
@@ -81,7 +88,7 @@ pub fn create_replica_workers<'a>(
                 }
             }
         }
-        ShardCopies::new(&node, shard, states)
+        ShardCopies::new(&node, shard, states, standbys.next())
     };
     let shards: Arc<[_]> = node.get_shards().map(create_copies).collect();
     let lanes: Vec<_> = node.get_shards().map(|shard| Lane::new(&node, shard, ())).collect();

@@ -13,6 +13,7 @@ const QUIET_LIAR: &str = r#"
 kind = "equivocate"
 node = "replica3"
 withholds_commits = true
+focus_loop_count = 8
 
 [[fault]]
 kind = "false_output"

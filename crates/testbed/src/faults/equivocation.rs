@@ -12,9 +12,6 @@ use quorumloop_wire::{
     Status, Value, ValueDigest,
 };
 
-/// The loops of a shard that get extra lies in one period. They take turns.
-pub const FOCUS_LOOP_COUNT: usize = 8;
-
 /// By source: the bits to flip in the first reading.
 pub type Masks = [u16; SOURCE_COUNT_MAX];
 
@@ -87,16 +84,15 @@ impl RewritePlan {
     fn new(outgoing: &Outgoing) -> Self {
         let [own, peer] = [outgoing.node.get_id(), outgoing.peer].map(|id| outgoing.find_replica(id).unwrap_or(0));
         let find_lie = |fault: &Fault| {
-            let FaultKind::Equivocate { variant_count, withholds_commits } = fault.kind else { return None };
+            let FaultKind::Equivocate { variant_count, withholds_commits, focus_loop_count } = fault.kind else {
+                return None;
+            };
             let (loops, variant_count) = (fault.loops.select_in_shard(outgoing.shard), variant_count as u16);
             let first_variant = ((peer + REPLICA_COUNT - own - 1) % REPLICA_COUNT) as u16 % variant_count;
             let loop_count = outgoing.shard.loops.len();
-            let focus_loops = match usize::from(variant_count) >= REPLICA_COUNT {
-                true => LoopSet::ALL,
-                false => (0..FOCUS_LOOP_COUNT)
-                    .map(|offset| (outgoing.period as usize * FOCUS_LOOP_COUNT + offset) % loop_count)
-                    .collect(),
-            };
+            let focus_loops = focus_loop_count.map_or(LoopSet::ALL, |count| {
+                (0..count).map(|offset| (outgoing.period as usize % loop_count * count + offset) % loop_count).collect()
+            });
             Some(Lie { loops, variant_count, first_variant, withholds_commits, focus_loops })
         };
         Self {

@@ -46,9 +46,11 @@ pub fn draw_lies(scenario: &Scenario, fault: &Fault, interval_index: i64) -> Vec
 /// Draws what `peer` is told, which of it is left out, and when the rest arrives.
 fn draw_lie(scenario: &Scenario, peer: NodeId, random: &mut Rng) -> Vec<FaultKind> {
     use MessageClass::*;
-    let content = random
-        .bool()
-        .then(|| FaultKind::Equivocate { variant_count: [1, 4, 4, 7][random.usize(..4)], withholds_commits: false });
+    let content = random.bool().then(|| FaultKind::Equivocate {
+        variant_count: [1, 1, 3, 7][random.usize(..4)],
+        withholds_commits: false,
+        focus_loop_count: None,
+    });
     let omission = match random.u8(..6) {
         0 | 1 => None,
         2 => Some(vec![Commit, Decision]),

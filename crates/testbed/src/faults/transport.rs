@@ -1,6 +1,6 @@
 //! The path of a faulty node's datagrams: first its lies rewrite them, then its links delay or lose them.
 
-use super::equivocation::{Equivocator, FOCUS_LOOP_COUNT, get_divergence};
+use super::equivocation::{Equivocator, get_divergence};
 use super::flood::Flooder;
 use super::forgery::Forger;
 use super::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
@@ -154,9 +154,11 @@ impl Transport {
             host.record_block(shard, block);
         }
         if kind.has_votes() && active.has_kind_anywhere(|fault| *fault == FaultKind::FalseOutput) {
-            // A copy under each replica's name, its own included, then the batch itself. Large shards take turns.
+            // A copy under each replica's name, its own included, then the batch itself. Beside a focused liar, the names take turns.
             let shard = &injector.node.cluster.shards[usize::from(shard)];
-            let name_count = if shard.loops.len() > FOCUS_LOOP_COUNT { 1 } else { REPLICA_COUNT };
+            let has_focus =
+                |fault: &FaultKind| matches!(fault, FaultKind::Equivocate { focus_loop_count: Some(_), .. });
+            let name_count = if active.has_kind_anywhere(has_focus) { 1 } else { REPLICA_COUNT };
             let period = injector.scenario.timing.get_period(header.caused_at) as usize;
             for &sender in shard.replicas.iter().cycle().skip(period % REPLICA_COUNT).take(name_count) {
                 self.send_buffer(Route { header: Header { sender, ..route.header }, ..route }, host);

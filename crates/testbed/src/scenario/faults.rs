@@ -74,6 +74,7 @@ pub struct FaultTable {
     interval_periods: Option<i64>,
     variant_count: Option<u32>,
     withholds_commits: Option<bool>,
+    focus_loop_count: Option<usize>,
     lead_periods: Option<i64>,
     claims_new_epoch: Option<bool>,
     rate_per_s: Option<f64>,
@@ -195,6 +196,9 @@ impl Scenario {
             KindName::Equivocate => FaultKind::Equivocate {
                 variant_count: check_range("variant_count", table.variant_count.take().unwrap_or(3), 1..=1024)?,
                 withholds_commits: table.withholds_commits.take().unwrap_or(false),
+                focus_loop_count: (table.focus_loop_count.take())
+                    .map(|count| check_range("focus_loop_count", count, 1..=quorumloop_engine::SHARD_SIZE_MAX))
+                    .transpose()?,
             },
             KindName::Flood => FaultKind::Flood {
                 rate_per_s: check_range("rate_per_s", table.rate_per_s.take().unwrap_or(100e3), 1.0..=10e6)?,

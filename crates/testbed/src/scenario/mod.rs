@@ -162,6 +162,9 @@ pub enum FaultKind {
         variant_count: u32,
         /// Sends no `COMMIT` and no `DECIDED`, which are the votes that can prove a replica faulty.
         withholds_commits: bool,
+        /// The loops of a shard that get whole false values and readings in one period, in turn; by default all. The others get
+        /// false digests. That makes the liar as cheap as a correct replica, which suits a benchmark; see `journal/liar.md`.
+        focus_loop_count: Option<usize>,
     },
     Withhold,
     /// Sends no messages of these classes.

@@ -42,7 +42,7 @@ const CHOICES: [Choice; 16] = [
     Choice::Partition,
     Choice::ClockStep,
     Choice::Plain(FaultKind::Pause),
-    Choice::Plain(FaultKind::Equivocate { variant_count: 3, withholds_commits: false }),
+    Choice::Plain(FaultKind::Equivocate { variant_count: 3, withholds_commits: false, focus_loop_count: None }),
     Choice::Plain(FaultKind::FalseOutput),
     Choice::Plain(FaultKind::FalseCheckpoint),
     Choice::Plain(FaultKind::Withhold),

@@ -12,7 +12,10 @@ fn simulate_fault(fault: &str) -> Run {
     let keys = format!(
         "duration_ms = 36; loop_count = {LOOP_COUNT}; controller = 'inverter'; worker_count = 1; shard_count = 1"
     );
-    Run::simulate_with_probe(&keys, &[fault, "kind = 'equivocate', node = 'replica3', withholds_commits = true"])
+    Run::simulate_with_probe(
+        &keys,
+        &[fault, "kind = 'equivocate', node = 'replica3', withholds_commits = true, focus_loop_count = 8"],
+    )
 }
 
 /// Returns the most bytes of messages per loop that one correct replica has sent to another in `period`. The liar gets what it asks for.

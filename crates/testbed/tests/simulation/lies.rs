@@ -51,7 +51,8 @@ fn equivocation_is_masked() {
 
 #[test]
 fn equivocation_without_commits_is_masked_and_makes_no_correct_replica_send_more() {
-    let run = simulate_lies(&["kind = 'equivocate', node = 'replica0', withholds_commits = true"]);
+    let run =
+        simulate_lies(&["kind = 'equivocate', node = 'replica0', withholds_commits = true, focus_loop_count = 8"]);
     let mut digests: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     for (_, message) in (0..2).flat_map(|replica| run.get_messages(replica)) {
         if let Body::Observed(digest) = message.body {
