@@ -409,3 +409,46 @@ Other seeds can exceed them: a liar that pretended to have restarted once cost 7
 | An unverifiable commit: 225 schedules, of which 201 in the 12,000 with one replica down, one restarted and asynchrony | The alarm; recovery within 44 periods of the repair |
 | The actuator's clock steps | No miss, except the period that a restart skips |
 | Any clocks step, with asynchrony and up to 4 restarts | At most 86 misses; 109 with a liar and one restart |
+
+## The data path of 0.3.0
+
+Two series, each of three alternating rounds, on hosts without AVX-512. Runs took 3 s; those under interference 5 s, and `fleet/quiet-liar` and `run` 10 s. The first series is of `88a0f47`, with
+at most 1% stolen. The second is of `307b454`, on a host where the floor took up to 1.7 times as long and up to 33% was stolen. Between the two, only the start of a replica and the default of
+the injected liar changed. The manual gives the first series as the quiet host, and the second as the busy one. The older versions run their own liar, which sends more. No run had a violation.
+
+| Figure | Quiet host | Busy host |
+|---|---|---|
+| The floor's work, us | 221 to 274 | 293 to 379 |
+| The floor's p50, us | 360 to 426 | 515 to 583 |
+| `work/even`: work; 0.2.0's | 399, 459, 472; 1,176, 1,088, 1,276 | 816, 706, 661; 1,508, 1,680, 1,264 |
+| `work/even`: p50; 0.2.0's | 464, 515, 527; 619, 609, 731 | 805, 709, 716; 934, 991, 857 |
+| `work/uneven`: work | 461, 465, 518 | 716, 746, 745 |
+| `work/worst-liar`: work | 617, 689, 675 | 896, 896, 762 |
+| `work/stall`: work at ballots; median work | 1,248, 1,571, no ballot; 364, 440, 354 | 1,812, 1,857, no ballot; 629, 613, 562 |
+| `work/stall`: misses in a row | 3, 0, 0 | 2, 4, 1 |
+| `divergent/200`: us per loop; on 2 workers without a standby; 0.2.0's | 21.4, 25.3, 19.6; 8.9, 9.6, 8.1; 11.6, 13.6, 11.2 | 38, 40, 33; 12.5, 12.6, 11.9; 19, 21, 17 |
+| `divergent/200`: ppm; 0.2.0's | 0, 853, 0; 0, 167, 0 | 668,490, 710,287, 188,357; 159,877, 308,520, 70,267 |
+| `divergent/400`: ppm; 0.2.0's | 1,067, 4,663, 3,712; 38,658, 55,218, 44,138 | 792,267, 665,022, 458,290; 716,855, 764,703, 385,843 |
+| `loops/1000`: ppm; 0.2.0's | 0, 1,909, 539; 547, 6,475, 11,395 | 471,415, 796,951, 350,459; 305,733, 799,751, 138,485 |
+| `loops/2000`: ppm; 0.2.0's | 26,985, 8,992, 4,994; 450,020, 500,112, 420,101 | 625,184, 978,677, 872,711; 876,783, 883,422, 821,978 |
+| `run`: ppm; 0.2.0's | 0, 0, 0; 0, 0, 0 | 0, 133, 389; 1,800, 92,453, 7,956 |
+| `run`: percent over the delay bound; 0.2.0's | 9.6, 24.1, 4.9; 28.1, 38.6, 18.4 | 32, 58, 60; 73, 88, 74 |
+| `run`: periods to rejoin; 0.2.0's | 21, 19, 19; 11, 11, 11 | 15, 27, 24; 14, 25, 20 |
+| `fleet/restart`: periods to rejoin; 0.2.0's | 29, 20, 23; 13, 14, 12 | 28, 93, 56; 23, 35, 27 |
+| One loop: p50; 0.2.0's | 170, 169, 173; 214, 184, 209 | 216, 192, 186; 245, 238, 231 |
+| One loop: p50; 0.1.0's | 174, 166, 164; 177, 176, 187 | 221, 197, 185; 251, 236, 214 |
+| `latency/200`: p50; 0.1.0's | 335, 350, 355; 407, 450, 453 | 422, 391, 398; 529, 520, 706 |
+| `latency/200`: p99; 0.1.0's | 439, 490, 484; 573, 583, 612 | 805, 626, 796; 1,020, 886, 1,902 |
+| `latency/200`: ppm; 0.1.0's | 0, 0, 0; 167, 0, 1,000 | 460, 0, 6,523; 13,283, 833, 398,507 |
+| Interference at 1%: ppm; 0.1.0's | 0, 0, 134; 2,700, 2,320, 3,030 | 1,868, 336, 2,446; 50,160, 5,898, 93,922 |
+| `fleet/quiet-liar`: ppm | 0, 0, 0 | 332, 50, 1,642 |
+| `machine/4-cores`: ppm | 0, 0, 3,177 | 566,430, 6,387, 37,060 |
+| `machine/2-cores`: ppm | 0, 0, 0 | 28,667, 6,667, 2,107 |
+| `default/4-cores`: ppm; periods to rejoin | 3,188, 400, 0; 19, 19, 19 | 93,009, 200, 30,104; 96, 17, 40 |
+| `default/2-cores`: ppm | 1,000, 7,600, 2,536 | 65,872, 8,400, 2,400 |
+| `devices/64`: ppm | 0, 0, 177 | 11,531, 438, 414,917 |
+| `network/offload`: ppm | 0, 0, 0 | 887, 0, 907 |
+| `contested-step/eager`: ppm; `sequential` | 0, 0, 0; over 976,000 | 132,000, 0, 354,667; over 987,000 |
+
+The standby copy has two costs that these runs show. A rejoin is slower, and creating the copy and its log in parallel, in `307b454`, has not been shown to help. And with all sources
+inconsistent on a busy host, the replays take time that the ballots need, so this version misses more than 0.2.0. It should stop replaying when its workers are not idle.
