@@ -1,6 +1,6 @@
 //! The entries of a recording: the nodes' blocks, and what the driver did to the nodes.
 
-use quorumloop_wire::{NodeId, Period, ShardId, Time};
+use quorumloop_wire::{DecodeError, NodeId, Period, Reader, ShardId, Time};
 
 /// A driver emits entries in causal order: a block follows every block whose effects it shows.
 #[derive(Clone, Copy, Debug)]
@@ -34,4 +34,58 @@ pub struct Usage {
     pub memory_mib_max: f64,
     /// The largest growth of a node process's resident size after its first second.
     pub memory_growth_mib_max: f64,
+}
+
+const PROCESS_CHANGES: [ProcessChange; 5] = [
+    ProcessChange::Created,
+    ProcessChange::Killed,
+    ProcessChange::Paused,
+    ProcessChange::Resumed,
+    ProcessChange::DiskAlarm,
+];
+
+pub fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
+    let mut append_parts = |parts: &[&[u8]]| parts.iter().for_each(|part| output.extend_from_slice(part));
+    match *entry {
+        Entry::Block { node, shard, bytes } => {
+            append_parts(&[&[1], &node.to_le_bytes(), &shard.to_le_bytes(), &(bytes.len() as u32).to_le_bytes(), bytes])
+        }
+        Entry::Start { first_period } => append_parts(&[&[2], &first_period.to_le_bytes()]),
+        Entry::Process { node, change, at } => {
+            append_parts(&[&[3], &node.to_le_bytes(), &[change as u8], &at.to_le_bytes()])
+        }
+        Entry::Lost { node, shard, block_count } => {
+            append_parts(&[&[4], &node.to_le_bytes(), &shard.to_le_bytes(), &block_count.to_le_bytes()])
+        }
+        Entry::End(Usage { cpu_core_count, memory_mib_max, memory_growth_mib_max }) => append_parts(&[
+            &[5],
+            [cpu_core_count, memory_mib_max, memory_growth_mib_max].map(f64::to_le_bytes).as_flattened(),
+        ]),
+    }
+}
+
+pub(crate) fn decode_entry<'a>(reader: &mut Reader<'a>) -> Result<Entry<'a>, DecodeError> {
+    Ok(match reader.read_u8()? {
+        1 => {
+            let (node, shard, size) = (reader.read_u16()?, reader.read_u16()?, reader.read_u32()?);
+            Entry::Block { node, shard, bytes: reader.read_bytes(size as usize)? }
+        }
+        2 => Entry::Start { first_period: reader.read_number("first_period")? },
+        3 => Entry::Process {
+            node: reader.read_u16()?,
+            change: PROCESS_CHANGES[reader.read_index("process_change", PROCESS_CHANGES.len())?],
+            at: reader.read_number("at")?,
+        },
+        4 => Entry::Lost {
+            node: reader.read_u16()?,
+            shard: reader.read_u16()?,
+            block_count: reader.read_number("block_count")? as u64,
+        },
+        5 => Entry::End(Usage {
+            cpu_core_count: f64::from_le_bytes(reader.read_array()?),
+            memory_mib_max: f64::from_le_bytes(reader.read_array()?),
+            memory_growth_mib_max: f64::from_le_bytes(reader.read_array()?),
+        }),
+        value => return Err(DecodeError::InvalidField { name: "entry_type", value: value.into() }),
+    })
 }

@@ -1,9 +1,10 @@
 //! The recording file: a header, then checksummed chunks of compressed entries. `README.md` has the layout.
 
 use crate::compression::{CHUNK_SIZE_MAX, Compressor, Decompressor};
-use crate::entry::{Entry, ProcessChange, Usage};
+pub use crate::entry::encode_entry;
+use crate::entry::{Entry, decode_entry};
 use anyhow::{Context, Result, ensure};
-use quorumloop_wire::{DecodeError, Reader};
+use quorumloop_wire::Reader;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
@@ -20,57 +21,6 @@ const FILE_HEADER_SIZE: usize = MAGIC.len() + size_of::<u32>();
 const CHUNK_HEADER_SIZE: usize = size_of::<u32>() + size_of::<u64>();
 /// A chunk is written once its entries have this size.
 pub const CHUNK_SIZE: usize = 256 << 10;
-
-const PROCESS_CHANGES: [ProcessChange; 5] = [
-    ProcessChange::Created,
-    ProcessChange::Killed,
-    ProcessChange::Paused,
-    ProcessChange::Resumed,
-    ProcessChange::DiskAlarm,
-];
-
-pub fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
-    let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| output.extend_from_slice(part));
-    match *entry {
-        Entry::Block { node, shard, bytes } => {
-            put(&[&[1], &node.to_le_bytes(), &shard.to_le_bytes(), &(bytes.len() as u32).to_le_bytes(), bytes])
-        }
-        Entry::Start { first_period } => put(&[&[2], &first_period.to_le_bytes()]),
-        Entry::Process { node, change, at } => put(&[&[3], &node.to_le_bytes(), &[change as u8], &at.to_le_bytes()]),
-        Entry::Lost { node, shard, block_count } => {
-            put(&[&[4], &node.to_le_bytes(), &shard.to_le_bytes(), &block_count.to_le_bytes()])
-        }
-        Entry::End(Usage { cpu_core_count, memory_mib_max, memory_growth_mib_max }) => {
-            put(&[&[5], [cpu_core_count, memory_mib_max, memory_growth_mib_max].map(f64::to_le_bytes).as_flattened()])
-        }
-    }
-}
-
-fn decode_entry<'a>(reader: &mut Reader<'a>) -> Result<Entry<'a>, DecodeError> {
-    Ok(match reader.read_u8()? {
-        1 => {
-            let (node, shard, size) = (reader.read_u16()?, reader.read_u16()?, reader.read_u32()?);
-            Entry::Block { node, shard, bytes: reader.read_bytes(size as usize)? }
-        }
-        2 => Entry::Start { first_period: reader.read_number("first_period")? },
-        3 => Entry::Process {
-            node: reader.read_u16()?,
-            change: PROCESS_CHANGES[reader.read_index("process_change", PROCESS_CHANGES.len())?],
-            at: reader.read_number("at")?,
-        },
-        4 => Entry::Lost {
-            node: reader.read_u16()?,
-            shard: reader.read_u16()?,
-            block_count: reader.read_number("block_count")? as u64,
-        },
-        5 => Entry::End(Usage {
-            cpu_core_count: f64::from_le_bytes(reader.read_array()?),
-            memory_mib_max: f64::from_le_bytes(reader.read_array()?),
-            memory_growth_mib_max: f64::from_le_bytes(reader.read_array()?),
-        }),
-        value => return Err(DecodeError::InvalidField { name: "entry_type", value: value.into() }),
-    })
-}
 
 /// Passes each entry of `bytes`, a sequence of [`encode_entry`] outputs, to `visit`.
 pub fn decode_entries<'a>(bytes: &'a [u8], mut visit: impl FnMut(Entry<'a>) -> Result<()>) -> Result<()> {

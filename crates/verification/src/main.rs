@@ -127,7 +127,7 @@ fn run_command(command: Command) -> Result<bool, String> {
         Command::Swarm(options) => run_swarm(&options),
         Command::Campaign(options) => Ok(run_campaign(&options)),
         Command::Scenario { family, seed } => {
-            print!("{}", Case::generate(family, seed).text);
+            print!("{}", Case::generate_from_seed(family, seed).text);
             Ok(true)
         }
         Command::Explore { ballot_count, input_count, thread_count } => {

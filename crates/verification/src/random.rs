@@ -11,7 +11,7 @@ impl Random {
     }
 
     /// Returns an independent generator, so that one component's draws do not shift another's.
-    pub fn fork(&mut self) -> Self {
+    pub fn fork_generator(&mut self) -> Self {
         Self::new(self.draw_seed())
     }
 

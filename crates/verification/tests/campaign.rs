@@ -42,7 +42,7 @@ fn the_most_loaded_large_shards_miss_nothing() {
 #[test]
 fn a_liar_just_below_a_flood_delays_no_loop_of_another_liar() {
     let generate_case = |simulator_seed| {
-        let case = Case::generate(Family::SelectiveLiar, 2250);
+        let case = Case::generate_from_seed(Family::SelectiveLiar, 2250);
         let (old_keys, new_keys) =
             ("seed = 2250\nduration_ms = 714", format!("seed = {simulator_seed}\nduration_ms = 90"));
         assert!(case.text.contains(old_keys) && case.text.contains("variant_count = 21,"), "{}", case.text);

@@ -2,8 +2,7 @@
 
 use super::model::Model;
 use super::{COLUMN_COUNT, Coder, Column, EXPONENT_BIT_COUNT, truncate_bits, update_checksum};
-use crate::entry::Entry;
-use crate::recording::encode_entry;
+use crate::entry::{Entry, encode_entry};
 use std::cell::RefCell;
 
 /// The columns are under a third of a chunk, so a higher level has little to gain.

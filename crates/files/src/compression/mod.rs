@@ -66,8 +66,7 @@ fn update_checksum(checksum: u64, entry: &[u8]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entry::Entry;
-    use crate::recording::encode_entry;
+    use crate::entry::{Entry, encode_entry};
 
     /// Returns a block of records with valid types, small numbers and random sizes, which usually ends inside a record.
     fn create_random_block(random: &mut fastrand::Rng) -> Vec<u8> {

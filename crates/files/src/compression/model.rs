@@ -159,7 +159,7 @@ impl LoopTable {
 }
 
 /// The last row of each loop, by the index of its model, in one array per parity of the period. A row of another size
-/// overwrites parts of its neighbours, which then only take more space.
+/// overwrites parts of the adjacent ones, which then only take more space.
 #[derive(Default)]
 struct RowTable([Vec<u8>; 2]);
 

@@ -8,14 +8,11 @@ use crate::{CheckpointFile, StorageError, write_atomically};
 use quorumloop_controller::Retention;
 use quorumloop_engine::{CertificateOpener, EarlierLayouts, Layout, Node, OpenError};
 use quorumloop_wire::{LoopId, QUORUM_SIZE};
-use refusal::{Obstacle, Refusal};
+use refusal::{IMPORT_DIRECTORY, Obstacle, Refusal};
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-
-/// In a data directory: copies of other replicas' checkpoint files, for loops that move to this one.
-const IMPORT_DIRECTORY: &str = "import";
 
 /// What a replica starts with.
 #[derive(Default)]

@@ -1,10 +1,11 @@
 //! Tells an operator which changed settings keep a replica from using its stored state, and how to go on.
 
-use super::IMPORT_DIRECTORY;
 use quorumloop_controller::{ConversionError, Retention};
 use quorumloop_engine::Layout;
 use std::fmt;
 
+/// In a data directory: copies of other replicas' checkpoint files, for loops that move to this one.
+pub const IMPORT_DIRECTORY: &str = "import";
 const LISTED_LOOP_COUNT_MAX: usize = 4;
 
 /// Why one loop cannot be carried over. A string is the loop's name.

@@ -11,7 +11,7 @@ pub struct FenceGuard {
     period: Period,
     offset: Time,
     was_tentative: bool,
-    /// The loops that have not voted yet. One that stalls needs the guard for longer than its neighbours.
+    /// The loops that have not voted yet. One that stalls needs the guard for longer than the others.
     guarded_loops: LoopSet,
 }
 

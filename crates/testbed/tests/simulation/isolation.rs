@@ -37,7 +37,7 @@ fn list_applications(run: &Run) -> Applications {
 
 /// Requires that the other loops get every setpoint of a run without a fault, and hardly later.
 #[track_caller]
-fn simulate_beside_neighbors(faults: &[String]) -> Run {
+fn simulate_beside_other_loops(faults: &[String]) -> Run {
     let faults: Vec<_> = faults.iter().map(|fault| format!("{fault}, loops = [{FAULTY_LOOP}]")).collect();
     let run = Run::simulate(KEYS, &faults);
     let applications = list_applications(&run);
@@ -51,11 +51,11 @@ fn simulate_beside_neighbors(faults: &[String]) -> Run {
 }
 
 #[test]
-fn a_loop_that_is_past_its_fault_limit_for_300_periods_costs_its_neighbors_nothing() {
+fn a_loop_that_is_past_its_fault_limit_for_300_periods_costs_the_other_loops_nothing() {
     for fault in ["kind = 'link', loss = 1, from = ['replica@']", "kind = 'withhold', node = 'replica@'"] {
         let faults =
             ["2", "3"].map(|replica| format!("{}, at_ms = 40, duration_ms = 600", fault.replace('@', replica)));
-        let run = simulate_beside_neighbors(&faults);
+        let run = simulate_beside_other_loops(&faults);
         let applied_periods: BTreeSet<_> = run.get_setpoints(FAULTY_LOOP).into_keys().collect();
         assert!(applied_periods.range(20..320).count() < 30, "{run}");
         assert_eq!(applied_periods.range(320 + RECOVERY_PERIODS_MAX..600).count(), 30, "{run}");
@@ -63,8 +63,8 @@ fn a_loop_that_is_past_its_fault_limit_for_300_periods_costs_its_neighbors_nothi
 }
 
 #[test]
-fn a_loop_that_keeps_repairing_its_state_costs_its_neighbors_nothing() {
-    let run = simulate_beside_neighbors(&["kind = 'corrupt_state', node = 'replica1', interval_periods = 50".into()]);
+fn a_loop_that_keeps_repairing_its_state_costs_the_other_loops_nothing() {
+    let run = simulate_beside_other_loops(&["kind = 'corrupt_state', node = 'replica1', interval_periods = 50".into()]);
     let restarts = run.get_records(get_replica_node(1)).filter_map(|(_, record)| match record {
         Record::Restarted { loop_id, cause } => Some((loop_id, cause)),
         _ => None,

@@ -3,10 +3,12 @@
 //! The checker excuses a miss that has a cause. Each [`Family`] is built so that no cause exists in some periods, and
 //! requires that those have no miss at all, which tests the checker's excuses too.
 
+mod family;
 mod faults;
 mod generator;
 
-pub use generator::{Case, Family};
+pub use family::Family;
+pub use generator::Case;
 
 use crate::seeds::run_seeds;
 use quorumloop_controller::Registry;
@@ -31,7 +33,7 @@ pub struct Summary {
 
 /// Runs one case of `family` per seed.
 pub fn run_cases(family: Family, seeds: Range<u64>, thread_count: usize) -> Summary {
-    run_generated_cases(|seed| Case::generate(family, seed), seeds, thread_count)
+    run_generated_cases(|seed| Case::generate_from_seed(family, seed), seeds, thread_count)
 }
 
 pub fn run_generated_cases(

@@ -1,7 +1,7 @@
 //! Rule N on the votes of a state: what each replica can be brought to carry into a new epoch.
 
-use super::participant::{Envelope, Participant, SLOT, TIMING, Votes};
-use super::rounds::{BYZANTINE, FIRST_BALLOT, State};
+use super::participant::{BYZANTINE, Envelope, Participant, SLOT, TIMING, Votes};
+use super::rounds::{FIRST_BALLOT, State};
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;

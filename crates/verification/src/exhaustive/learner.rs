@@ -1,7 +1,6 @@
 //! What a production [`Actuator`] can apply on the early votes of a state.
 
-use super::participant::{TIMING, Votes};
-use super::rounds::BYZANTINE;
+use super::participant::{BYZANTINE, TIMING, Votes};
 use crate::proposal::{FRAME_SIZE, Proposal};
 use quorumloop_protocol::{Action, Actuator, Clock, ExecutionMode, FrameLayout, Settings};
 use quorumloop_wire::{OutputStatement, Period, SlotIndex};

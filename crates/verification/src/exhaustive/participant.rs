@@ -1,11 +1,11 @@
 //! One correct replica's production [`Agreement`], and the votes that it has cast.
 
-use super::rounds::BYZANTINE;
 use crate::proposal::{FRAME_SIZE, Proposal, get_readings};
 use quorumloop_protocol::{Agreement, CandidateValue, Context, FrameLayout, LoopSet, Timing};
 use quorumloop_wire::{Ballot, Body, Message, MessageGroup, Period, ReplicaSet, SlotId, Time};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+pub const BYZANTINE: usize = 3;
 pub const TIMING: Timing = Timing::new(8, 1);
 /// The period of the slot before the one under test.
 pub const PREVIOUS_PERIOD: Period = 99;

@@ -1,12 +1,11 @@
 //! The successors of a state in each round: every delivery that the network and the Byzantine replica can choose.
 
-use super::participant::{Envelope, PREVIOUS_PERIOD, Participant, TIMING, Votes};
+use super::participant::{BYZANTINE, Envelope, PREVIOUS_PERIOD, Participant, TIMING, Votes};
 use crate::proposal::{ABSENT, FORGED, Proposal};
 use quorumloop_wire::{Ballot, Body, History, Period, ReplicaSet, Status, Time, get_relayed_origins};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-pub const BYZANTINE: usize = 3;
 /// The first recovery ballot. It follows every observed period.
 pub const FIRST_BALLOT: Ballot = PREVIOUS_PERIOD + 2;
 

@@ -5,15 +5,12 @@
 
 use super::process::Process;
 use super::scenario::NetworkFault;
-use super::schedule::{ACTUATOR, CLOCK_STEP_MAX, HOP, NODE_COUNT, SENSOR, Schedule};
+use super::schedule::{ACTUATOR, CLOCK_STEP_MAX, HOP, MONOTONIC_ORIGIN, NODE_COUNT, SENSOR, Schedule};
 use crate::random::Random;
 use crate::violation::{Violation, check_property};
 use quorumloop_protocol::{Clock, FenceGuard, SavedTimeline, Timeline, TimelineRole, UsedPeriods};
 use quorumloop_wire::{ClockMessage, NUMBER_MAX, Period, REPLICA_COUNT, ReplicaSet, Time};
 use std::collections::BTreeMap;
-
-/// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
-pub const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
 
 /// The sender and the recipient.
 type Route = (usize, usize);

@@ -1,16 +1,16 @@
 //! What each simulated loop has of its own: sensors, links, an adversary, an actuator and the checkers.
 
-use super::Ending;
 use super::adversary::Adversary;
-use super::clocks::{Clocks, MONOTONIC_ORIGIN, read_true_clock};
+use super::clocks::{Clocks, read_true_clock};
 use super::early_votes::EarlyVoteTraffic;
 use super::liveness::LivenessChecker;
 use super::network::Network;
+use super::outcome::Ending;
 use super::packet::{Class, Packet};
 use super::process::Process;
 use super::safety::SafetyChecker;
 use super::scenario::NodeFault;
-use super::schedule::{ACTUATOR, HOP, Schedule};
+use super::schedule::{ACTUATOR, HOP, MONOTONIC_ORIGIN, Schedule};
 use super::sensors::Sensors;
 use crate::Violation;
 use crate::random::Random;
@@ -32,7 +32,7 @@ pub struct ControlLoop<'a> {
     pub evicted_adversary: Option<Adversary<'a>>,
     pub safety: SafetyChecker<'a>,
     pub liveness: LivenessChecker<'a>,
-    /// Once this is set, the loop is checked for safety until its neighbours have ended too.
+    /// Once this is set, the loop is checked for safety until the shard's other loops have ended too.
     pub ending: Option<Ending>,
 }
 
@@ -44,10 +44,12 @@ impl<'a> ControlLoop<'a> {
             disrupted: ReplicaSet::EMPTY,
             actuator: Actuator::new(&schedule.settings, read_true_clock(schedule, ACTUATOR, now - HOP)),
             actuator_due_at: now,
-            sensors: Sensors::new(schedule, random.fork()),
+            sensors: Sensors::new(schedule, random.fork_generator()),
             network: Network::new(schedule),
             early_traffic: EarlyVoteTraffic::new(schedule),
-            adversary: schedule.find_byzantine_replica().map(|index| Adversary::new(schedule, index, random.fork())),
+            adversary: schedule
+                .find_byzantine_replica()
+                .map(|index| Adversary::new(schedule, index, random.fork_generator())),
             evicted_adversary: None,
             safety: SafetyChecker::new(schedule),
             liveness: LivenessChecker::new(schedule),

@@ -1,8 +1,8 @@
 //! What a new epoch may start from, and when a loop may stall instead.
 
 use super::outbox::Executed;
-use super::process::create_state;
 use super::schedule::Schedule;
+use super::step::create_state;
 use crate::Violation;
 use crate::violation::check_property;
 use quorumloop_wire::{

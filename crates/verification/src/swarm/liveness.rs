@@ -1,10 +1,10 @@
 //! The properties that depend on the scenario: hop bounds, rejoin, progress under overload and recovery.
 
 use super::outbox::Executed;
+use super::outcome::{Ending, Maxima};
 use super::safety::SafetyChecker;
 use super::scenario::{Expectation, NetworkFault, NodeFault};
 use super::schedule::{HOP, REJOIN_PERIODS_MAX, Schedule};
-use super::{Ending, Maxima};
 use crate::Violation;
 use crate::proposal::ABSENT;
 use crate::violation::check_property;

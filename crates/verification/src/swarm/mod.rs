@@ -8,64 +8,34 @@ mod control_loop;
 mod early_votes;
 mod epochs;
 mod liveness;
-mod neighbours;
 mod network;
 mod outbox;
+mod outcome;
 mod packet;
 mod process;
 mod safety;
 mod scenario;
 mod schedule;
 mod sensors;
+mod shard_layout;
 mod simulation;
+mod step;
 
+pub use outcome::{Ending, Maxima, Outcome};
 pub use scenario::{Expectation, Scenario, get_scenarios};
 
 use crate::Violation;
 use crate::seeds::run_seeds;
-use neighbours::ShardLayout;
 use schedule::Schedule;
+use shard_layout::ShardLayout;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// The largest value of each named quantity.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Maxima(pub BTreeMap<&'static str, i64>);
-
-impl Maxima {
-    fn record_value(&mut self, name: &'static str, value: i64) {
-        let maximum = self.0.entry(name).or_insert(value);
-        *maximum = value.max(*maximum);
-    }
-
-    fn record_maxima(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, &value)| self.record_value(name, value));
-    }
-}
-
-/// How a schedule without a violation ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ending {
-    Completed,
-    /// A commit that no second replica could verify stalled the loop, a correct replica raised the alarm, and the loop
-    /// recovered once the faulty replica was restarted.
-    Alarmed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
-    pub ending: Ending,
-    pub period_count: i64,
-    /// Covers the time, sender, recipient and bytes of every packet that a correct node sent.
-    pub packet_hash: u64,
-    pub maxima: Maxima,
-}
-
 /// With `is_tracing`, prints every fault, message and decision.
 pub fn run_schedule(scenario: &Scenario, seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
-    let layout = ShardLayout::draw(scenario, seed);
-    let schedules = layout.create_schedules(&Schedule::draw(scenario, seed));
+    let layout = ShardLayout::from_seed(scenario, seed);
+    let schedules = layout.create_schedules(&Schedule::from_seed(scenario, seed));
     let result = catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(&schedules, is_tracing).run_to_end()));
     result.unwrap_or_else(|_| Err(Violation { property: "no panic", detail: "see the standard error stream".into() }))
 }

@@ -1,10 +1,10 @@
 //! Collects what one replica sends, executes and reports in the simulated loops.
 
-use super::packet::Packet;
-use super::process::{Job, open_certificate, read_state_hash};
+use super::packet::{Packet, open_certificate};
 use super::schedule::{FIRST_LOOP_ID, Schedule};
+use super::step::read_state_hash;
 use crate::proposal::Proposal;
-use quorumloop_protocol::{Effects, Event, Execution, RestartCause};
+use quorumloop_protocol::{Effects, Event, Execution, RestartCause, StepJob};
 use quorumloop_wire::{Checkpoint, CheckpointId, LoopId, Message, Period, ReplicaSet, SlotId, Time};
 
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +23,17 @@ pub struct Executed {
     pub is_corrupt: bool,
     /// The replicas that the evidence of this checkpoint interval names as faulty.
     pub accused: ReplicaSet,
+}
+
+pub enum Job {
+    Step(Box<StepJob>),
+    Answer(usize),
+    /// The simulation delivers this only if the signatures are valid.
+    Verify {
+        peer: usize,
+        schedule_index: usize,
+        certificate: Vec<u8>,
+    },
 }
 
 pub enum Effect {

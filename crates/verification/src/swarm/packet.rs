@@ -2,6 +2,7 @@
 
 use super::schedule::SENSOR;
 use crate::proposal::Proposal;
+use quorumloop_protocol::OpenedCertificate;
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, ClockMessage, GroupWriter, Kind, Message, MessageGroup, OutputStatement,
     REPLICA_COUNT, Reader, ReplicaSet, Report, Sample, Status,
@@ -174,4 +175,8 @@ impl fmt::Debug for Packet {
             _ => body.fmt(formatter),
         }
     }
+}
+
+pub fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
+    OpenedCertificate::parse(bytes).expect("the certificate has been verified")
 }

@@ -1,82 +1,18 @@
 //! Drives one production [`Replica`] as the engine does: rules run only on input or at the wake time, and steps,
 //! verifications and replies are jobs that finish later.
 
-use super::clocks::MONOTONIC_ORIGIN;
-use super::outbox::{Effect, Outbox};
-use super::packet::{PROOF, Packet, decode_group, encode_certificate};
-use super::scenario::NodeFault;
-use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, Schedule};
+use super::outbox::{Effect, Job, Outbox};
+use super::packet::{PROOF, Packet, decode_group, encode_certificate, open_certificate};
+use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, MONOTONIC_ORIGIN, Schedule};
+use super::step::{create_state, execute_step, get_first_checkpoint};
 use crate::proposal::Proposal;
 use crate::random::Random;
-use quorumloop_protocol::{Clock, LoopSet, OpenedCertificate, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
-use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, GroupWriter, Input, Kind, LoopId, Message, Period, REPLICA_COUNT,
-    ReplicaSet, SlotId, Time, Value,
-};
+use quorumloop_protocol::{Clock, LoopSet, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
+use quorumloop_wire::{Body, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value};
 use std::collections::VecDeque;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Packets per simulated loop.
 const SOCKET_CAPACITY: usize = 64;
-
-pub enum Job {
-    Step(Box<StepJob>),
-    Answer(usize),
-    /// The simulation delivers this only if the signatures are valid.
-    Verify {
-        peer: usize,
-        schedule_index: usize,
-        certificate: Vec<u8>,
-    },
-}
-
-/// The state is a hash of the previous state and of everything that a controller sees, repeated to fill its size.
-pub fn create_state(state_hash: u64, size: usize) -> Vec<u8> {
-    state_hash.to_le_bytes().repeat(size / 8)
-}
-
-pub fn read_state_hash(state: &[u8]) -> u64 {
-    u64::from_le_bytes(*state.first_chunk().expect("the state has 8 bytes"))
-}
-
-pub fn compute_setpoints(state_hash: u64) -> [f32; 2] {
-    [(state_hash >> 40) as f32, (state_hash & 0xff_ffff) as f32]
-}
-
-pub fn open_certificate(bytes: &[u8]) -> OpenedCertificate<'_> {
-    OpenedCertificate::parse(bytes).expect("the certificate has been verified")
-}
-
-/// The hash of the state after a step.
-pub fn compute_state_hash(
-    state: &[u8],
-    input: &Input,
-    loop_id: LoopId,
-    previous_period: Period,
-    is_state_lost: bool,
-) -> u64 {
-    let context = u64::from(loop_id) << 48 ^ (previous_period as u64) << 1 ^ u64::from(is_state_lost);
-    let hash = xxh3_64_with_seed(&input.period.to_le_bytes(), xxh3_64_with_seed(state, context));
-    input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash))
-}
-
-fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
-    let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
-    let (input, state, setpoints) = job.get_arguments();
-    let hash = compute_state_hash(state, &input, loop_id, previous_period, is_state_lost) ^ u64::from(is_corrupt);
-    state.as_chunks_mut().0.fill(hash.to_le_bytes());
-    setpoints.copy_from_slice(&compute_setpoints(hash));
-    let may_fail = schedule.scenario.node_fault == NodeFault::FailingInputs
-        && schedule.settings.timing.get_tick(input.period) < schedule.faults_end_at;
-    job.failure = (may_fail && hash.is_multiple_of(3)).then_some(StepFailure::Panic);
-}
-
-/// The `RESET` with which the loop's first epoch began.
-pub fn get_first_checkpoint(schedule: &Schedule) -> Checkpoint {
-    let (period, state) = (schedule.first_period - 1, create_state(1, schedule.settings.state_size));
-    let id = CheckpointId { epoch: period, slot: 0 };
-    Checkpoint { loop_id: schedule.get_loop_id(), id, period, state_digest: Digest::compute(&[&state]) }
-}
 
 /// By schedule: every certificate that the replica has saved, the newest last.
 type Disk = Vec<Vec<Vec<u8>>>;
@@ -134,8 +70,8 @@ impl<'a> Process<'a> {
 
     /// Replaces the process by a new one. Each loop's file is intact, old or missing. Without the actuator, only disks
     /// hold the timeline, so none is missing then.
-    pub fn restart(&mut self, clock: Clock) {
-        let (disk, random) = (std::mem::take(&mut self.disk), self.random.fork());
+    pub fn restart_from_disk(&mut self, clock: Clock) {
+        let (disk, random) = (std::mem::take(&mut self.disk), self.random.fork_generator());
         let has_cut_clock_links = self.schedules[0].scenario.has_cut_clock_links;
         let select_version = |version_count| {
             let choices = [None, Some(self.random.draw_index(version_count)), Some(version_count - 1)];
@@ -197,7 +133,7 @@ impl<'a> Process<'a> {
         self.paused_until.max(if has_input { Time::MIN } else { self.wake_at.min(signing_at) })
     }
 
-    pub fn poll(&mut self, now: Time, clock: Clock) {
+    pub fn poll_replica(&mut self, now: Time, clock: Clock) {
         self.replica.set_clock(clock, &mut self.outbox);
         let mut has_input = !self.packets.is_empty();
         self.store_packets();

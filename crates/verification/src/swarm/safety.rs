@@ -3,10 +3,10 @@
 use super::epochs::EpochChecker;
 use super::outbox::Executed;
 use super::packet::Packet;
-use super::process::{compute_setpoints, get_first_checkpoint};
 use super::scenario::{NodeFault, Scenario};
 use super::schedule::{ACTUATOR, Schedule};
 use super::sensors::PeriodFrames;
+use super::step::{compute_setpoints, get_first_checkpoint};
 use crate::Violation;
 use crate::proposal::{ABSENT, Proposal};
 use crate::violation::check_property;

@@ -158,7 +158,7 @@ impl Scenario {
         matches!(self.node_fault, NodeFault::MovingLiar(_) | NodeFault::MovingLiarAndRestarts(_))
     }
 
-    /// A new epoch takes a stall of [`STALL_PERIODS`], and a replica that cannot vote or pretends so.
+    /// A new epoch takes a stall of [`STALL_PERIODS`], and a replica that cannot vote or claims so.
     pub fn allows_new_epoch(&self) -> bool {
         let may_stall = match self.expectation {
             Expectation::Masked | Expectation::SafetyOnly => false,
@@ -283,15 +283,15 @@ pub fn get_scenarios() -> Vec<Scenario> {
             rows.push((name, Byzantine, network_fault, node_fault, 16, periods, Recovers(30)));
         }
     }
-    // A liar that pretends to have restarted can draw a correct replica into a change of epoch, which must then finish.
+    // A liar that claims to have restarted can draw a correct replica into a change of epoch, which must then finish.
     for name in ["async-long", "links", "overload-byzantine", "pause-one-150-byzantine", "pause-two-150-byzantine", "pause-all-150-byzantine", "partition-one-150-byzantine", "partition-two-150-byzantine"] {
         let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
-        rows.push((format!("pretender-{name}"), row.1, row.2, row.3, row.4, row.5, Recovers(70)));
+        rows.push((format!("false-restart-{name}"), row.1, row.2, row.3, row.4, row.5, Recovers(70)));
     }
     // An outage that is too short for a change of epoch keeps its limit.
     let row = rows.iter().find(|row| row.0 == "async").expect("the scenario exists");
-    rows.push(("pretender-async".into(), row.1, row.2, row.3, row.4, row.5, row.6));
-    for name in ["pretender-links", "pretender-async-long", "restart-byzantine", "restart-byzantine-consistent"] {
+    rows.push(("false-restart-async".into(), row.1, row.2, row.3, row.4, row.5, row.6));
+    for name in ["false-restart-links", "false-restart-async-long", "restart-byzantine", "restart-byzantine-consistent"] {
         let row = rows.iter().find(|row| row.0 == name).expect("the scenario exists");
         rows.push((format!("leader-{name}"), row.1, row.2, row.3, row.4, row.5, row.6));
     }
@@ -306,7 +306,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_cut_clock_links: name.ends_with("-cut"),
             has_empty_disks: name.ends_with("-empty"),
             has_late_commits: name.ends_with("-late-commits"),
-            has_false_reports: permanent_fault == Byzantine && (name.contains("pretender-") || node_fault.loses_votes()),
+            has_false_reports: permanent_fault == Byzantine && (name.contains("false-restart-") || node_fault.loses_votes()),
             has_false_lead: name.starts_with("leader-"),
             has_slow_steps: name == "slow-steps",
             has_wide_shard: name.starts_with("wide-"),

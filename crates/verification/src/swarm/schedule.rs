@@ -14,6 +14,8 @@ pub const ACTUATOR: usize = REPLICA_COUNT + 1;
 pub const NODE_COUNT: usize = REPLICA_COUNT + 2;
 pub const REJOIN_PERIODS_MAX: Period = 50;
 pub const CLOCK_STEP_MAX: Time = 3_600_000_000_000;
+/// Monotonic clocks count from here, so that confusing the two clocks has a visible effect.
+pub const MONOTONIC_ORIGIN: Time = 1_234_567_890_123;
 pub const FIRST_LOOP_ID: LoopId = 7;
 /// Far enough from 0 for a process that is older than the largest clock step.
 const BASE_PERIOD: Period = 8_000_000;
@@ -91,7 +93,7 @@ fn draw_settings(source_count: usize, sensor_count: usize, early_votes: bool, ra
 }
 
 impl<'a> Schedule<'a> {
-    pub fn draw(scenario: &'a Scenario, seed: u64) -> Self {
+    pub fn from_seed(scenario: &'a Scenario, seed: u64) -> Self {
         let random = &mut Random::new(seed);
         let source_count = 1 + random.draw_index(SOURCE_COUNT);
         let has_command = source_count > 1 && !scenario.has_consistent_sources && random.draw_chance(25);

@@ -1,10 +1,61 @@
-//! Faults of the timeline: devices that could disturb each other through it, and restarts while it is shifted.
+//! Faults of the timeline: clock steps, devices that could disturb each other through it, and restarts while it is shifted.
 
 use super::{Generator, PERIOD_US};
 use crate::campaign::faults::*;
 use quorumloop_wire::{LoopId, REPLICA_COUNT};
 
 impl Generator {
+    pub(super) fn add_clock_faults(&mut self) {
+        let [stepped, stopped, ..] = &self.draw_replicas().map(format_replica);
+        self.add_fault(0..60, |random| draw_clock_step(random, stepped));
+        for _ in 0..=self.random.draw_index(2) {
+            let node = self.random.draw_item(&[stepped, stopped, stopped]);
+            self.add_fault(0..60, |random| draw_stop(random, node));
+        }
+    }
+
+    pub(super) fn add_timeline_faults(&mut self) {
+        // A permanent step must reach every replica node, or the clocks never agree again.
+        self.replica_node_count_max = REPLICA_COUNT;
+        let replicas = self.draw_replicas().map(format_replica);
+        let [sensors, actuators] = ["'sensors'", "'actuators'"].map(String::from);
+        let nodes: Vec<_> = [&actuators, &sensors].into_iter().chain(&replicas).collect();
+        for _ in 0..=self.random.draw_index(2) {
+            self.add_common_step(&nodes);
+        }
+        let starts = 0..self.end_period + 40;
+        // The timeline outlives the actuator node or the replicas. Periods can repeat if it is lost on both at once.
+        let stopped_nodes = match self.random.draw_index(5) {
+            0 => return,
+            1 => return self.add_fault(starts, |random| draw_lie(random, &replicas[0])),
+            2 => return self.add_fault(starts, draw_network_fault),
+            3 => &nodes[..3],
+            _ => &nodes[1..],
+        };
+        for _ in 0..=self.random.draw_index(5) {
+            let node = self.random.draw_item(stopped_nodes);
+            self.add_fault(starts.clone(), |random| draw_stop(random, node));
+        }
+    }
+
+    /// Steps the clocks of all `nodes` or of some, at nearly the same time. Only a step of all may be permanent.
+    fn add_common_step(&mut self, nodes: &[&String]) {
+        let (percent, offset_us) = (self.random.draw_item(&[50, 80, 100, 100]), draw_clock_offset_us(&mut self.random));
+        let offset_us = if self.random.draw_chance(30) { offset_us - offset_us % PERIOD_US } else { offset_us };
+        let (interval_us, spread_us) = (self.draw_interval_us(0..60), self.random.draw_item(&[0, 300, 5000, 100_000]));
+        let is_permanent = percent == 100 && self.random.draw_chance(50);
+        for node in nodes {
+            if self.random.draw_chance(percent) {
+                let delay_us = self.random.draw_number(0..=spread_us);
+                let times = self.format_times(interval_us.start + delay_us..interval_us.end + delay_us);
+                // A fault without a duration would end at its node's restart.
+                let start = times.split(',').next().unwrap_or_default();
+                let times = if is_permanent { format!("{start}, duration_ms = 1e6") } else { times };
+                self.faults.push(format!("{}, {times}", format_clock_step(node, offset_us)));
+            }
+        }
+    }
+
     /// A fault without a duration would end at its node's restart.
     fn add_permanent_step(&mut self, node: &str, offset_us: i64) {
         let at_ms = (self.lead_periods * PERIOD_US + self.random.draw_number(0..=10 * PERIOD_US)) as f64 / 1e3;

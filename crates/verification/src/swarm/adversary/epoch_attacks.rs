@@ -1,60 +1,15 @@
 //! Lies that steer a change of epoch: false reports, and `RESET` certificates that only some replicas get, late.
 
+use super::strategy::{CLAIMS, Claim};
 use super::{Adversary, SystemView};
 use crate::proposal::{ABSENT, FORGED, Proposal};
 use crate::random::Random;
 use crate::swarm::packet::{Class, Packet};
-use crate::swarm::process::{compute_state_hash, create_state};
+use crate::swarm::step::{compute_state_hash, create_state};
 use quorumloop_protocol::RESET_PERIODS;
 use quorumloop_wire::{
-    Body, Checkpoint, CheckpointId, Digest, EpochProposal, Message, NUMBER_MAX, REPLICA_COUNT, ReplicaSet, Report,
-    SlotId, Status, ValueTag,
+    Body, Checkpoint, CheckpointId, Digest, EpochProposal, Message, NUMBER_MAX, Report, SlotId, Status, ValueTag,
 };
-use std::collections::HashMap;
-
-#[derive(Clone, Copy)]
-enum Claim {
-    Silence,
-    Restart,
-    /// The recipient's own votes.
-    Echo,
-    /// Any commit, with or without a `DECIDED`.
-    Forgery,
-    /// The votes of a replica that has signed a `RESET`.
-    Fenced,
-}
-
-pub struct EpochAttack {
-    /// Separate, so that the other attacks run alike with and without a stall.
-    random: Random,
-    /// By recipient.
-    claims: [Claim; REPLICA_COUNT],
-    /// How often a report has another claim than the usual one.
-    change_percent: u32,
-    /// How often the adversary signs a recipient's `RESET`, and how often it later sends a certificate.
-    signature_percent: u32,
-    certificate_percent: u32,
-    reset_signers: HashMap<Checkpoint, ReplicaSet>,
-    /// The network repeats the reports that the correct replicas sent before the first epoch.
-    repeats_old_reports: bool,
-}
-
-const CLAIMS: [Claim; 5] = [Claim::Silence, Claim::Restart, Claim::Echo, Claim::Forgery, Claim::Fenced];
-
-impl EpochAttack {
-    pub fn new(mut random: Random) -> Self {
-        let (usual_claim, is_uniform) = (random.draw_item(&CLAIMS), random.draw_chance(60));
-        Self {
-            claims: [(); _].map(|()| if is_uniform { usual_claim } else { random.draw_item(&CLAIMS) }),
-            change_percent: random.draw_item(&[0, 0, 10, 100]),
-            signature_percent: random.draw_item(&[0, 0, 30, 100]),
-            certificate_percent: random.draw_item(&[0, 30, 100]),
-            reset_signers: HashMap::new(),
-            repeats_old_reports: random.draw_chance(30),
-            random,
-        }
-    }
-}
 
 impl Adversary<'_> {
     /// Runs `attack` with the random numbers of the epoch attack.
@@ -77,7 +32,7 @@ impl Adversary<'_> {
         }
         let is_changed = self.random.draw_chance(self.epoch_attack.change_percent);
         let claim = if is_changed { self.random.draw_item(&CLAIMS) } else { self.epoch_attack.claims[sender] };
-        let false_checkpoint = self.leftovers.get_false_checkpoint();
+        let false_checkpoint = self.earlier_lies.checkpoint;
         self.send_forgery(view, view.now + 1, sender, slot, |forger| {
             let status = match claim {
                 Claim::Silence => return Vec::new(),

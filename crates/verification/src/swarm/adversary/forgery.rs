@@ -6,8 +6,8 @@ use super::strategy::Strategy;
 use crate::proposal::{FORGED, Proposal};
 use crate::random::Random;
 use crate::swarm::packet::{Class, Packet, encode_certificate};
-use crate::swarm::process::get_first_checkpoint;
 use crate::swarm::schedule::{HOP, Schedule};
+use crate::swarm::step::get_first_checkpoint;
 use quorumloop_protocol::{LONG_BALLOT_INTERVAL, LONG_BALLOT_PERIODS, RESET_PERIODS};
 use quorumloop_wire::{
     Ballot, Body, CHECKPOINT_PART_SIZE, Checkpoint, CheckpointId, CheckpointPart, Digest, History, Message, NUMBER_MAX,

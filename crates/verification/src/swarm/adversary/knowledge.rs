@@ -2,8 +2,9 @@
 
 use super::SystemView;
 use crate::proposal::Proposal;
-use crate::swarm::process::create_state;
-use quorumloop_wire::{Ballot, Body, Checkpoint, Message, REPLICA_COUNT, ReplicaSet, SlotId};
+use crate::swarm::schedule::Schedule;
+use crate::swarm::step::create_state;
+use quorumloop_wire::{Ballot, Body, Checkpoint, Digest, Message, Period, REPLICA_COUNT, ReplicaSet, SlotId};
 use std::collections::BTreeMap;
 
 /// One replica's latest votes in one slot.
@@ -72,6 +73,39 @@ impl Knowledge {
                 signers,
                 state: create_state(result.state_hash, state_size),
             });
+        }
+    }
+}
+
+/// No step computes this state.
+const FALSE_STATE_HASH: u64 = 2;
+
+/// What the liars of a moving fault have voted for and signed so far.
+pub struct EarlierLies {
+    /// The replicas that have been Byzantine. Each has signed every false checkpoint that will be needed.
+    pub signers: ReplicaSet,
+    pub false_state: Vec<u8>,
+    /// The false value that the first liar gave each slot.
+    pub proposals: BTreeMap<SlotId, Proposal>,
+    /// The false checkpoint that was signed last.
+    pub checkpoint: Checkpoint,
+    pub attacked_period: Period,
+}
+
+impl EarlierLies {
+    pub fn new(schedule: &Schedule, index: usize) -> Self {
+        let false_state = create_state(FALSE_STATE_HASH, schedule.settings.state_size);
+        let checkpoint = Checkpoint {
+            loop_id: schedule.get_loop_id(),
+            state_digest: Digest::compute(&[&false_state]),
+            ..Checkpoint::default()
+        };
+        Self {
+            signers: ReplicaSet::from_replica(index),
+            false_state,
+            proposals: BTreeMap::new(),
+            checkpoint,
+            attacked_period: 0,
         }
     }
 }

@@ -3,42 +3,20 @@
 mod epoch_attacks;
 mod forgery;
 mod knowledge;
-mod leftovers;
+mod moving_fault;
 mod strategy;
+mod view;
+
+pub use view::SystemView;
 
 use super::packet::{Class, Packet};
-use super::safety::SafetyChecker;
 use super::schedule::{ACTUATOR, HOP, Schedule};
 use crate::random::Random;
-use epoch_attacks::EpochAttack;
 use forgery::Forger;
-use knowledge::Knowledge;
-use leftovers::Leftovers;
-use quorumloop_protocol::{RESET_PERIODS, Replica};
-use quorumloop_wire::{
-    Body, CheckpointId, Kind, NUMBER_MAX, OutputStatement, Period, REPLICA_COUNT, ReplicaSet, SlotId, Status, Time,
-};
-use strategy::Strategy;
-
-/// What the adversary can read.
-pub struct SystemView<'a> {
-    pub now: Time,
-    pub loop_index: usize,
-    /// The correct replicas.
-    pub replicas: [Option<&'a Replica>; REPLICA_COUNT],
-    pub history: &'a SafetyChecker<'a>,
-}
-
-impl SystemView<'_> {
-    fn get_head(&self, replica: usize) -> (CheckpointId, Period) {
-        self.replicas[replica].map(|replica| replica.get_head(self.loop_index)).unwrap_or_default()
-    }
-
-    pub fn get_open_slot(&self, replica: usize) -> SlotId {
-        let (head, previous_period) = self.get_head(replica);
-        SlotId { epoch: head.epoch, previous_period }
-    }
-}
+use knowledge::{EarlierLies, Knowledge};
+use quorumloop_protocol::RESET_PERIODS;
+use quorumloop_wire::{Body, Kind, NUMBER_MAX, OutputStatement, REPLICA_COUNT, ReplicaSet, SlotId, Status, Time};
+use strategy::{EpochAttack, Strategy};
 
 pub struct Adversary<'a> {
     schedule: &'a Schedule<'a>,
@@ -48,7 +26,7 @@ pub struct Adversary<'a> {
     strategy: Strategy,
     knowledge: Knowledge,
     epoch_attack: EpochAttack,
-    leftovers: Leftovers,
+    earlier_lies: EarlierLies,
     /// Arrival time, recipient and packet.
     pub outbox: Vec<(Time, usize, Packet)>,
 }
@@ -56,22 +34,26 @@ pub struct Adversary<'a> {
 impl<'a> Adversary<'a> {
     pub fn new(schedule: &'a Schedule, index: usize, mut random: Random) -> Self {
         let peers = [1, 2, 3].map(|distance| (index + distance) % REPLICA_COUNT);
-        let strategy = Strategy::draw(schedule, peers, &mut random);
+        let strategy = Strategy::draw_parameters(schedule, peers, &mut random);
         let epoch_attack = EpochAttack::new(Random::new(schedule.seed.rotate_left(32)));
-        let (knowledge, leftovers) = (Knowledge::default(), Leftovers::new(schedule, index));
-        Self { schedule, index, peers, random, strategy, knowledge, epoch_attack, leftovers, outbox: Vec::new() }
+        let (knowledge, earlier_lies) = (Knowledge::default(), EarlierLies::new(schedule, index));
+        Self { schedule, index, peers, random, strategy, knowledge, epoch_attack, earlier_lies, outbox: Vec::new() }
     }
 
     /// Takes over replica `index` with a new strategy, and with all that has been learned and signed.
     pub fn move_to(mut self, index: usize) -> Self {
-        self.leftovers.signers = self.leftovers.signers.add_replica(index);
-        Self { knowledge: self.knowledge, leftovers: self.leftovers, ..Self::new(self.schedule, index, self.random) }
+        self.earlier_lies.signers = self.earlier_lies.signers.add_replica(index);
+        Self {
+            knowledge: self.knowledge,
+            earlier_lies: self.earlier_lies,
+            ..Self::new(self.schedule, index, self.random)
+        }
     }
 
     /// Sends the periodic forgeries that are due within the next hop.
     pub fn poll_timers(&mut self, view: &SystemView) {
         if self.schedule.scenario.has_moving_fault() {
-            self.plant_leftovers(view);
+            self.repeat_earlier_lies(view);
         }
         for forgery_index in 0..self.strategy.periodic_forgeries.len() {
             let forgery = self.strategy.periodic_forgeries[forgery_index];

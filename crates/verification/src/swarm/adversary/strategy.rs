@@ -4,7 +4,8 @@ use crate::random::Random;
 use crate::swarm::packet::Class;
 use crate::swarm::schedule::{HOP, Schedule};
 use quorumloop_protocol::{STALL_PERIODS, Timing};
-use quorumloop_wire::{REPLICA_COUNT, ReplicaSet, Time};
+use quorumloop_wire::{Checkpoint, REPLICA_COUNT, ReplicaSet, Time};
+use std::collections::HashMap;
 use std::ops::Range;
 
 /// How the adversary answers a correct replica's packet of one class, towards one recipient.
@@ -60,7 +61,7 @@ fn draw_phase(timing: Timing, random: &mut Random) -> Time {
 }
 
 impl Strategy {
-    pub fn draw(schedule: &Schedule, peers: [usize; 3], random: &mut Random) -> Self {
+    pub fn draw_parameters(schedule: &Schedule, peers: [usize; 3], random: &mut Random) -> Self {
         let timing = schedule.settings.timing;
         let percents = random.draw_item(&[[0; 3], [0, 0, 100], [0, 100, 100], [0, 30, 100], [20, 50, 80], [100; 3]]);
         let mut strategy = Self {
@@ -144,5 +145,49 @@ impl Strategy {
         let start = schedule.started_at + random.draw_number(0..=16 * period_ns);
         self.omission_interval = start..start + STALL_PERIODS * period_ns + random.draw_number(0..=60 * period_ns);
         self.resumes_for_new_epoch = random.draw_chance(60);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Claim {
+    Silence,
+    Restart,
+    /// The recipient's own votes.
+    Echo,
+    /// Any commit, with or without a `DECIDED`.
+    Forgery,
+    /// The votes of a replica that has signed a `RESET`.
+    Fenced,
+}
+
+pub struct EpochAttack {
+    /// Separate, so that the other attacks run alike with and without a stall.
+    pub random: Random,
+    /// By recipient.
+    pub claims: [Claim; REPLICA_COUNT],
+    /// How often a report has another claim than the usual one.
+    pub change_percent: u32,
+    /// How often the adversary signs a recipient's `RESET`, and how often it later sends a certificate.
+    pub signature_percent: u32,
+    pub certificate_percent: u32,
+    pub reset_signers: HashMap<Checkpoint, ReplicaSet>,
+    /// The network repeats the reports that the correct replicas sent before the first epoch.
+    pub repeats_old_reports: bool,
+}
+
+pub const CLAIMS: [Claim; 5] = [Claim::Silence, Claim::Restart, Claim::Echo, Claim::Forgery, Claim::Fenced];
+
+impl EpochAttack {
+    pub fn new(mut random: Random) -> Self {
+        let (usual_claim, is_uniform) = (random.draw_item(&CLAIMS), random.draw_chance(60));
+        Self {
+            claims: [(); _].map(|()| if is_uniform { usual_claim } else { random.draw_item(&CLAIMS) }),
+            change_percent: random.draw_item(&[0, 0, 10, 100]),
+            signature_percent: random.draw_item(&[0, 0, 30, 100]),
+            certificate_percent: random.draw_item(&[0, 30, 100]),
+            reset_signers: HashMap::new(),
+            repeats_old_reports: random.draw_chance(30),
+            random,
+        }
     }
 }

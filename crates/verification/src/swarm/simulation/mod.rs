@@ -1,22 +1,24 @@
 //! The event loop of one schedule. An `index` argument selects one of the simulated loops.
 
+mod effects;
+mod faults;
+
 use super::adversary::{Adversary, SystemView};
 use super::clocks::{Clocks, read_true_clock};
 use super::control_loop::ControlLoop;
-use super::outbox::Effect;
+use super::outbox::Job;
+use super::outcome::{Maxima, Outcome};
 use super::packet::Packet;
-use super::process::{Job, Process};
-use super::scenario::{Expectation, NodeFault};
-use super::schedule::{ACTUATOR, Fault, HOP, NODE_COUNT, SENSOR, Schedule};
-use super::{Maxima, Outcome};
+use super::process::Process;
+use super::scenario::Expectation;
+use super::schedule::{ACTUATOR, Fault, HOP, SENSOR, Schedule};
 use crate::Violation;
 use crate::proposal::{ABSENT, get_readings};
 use crate::random::Random;
 use crate::violation::check_property;
-use quorumloop_protocol::{Action, Actuator};
-use quorumloop_wire::{Kind, Period, REPLICA_COUNT, ReplicaSet, Sample, Time};
+use quorumloop_protocol::Action;
+use quorumloop_wire::{Period, REPLICA_COUNT, Sample, Time};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 enum Event {
     Tick(Period),
@@ -34,6 +36,7 @@ macro_rules! trace {
         }
     };
 }
+use trace;
 
 pub struct Simulation<'a> {
     schedules: &'a [Schedule<'a>],
@@ -61,7 +64,7 @@ impl<'a> Simulation<'a> {
         let processes = std::array::from_fn(|replica| {
             let (clock, is_correct) =
                 (read_true_clock(schedule, replica, now), Some(replica) != schedule.find_byzantine_replica());
-            is_correct.then(|| Process::start_voting(schedules, replica, clock, random.fork()))
+            is_correct.then(|| Process::start_voting(schedules, replica, clock, random.fork_generator()))
         });
         let mut simulation = Self {
             schedules,
@@ -225,118 +228,13 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn disrupt_replicas(&mut self, replicas: ReplicaSet) {
-        self.loops
-            .iter_mut()
-            .for_each(|control_loop| control_loop.disrupted = control_loop.disrupted.add_replicas(replicas));
-    }
-
-    fn inject_fault(&mut self, fault: Fault) {
-        trace!(self, "fault {fault:?}");
-        match fault {
-            Fault::Crash(replica) => self.processes[replica] = None,
-            Fault::Restart(replica) => self.restart_process(replica),
-            Fault::Pause { replica, until } => {
-                self.processes[replica].iter_mut().for_each(|process| process.paused_until = until);
-            }
-            Fault::StepClock { node, error } => {
-                self.clocks.errors[node] = error;
-                self.disrupt_replicas(ReplicaSet::from_predicate(|replica| replica == node));
-            }
-            Fault::CorruptSteps(replica) | Fault::FailSteps(replica) => {
-                let outbox = &mut self.processes[replica].as_mut().expect("the affected replica runs").outbox;
-                for (state, control_loop) in outbox.loops.iter_mut().zip(&mut self.loops) {
-                    let node_fault = control_loop.schedule.scenario.node_fault;
-                    (state.fails_steps, state.corrupts_steps) =
-                        (node_fault == NodeFault::FailedSteps, node_fault == NodeFault::Corruption);
-                    if state.fails_steps || state.corrupts_steps {
-                        control_loop.disrupted = control_loop.disrupted.add_replica(replica);
-                    }
-                    if state.corrupts_steps {
-                        control_loop.safety.corrupted = ReplicaSet::from_replica(replica);
-                    }
-                }
-            }
-            Fault::RestartActuator => {
-                let clock = self.clocks.restart_node(ACTUATOR, self.now);
-                for control_loop in &mut self.loops {
-                    control_loop.actuator = Actuator::new(&self.schedule.settings, clock);
-                    control_loop.liveness.record_actuator_restart();
-                }
-            }
-            Fault::RepairByzantine => self.repair_replica(),
-            Fault::TurnByzantine(replica) => self.turn_byzantine(replica),
-            Fault::ExpectRejoin(replica) => {
-                self.loops.iter_mut().for_each(|control_loop| control_loop.liveness.expect_rejoin(self.now, replica));
-            }
-        }
-    }
-
-    fn repair_replica(&mut self) {
-        let Some(replica) = self.processes.iter().position(Option::is_none) else { return };
-        let (clock, random) = (self.clocks.restart_node(replica, self.now), self.random.fork());
-        self.processes[replica] = Some(Process::start_from_first_checkpoint(self.schedules, replica, clock, random));
-        let period = self.schedule.settings.timing.get_period(self.now);
-        for control_loop in &mut self.loops {
-            control_loop.evicted_adversary = control_loop.adversary.take();
-            control_loop.safety.repaired_in = control_loop.safety.repaired_in.min(period);
-            control_loop.record_restart(replica);
-        }
-    }
-
-    /// A repaired replica counts as faulty until it has caught up, so this does nothing before that.
-    fn turn_byzantine(&mut self, replica: usize) {
-        let is_behind = |process: &Process| {
-            self.schedules.iter().any(|schedule| process.replica.has_forgotten_votes(schedule.loop_index))
-        };
-        if self.processes.iter().flatten().any(is_behind) {
-            return;
-        }
-        for control_loop in &mut self.loops {
-            control_loop.adversary = control_loop.evicted_adversary.take().map(|adversary| adversary.move_to(replica));
-            control_loop.safety.liars = control_loop.safety.liars.add_replica(replica);
-        }
-        self.processes[replica] = None;
-        self.events.retain(|_, event| !matches!(event, Event::Completion(owner, _) if *owner == replica));
-    }
-
-    /// The old process loses its jobs, and stops between any two sends of its last broadcasts.
-    fn restart_process(&mut self, replica: usize) {
-        let clock = self.clocks.restart_node(replica, self.now);
-        self.processes[replica].iter_mut().for_each(|process| process.restart(clock));
-        self.loops.iter_mut().for_each(|control_loop| control_loop.record_restart(replica));
-        self.events.retain(|_, event| match event {
-            Event::Completion(owner, _) => *owner != replica,
-            Event::Arrival { packet, .. } if packet.kind == Kind::EarlyOutputs => true,
-            Event::Arrival { packet, .. } => packet.sender != replica || self.random.draw_chance(50),
-            _ => true,
-        });
-    }
-
-    fn hash_packet(&mut self, recipient: usize, packet: &Packet) {
-        let route = (self.now as u64) << 8 | (packet.sender * NODE_COUNT + recipient) as u64;
-        self.packet_hash = xxh3_64_with_seed(&packet.bytes, self.packet_hash ^ route);
-    }
-
-    fn send_packet(&mut self, index: usize, recipient: usize, packet: &Packet, extra_delay: Time) {
-        self.hash_packet(recipient, packet);
-        if recipient == ACTUATOR || self.processes[recipient].is_some() {
-            for delay in self.loops[index].network.draw_delays(self.now, recipient, packet).into_iter().flatten() {
-                self.push_event(
-                    self.now + delay + extra_delay,
-                    Event::Arrival { index, recipient, packet: packet.clone() },
-                );
-            }
-        }
-    }
-
     fn poll_process(&mut self, replica: usize) -> Result<(), Violation> {
         let (now, clock) = (self.now, self.clocks.read_clock(replica, self.now));
         let Some(process) = self.processes[replica].as_mut().filter(|process| process.get_due_time() <= now) else {
             return Ok(());
         };
         self.clocks.prepare_process(replica, process, now);
-        process.poll(now, clock);
+        process.poll_replica(now, clock);
         check_property!(process.get_due_time() > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, jobs) =
             (std::mem::take(&mut process.outbox.effects), std::mem::take(&mut process.outbox.started_jobs));
@@ -355,95 +253,6 @@ impl<'a> Simulation<'a> {
             .for_each(|index| self.run_adversary(index, |adversary, view| adversary.poll_timers(view)));
         let noisy_index = self.random.draw_index(self.loops.len());
         self.run_adversary(noisy_index, |adversary, view| adversary.send_noise(view));
-        Ok(())
-    }
-
-    fn send_early_vote(&mut self, index: usize, vote: Packet) -> Result<(), Violation> {
-        let loop_index = self.schedules[index].loop_index;
-        let is_voting =
-            self.processes[vote.sender].as_ref().is_some_and(|process| process.replica.is_voting(loop_index));
-        check_property!(is_voting, "no early vote before rejoin", "{vote:?}");
-        self.hash_packet(ACTUATOR, &vote);
-        trace!(self, "send to=actuator {vote:?}");
-        let byzantine = self.loops[index].adversary.as_ref().map(|adversary| adversary.index);
-        for (delay, packet) in self.loops[index].early_traffic.draw_arrivals(vote, byzantine) {
-            self.push_event(self.now + delay, Event::Arrival { index, recipient: ACTUATOR, packet });
-        }
-        Ok(())
-    }
-
-    /// May pause the replica. Returns how many packets it sends before that.
-    fn draw_stall(&mut self, replica: usize, effect_count: usize) -> usize {
-        let rested_at = self.now - 2 * self.schedule.get_period_ns();
-        let is_stalling = self.schedule.scenario.node_fault == NodeFault::Stalls
-            && self.now + 20 * HOP < self.schedule.faults_end_at
-            && self.processes.iter().flatten().all(|process| process.paused_until < rested_at)
-            && self.random.draw_chance(4);
-        if !is_stalling {
-            return usize::MAX;
-        }
-        let until = self.now + self.random.draw_number(HOP / 2..=20 * HOP);
-        self.inject_fault(Fault::Pause { replica, until });
-        self.random.draw_index(3 * effect_count + 1)
-    }
-
-    fn apply_effect(
-        &mut self,
-        index: usize,
-        replica: usize,
-        effect: Effect,
-        send_count: &mut usize,
-    ) -> Result<(), Violation> {
-        let (loop_id, control_loop) = (self.schedules[index].get_loop_id(), &mut self.loops[index]);
-        match effect {
-            Effect::Send(recipients, packet) => {
-                trace!(self, "send to={recipients:?} {packet:?}");
-                control_loop.check_packet(&packet, self.clocks.errors[replica])?;
-                let paused_until = self.processes[replica].as_ref().map_or(0, |process| process.paused_until);
-                for recipient in recipients.iter() {
-                    self.send_packet(
-                        index,
-                        recipient,
-                        &packet,
-                        if *send_count == 0 { paused_until - self.now } else { 0 },
-                    );
-                    *send_count = send_count.saturating_sub(1);
-                }
-                self.run_adversary(index, |adversary, view| adversary.observe_packet(view, recipients, &packet));
-            }
-            Effect::Vote(vote) => {
-                self.send_packet(index, ACTUATOR, &vote, 0);
-                self.run_adversary(index, |adversary, view| adversary.observe_vote(view, &vote));
-            }
-            Effect::EarlyVote(vote) => self.send_early_vote(index, vote)?,
-            Effect::Claimed(proposal) => {
-                trace!(self, "step replica={replica} loop={loop_id} {proposal:?}");
-                control_loop.safety.check_frames(proposal)?;
-            }
-            Effect::Executed(executed) => {
-                trace!(self, "execute replica={replica} loop={loop_id} {executed:?}");
-                control_loop.safety.check_execution(self.now + self.clocks.shift_max, replica, executed)?;
-                control_loop.liveness.record_execution(self.now, replica, executed);
-                if executed.is_output {
-                    self.clocks.note_output(replica, executed.proposal.period, self.now);
-                }
-            }
-            Effect::Carried(executed) => {
-                trace!(self, "carry replica={replica} loop={loop_id} {executed:?}");
-                control_loop.safety.check_frames(executed.proposal)?;
-                control_loop.safety.epochs.record_carried_step(executed);
-            }
-            Effect::Installed(checkpoint, state_hash) => {
-                trace!(self, "install replica={replica} loop={loop_id} {checkpoint:?}");
-                control_loop.safety.epochs.check_installation(checkpoint, state_hash)?;
-                control_loop.liveness.record_advance(self.now, replica);
-            }
-            Effect::Restarted(cause) => {
-                trace!(self, "restart replica={replica} loop={loop_id} cause={cause:?}");
-                control_loop.check_restart(replica, cause)?;
-            }
-            Effect::Stalled => control_loop.liveness.record_alarm(self.now),
-        }
         Ok(())
     }
 

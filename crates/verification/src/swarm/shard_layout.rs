@@ -1,4 +1,4 @@
-//! The loops of a schedule's shard. One has the scenario's faults. Its neighbours have the same, or faults of their own.
+//! The loops of a schedule's shard. One has the scenario's faults. The secondary ones have the same, or faults of their own.
 
 use super::scenario::{Expectation, NetworkFault, NodeFault, Scenario};
 use super::schedule::Schedule;
@@ -10,13 +10,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Scenarios with longer faults get smaller shards, which keeps their time down.
 const SHORT_PERIODS_MAX: Period = 100;
 
-struct Neighbour {
+struct SecondaryLoop {
     scenario: Scenario,
     loop_index: usize,
     seed: u64,
     /// Otherwise its messages have other delays and losses than the first loop's, and seldom arrive in the same group.
     shares_network: bool,
-    /// The periods after which the faults of a disturbed neighbour end.
+    /// The periods after which the faults of a disturbed loop end.
     disturbed_periods: Option<Period>,
 }
 
@@ -24,7 +24,7 @@ pub struct ShardLayout {
     /// With the loops that get no input at all, which cost little and move the others to higher indexes.
     loop_count: usize,
     loop_index: usize,
-    neighbours: Vec<Neighbour>,
+    secondary_loops: Vec<SecondaryLoop>,
 }
 
 /// The faults of the nodes stay, because the loops share the processes and the clocks.
@@ -45,10 +45,10 @@ fn draw_disturbance(scenario: &Scenario, random: &mut Random) -> Scenario {
 }
 
 impl ShardLayout {
-    pub fn draw(scenario: &Scenario, seed: u64) -> Self {
+    pub fn from_seed(scenario: &Scenario, seed: u64) -> Self {
         let random = &mut Random::new(xxh3_64_with_seed(scenario.name.as_bytes(), seed));
         let is_short = scenario.onset_periods + scenario.sustained_periods <= SHORT_PERIODS_MAX;
-        let (neighbour_count, idle_count) = match random.draw_index(100) {
+        let (secondary_count, idle_count) = match random.draw_index(100) {
             _ if scenario.has_wide_shard => (random.draw_item(&[15, 15, 31, 69]), random.draw_item(&[0, 0, 70])),
             0..60 => (0, 0),
             60..85 if is_short => (random.draw_item(&[1, 1, 1, 2, 3]), 0),
@@ -59,14 +59,14 @@ impl ShardLayout {
             70..75 => (0, random.draw_item(&[15, 70])),
             _ => (0, 0),
         };
-        let loop_count = SHARD_SIZE_MAX.min(1 + neighbour_count + idle_count);
+        let loop_count = SHARD_SIZE_MAX.min(1 + secondary_count + idle_count);
         let (disturbed_percent, common_seed) = (random.draw_item(&[0, 50, 50, 100]), random.draw_seed());
         let mut indexes = Vec::from_iter(0..loop_count);
         random.shuffle_items(&mut indexes);
-        let draw_neighbour = |&loop_index: &usize| {
+        let draw_secondary_loop = |&loop_index: &usize| {
             // A liar counts as faulty in a stalled loop for longer than the fault takes to move.
             let is_disturbed = !scenario.has_moving_fault() && random.draw_chance(disturbed_percent);
-            Neighbour {
+            SecondaryLoop {
                 scenario: if is_disturbed { draw_disturbance(scenario, random) } else { scenario.clone() },
                 loop_index,
                 // Equal seeds give equal sources and attacks, and so large groups.
@@ -78,7 +78,7 @@ impl ShardLayout {
         Self {
             loop_count,
             loop_index: indexes[0],
-            neighbours: indexes[1..=neighbour_count].iter().map(draw_neighbour).collect(),
+            secondary_loops: indexes[1..=secondary_count].iter().map(draw_secondary_loop).collect(),
         }
     }
 
@@ -89,18 +89,18 @@ impl ShardLayout {
             (copy.loop_count, copy.loop_index) = (self.loop_count, loop_index);
             copy
         };
-        let neighbours = self.neighbours.iter().map(|neighbour| {
-            let (mut copy, mut random) = (copy_schedule(neighbour.loop_index), Random::new(neighbour.seed));
-            (copy.scenario, copy.seed, copy.early_seed) = (&neighbour.scenario, random.draw_seed(), random.draw_seed());
-            if !neighbour.shares_network {
+        let secondary_loops = self.secondary_loops.iter().map(|secondary| {
+            let (mut copy, mut random) = (copy_schedule(secondary.loop_index), Random::new(secondary.seed));
+            (copy.scenario, copy.seed, copy.early_seed) = (&secondary.scenario, random.draw_seed(), random.draw_seed());
+            if !secondary.shares_network {
                 copy.network_seed = random.draw_seed();
             }
-            if let Some(period_count) = neighbour.disturbed_periods {
+            if let Some(period_count) = secondary.disturbed_periods {
                 copy.onset_ends_at = copy.started_at + random.draw_number(0..=16 * copy.get_period_ns());
                 copy.faults_end_at = copy.onset_ends_at + period_count * copy.get_period_ns();
             }
             copy
         });
-        std::iter::once(copy_schedule(self.loop_index)).chain(neighbours).collect()
+        std::iter::once(copy_schedule(self.loop_index)).chain(secondary_loops).collect()
     }
 }

@@ -1,55 +1,17 @@
 //! A fault that moves between replicas. Each liar leaves false votes and signatures behind, and the next one seconds them.
 
+use super::knowledge::EarlierLies;
 use super::{Adversary, SystemView};
 use crate::proposal::{ABSENT, FORGED, Proposal};
 use crate::swarm::packet::Packet;
-use crate::swarm::process::create_state;
-use crate::swarm::schedule::Schedule;
 use quorumloop_protocol::{CHECKPOINT_PERIODS, DEFERRAL_PERIODS};
-use quorumloop_wire::{BATCH_SIZE_MAX, Body, Checkpoint, CheckpointId, Digest, NUMBER_MAX, Period, ReplicaSet, SlotId};
-use std::collections::BTreeMap;
-
-/// No step computes this state.
-const FALSE_STATE_HASH: u64 = 2;
-
-pub struct Leftovers {
-    /// The replicas that have been Byzantine. Each has signed every false checkpoint that will be needed.
-    pub signers: ReplicaSet,
-    false_state: Vec<u8>,
-    /// The false value that the first liar gave each slot.
-    proposals: BTreeMap<SlotId, Proposal>,
-    /// The false checkpoint that was signed last.
-    checkpoint: Checkpoint,
-    attacked_period: Period,
-}
-
-impl Leftovers {
-    pub fn new(schedule: &Schedule, index: usize) -> Self {
-        let false_state = create_state(FALSE_STATE_HASH, schedule.settings.state_size);
-        let checkpoint = Checkpoint {
-            loop_id: schedule.get_loop_id(),
-            state_digest: Digest::compute(&[&false_state]),
-            ..Checkpoint::default()
-        };
-        Self {
-            signers: ReplicaSet::from_replica(index),
-            false_state,
-            proposals: BTreeMap::new(),
-            checkpoint,
-            attacked_period: 0,
-        }
-    }
-
-    pub fn get_false_checkpoint(&self) -> Checkpoint {
-        self.checkpoint
-    }
-}
+use quorumloop_wire::{BATCH_SIZE_MAX, Body, Checkpoint, CheckpointId, NUMBER_MAX, Period, SlotId};
 
 impl Adversary<'_> {
     /// Acts once per period.
-    pub(super) fn plant_leftovers(&mut self, view: &SystemView) {
+    pub(super) fn repeat_earlier_lies(&mut self, view: &SystemView) {
         let period = self.schedule.settings.timing.get_period(view.now);
-        let last_period = std::mem::replace(&mut self.leftovers.attacked_period, period);
+        let last_period = std::mem::replace(&mut self.earlier_lies.attacked_period, period);
         for recipient in self.peers.into_iter().filter(|_| period != last_period) {
             let Some((head, head_period)) =
                 view.replicas[recipient].map(|replica| replica.get_head(self.schedule.loop_index))
@@ -59,9 +21,9 @@ impl Adversary<'_> {
             self.send_false_decisions(view, recipient, head, head_period);
             // A new liar first repeats what the last one signed.
             if period == last_period + 1 && self.random.draw_chance(30) {
-                self.leftovers.checkpoint = self.draw_false_checkpoint(head, head_period, period);
+                self.earlier_lies.checkpoint = self.draw_false_checkpoint(head, head_period, period);
             }
-            let Leftovers { signers, ref false_state, checkpoint, .. } = self.leftovers;
+            let EarlierLies { signers, ref false_state, checkpoint, .. } = self.earlier_lies;
             let state = false_state.clone();
             self.outbox.push((view.now + 1, recipient, Packet::from_signature(self.index, &checkpoint)));
             self.send_forgery(view, view.now + 1, recipient, view.get_open_slot(recipient), |forger| {
@@ -74,7 +36,7 @@ impl Adversary<'_> {
         for distance in [1, 2, self.random.draw_number(3..=4 * DEFERRAL_PERIODS)] {
             let slot = SlotId { epoch: head.epoch, previous_period: head_period + distance - 1 };
             let forged = Proposal { period: head_period + distance, variants: [FORGED, ABSENT, ABSENT] };
-            let proposal = *self.leftovers.proposals.entry(slot).or_insert(forged);
+            let proposal = *self.earlier_lies.proposals.entry(slot).or_insert(forged);
             self.send_forgery(view, view.now + 1, recipient, slot, |forger| {
                 vec![forger.create_packet(Body::Logged(proposal.to_input()))]
             });
@@ -94,6 +56,6 @@ impl Adversary<'_> {
             shift_head(last_distance.max(1 - head.slot)),
             shift_head(last_distance + CHECKPOINT_PERIODS),
         ]);
-        Checkpoint { id, period, ..self.leftovers.checkpoint }
+        Checkpoint { id, period, ..self.earlier_lies.checkpoint }
     }
 }
