@@ -3,10 +3,10 @@
 use super::recordings::{DefaultParts, RecordingArguments};
 use anyhow::Result;
 use clap::Args;
+use quorumloop_analysis::export::export_directory;
+use quorumloop_analysis::monitor::check_directory;
+use quorumloop_analysis::report::Report;
 use quorumloop_controller::Registry;
-use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::monitor::check_directory;
-use quorumloop_testbed::report::Report;
 use quorumloop_wire::LoopId;
 use std::io::Write;
 use std::path::{Path, PathBuf};

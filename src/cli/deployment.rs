@@ -11,8 +11,8 @@ use quorumloop_operations::{
     Configuration, Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled,
     TransientError,
 };
+use quorumloop_scenario::DEFAULT_CONTROLLER;
 use quorumloop_sunspec::Gateway;
-use quorumloop_testbed::scenario::DEFAULT_CONTROLLER;
 use quorumloop_wire::SecretKey;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -4,7 +4,7 @@
 //! limit on the process covers all of them, also those that are added later.
 
 use anyhow::{Context, Result};
-use quorumloop_testbed::launcher::ProcessUsage;
+use quorumloop_node::ProcessUsage;
 use std::path::PathBuf;
 use std::time::Duration;
 

@@ -3,8 +3,8 @@
 use super::recordings::{DefaultParts, RecordingArguments, find_loop};
 use anyhow::Result;
 use clap::Args;
+use quorumloop_analysis::replay::{Replay, Request, replay_directory};
 use quorumloop_controller::Registry;
-use quorumloop_testbed::replay::{Replay, Request, replay_directory};
 use quorumloop_wire::Period;
 use std::io::{self, Write};
 use std::path::PathBuf;

@@ -9,13 +9,13 @@ pub use part::Part;
 pub use split::split_recordings;
 
 use anyhow::{Context, Result, bail, ensure};
+use quorumloop_analysis::manifest::{self, Deployment, Driver, Manifest};
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_files::recording::{self, RecordingWriter, decode_entries};
 use quorumloop_operations::recording::IncidentFile;
 use quorumloop_operations::{Configuration, NodeKind};
-use quorumloop_testbed::manifest::{self, Deployment, Driver, Manifest};
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_scenario::Scenario;
 use quorumloop_wire::{Period, Time};
 use source::{Source, TimedEntry};
 use std::cmp::Reverse;

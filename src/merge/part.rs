@@ -1,9 +1,9 @@
 //! The segments of a deployment's recordings that can be checked together.
 
+use quorumloop_analysis::manifest::NodeKeys;
+use quorumloop_analysis::utc_time::UtcTime;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::recording::{ControllerFile, IncidentFile};
-use quorumloop_testbed::manifest::NodeKeys;
-use quorumloop_testbed::utc_time::UtcTime;
 use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::fmt;

@@ -4,10 +4,10 @@ use super::incidents::split_incidents;
 use super::part::Part;
 use super::source::Source;
 use anyhow::{Context, Result};
+use quorumloop_analysis::recorded_controller::select_recorded_controller;
 use quorumloop_controller::Registry;
 use quorumloop_operations::recording::{ControllerFile, IncidentFile};
 use quorumloop_operations::{Configuration, NodeKind, init};
-use quorumloop_testbed::recorded_controller::select_recorded_controller;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 

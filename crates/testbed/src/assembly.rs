@@ -1,17 +1,17 @@
 //! Assembles the workers of one scenario node: the production engine, simulated devices and the node's faults.
 
-use crate::faults::Injector;
-use crate::manifest::Setup;
 use crate::operator::{FirstPeriod, OperatorWorker};
-use crate::orchestration::Origin;
-use crate::scenario::Scenario;
 use crate::unreplicated::create_unreplicated_workers;
+use quorumloop_analysis::manifest::Setup;
 use quorumloop_controller::PlantSettings;
 use quorumloop_engine::{
     ActuatorDevice, Host, Node, PublishedTimeline, Role, SensorDevice, Worker, create_actuator_workers,
     create_replica_workers, create_sensor_workers,
 };
+use quorumloop_faults::Injector;
+use quorumloop_faults::origin::Origin;
 use quorumloop_node::{CheckpointFile, SimulatedSensors};
+use quorumloop_scenario::Scenario;
 use quorumloop_trace::TraceFile;
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::Arc;

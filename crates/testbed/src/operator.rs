@@ -1,7 +1,7 @@
 //! The simulated operator: gives a replica node the scenario's commands, as its management channel would.
 
-use crate::scenario::{Scenario, ScheduledCommand};
 use quorumloop_engine::{Host, Node, Poll, Worker};
+use quorumloop_scenario::{Scenario, ScheduledCommand};
 use quorumloop_wire::{Period, Time};
 use std::sync::Arc;
 

@@ -1,24 +1,15 @@
 //! What the simulator and the launcher both decide: when time 0 is, and what happens to which process when.
 
-use crate::scenario::{Disk, FaultKind, Scenario};
 use quorumloop_engine::{Block, Record, Shard};
 use quorumloop_files::entry::Entry;
+use quorumloop_scenario::{Disk, FaultKind, Scenario};
 use quorumloop_wire::{LoopId, NodeId, Period, Time};
 use std::collections::HashSet;
-use std::sync::Arc;
 
 /// Periods that run past the end, so that the last ones are decided, applied or signalled, and recorded.
 pub const TRAILING_PERIODS: Period = 8;
 /// If the loops have not all started by then, time 0 is set anyway and the report shows the misses.
 pub const START_TIMEOUT_PERIODS: Period = 5000;
-
-/// Returns the monotonic time of time 0, once it is set.
-pub type Origin = Arc<dyn Fn() -> Option<Time> + Send + Sync>;
-
-/// Converts the monotonic time `now` to a time from time 0, which is negative while `origin` is not set.
-pub fn get_scenario_time(origin: Option<Time>, now: Time) -> Time {
-    origin.map_or(-1, |origin| now - origin)
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProcessAction {

@@ -3,11 +3,11 @@
 use super::scenarios::{OutputArguments, catch_interrupts};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use quorumloop_controller::Registry;
-use quorumloop_testbed::benchmark::{
+use quorumloop_benchmark::{
     Case, RowWriter, TABLE_HEADER, create_cases, draw_sweeps, find_missing_requirement, measure_case, read_rows,
 };
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_controller::Registry;
+use quorumloop_scenario::Scenario;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -8,7 +8,7 @@ mod scenarios;
 use anyhow::Result;
 use clap::Subcommand;
 use quorumloop_controller::Registry;
-use quorumloop_testbed::launcher::{CHILD_COMMAND, run_child};
+use quorumloop_launcher::{CHILD_COMMAND, run_child};
 use std::process::ExitCode;
 
 #[derive(Subcommand)]

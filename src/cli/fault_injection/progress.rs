@@ -1,7 +1,7 @@
 //! Live progress of `run`, on standard error.
 
-use quorumloop_testbed::launcher::Status;
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_launcher::Status;
+use quorumloop_scenario::Scenario;
 use quorumloop_wire::Time;
 use std::io::IsTerminal;
 

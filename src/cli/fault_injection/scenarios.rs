@@ -5,13 +5,13 @@ use crate::cli::check::print_report;
 use crate::cli::deployment::get_default_controller;
 use anyhow::{Context, Result};
 use clap::Args;
+use quorumloop_analysis::monitor::Monitor;
 use quorumloop_controller::Registry;
-use quorumloop_node::count_cores;
-use quorumloop_testbed::launcher::{
+use quorumloop_launcher::{
     DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count, run_scenario,
 };
-use quorumloop_testbed::monitor::Monitor;
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_node::count_cores;
+use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::{Path, PathBuf};

@@ -9,7 +9,7 @@ use quorumloop_operations::metrics::format_metrics;
 use quorumloop_operations::observer::Observer;
 use quorumloop_operations::report::{NodeReport, SharedSettings};
 use quorumloop_operations::status::{FleetStatus, State};
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, SecretKey};
 use std::sync::LazyLock;

@@ -1,9 +1,9 @@
 //! A machine's checkpoint file in virtual time, with the alarm that the storage thread of a real node raises.
 
 use crate::orchestration::select_disk_contents;
-use crate::scenario::{Disk, FaultKind};
 use quorumloop_engine::{PublishedTimeline, SavedTimeline};
 use quorumloop_node::SAVE_DURATION_MAX;
+use quorumloop_scenario::{Disk, FaultKind};
 use quorumloop_wire::{ShardId, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -2,12 +2,12 @@
 
 use super::preemption::{Peripherals, Preemption};
 use super::{CLOCK_OFFSET, Delivery, Transmission};
-use crate::faults::step_failure::DelayedResult;
-use crate::orchestration::get_scenario_time;
-use crate::scenario::Scenario;
 use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
 use quorumloop_engine::{Clock, Host, LinkSet, Reception, Work};
+use quorumloop_faults::origin::get_scenario_time;
+use quorumloop_faults::step_failure::DelayedResult;
 use quorumloop_node::{SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
+use quorumloop_scenario::Scenario;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -13,22 +13,23 @@ mod windows;
 pub use probe::{Delivery, ExecutedStep, Probe};
 
 use crate::assembly::assemble_workers;
-use crate::faults::Injector;
-use crate::manifest::{Driver, Manifest, Setup};
-use crate::monitor::Monitor;
-use crate::orchestration::{self, Origin, ProcessAction, StartDetector};
-use crate::report::Report;
-use crate::scenario::{Disk, Scenario};
+use crate::orchestration::{self, ProcessAction, StartDetector};
 use anyhow::Result;
 use fastrand::Rng;
 use host::VirtualHost;
 use machine::{Machine, Process};
 use mode_selector::ModeSelector;
 use preemption::Peripherals;
+use quorumloop_analysis::manifest::{Driver, Manifest, Setup};
+use quorumloop_analysis::monitor::Monitor;
+use quorumloop_analysis::report::Report;
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Cluster, Node};
+use quorumloop_faults::Injector;
+use quorumloop_faults::origin::{Origin, get_scenario_time};
 use quorumloop_files::entry::{Entry, ProcessChange, Usage};
 use quorumloop_node::{CheckpointFile, SAVE_INTERVAL};
+use quorumloop_scenario::{Disk, Scenario};
 use quorumloop_wire::{NodeId, SecretKey, ShardId, Time};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -156,7 +157,7 @@ impl Simulator {
     }
 
     fn get_scenario_time(&self) -> Time {
-        orchestration::get_scenario_time(self.get_origin(), self.now)
+        get_scenario_time(self.get_origin(), self.now)
     }
 
     fn handle_events(&mut self, sink: Sink) -> Result<()> {

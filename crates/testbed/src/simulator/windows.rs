@@ -5,9 +5,9 @@
 use super::host::Effects;
 use super::machine::Window;
 use super::{DATAGRAM_INTERVAL, EventKey, ExecutedStep, SAVE_TIME, Simulator, Sink, Transmission};
-use crate::scenario::SIMULATED_HOP_TIME;
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
+use quorumloop_scenario::SIMULATED_HOP_TIME;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, Period, Time};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

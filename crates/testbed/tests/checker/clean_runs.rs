@@ -1,9 +1,9 @@
 //! Runs that keep the promises give no violation, and their figures match their scenarios.
 
 use crate::fixture::{Trace, format_scenario};
+use quorumloop_analysis::report::{MissCause, Report, Stage};
 use quorumloop_files::entry::Entry;
-use quorumloop_testbed::report::{MissCause, Report, Stage};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
 
 #[test]
 fn no_single_fault_gives_a_violation_or_a_miss() {

@@ -1,12 +1,12 @@
 //! The checker, `replay` and `export` on runs whose clocks step.
 
 use crate::fixture::{PERIOD_NS, Trace, create_registry};
+use quorumloop_analysis::export::export_directory;
+use quorumloop_analysis::manifest::Driver;
+use quorumloop_analysis::replay::{Request, replay_directory};
+use quorumloop_analysis::report::{Check, Violation};
 use quorumloop_engine::{Clock, Record};
-use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::manifest::Driver;
-use quorumloop_testbed::replay::{Request, replay_directory};
-use quorumloop_testbed::report::{Check, Violation};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_node_name};
+use quorumloop_scenario::{ACTUATOR_NODE, get_node_name};
 use serde_json::Value;
 
 /// Steps all clocks for good in period 10.

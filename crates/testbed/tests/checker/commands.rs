@@ -1,8 +1,8 @@
 //! Operator commands in simulated runs, and trips that must outlast restarts.
 
 use crate::fixture::{Trace, create_registry, format_scenario};
-use quorumloop_testbed::report::Check;
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_analysis::report::Check;
+use quorumloop_scenario::Scenario;
 
 const STANDBY: f32 = 0.0;
 const RUN: f32 = 1.0;

@@ -1,7 +1,7 @@
 //! `replay` lists the conditions that the controller has reported.
 
 use crate::fixture::{Trace, create_registry};
-use quorumloop_testbed::replay::{Request, replay_directory};
+use quorumloop_analysis::replay::{Request, replay_directory};
 
 #[test]
 fn a_replay_shows_that_droop_has_deferred_a_command() {

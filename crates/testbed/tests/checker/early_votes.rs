@@ -1,8 +1,8 @@
 //! Runs with `early_votes`, clean and with planted violations.
 
 use crate::fixture::{Origin, Trace, flip_bit, format_scenario};
+use quorumloop_analysis::report::Check::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::Check::*;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 

@@ -3,8 +3,8 @@
 use crate::early_votes::SLOW_LINKS;
 use crate::fixture::{Trace, create_registry, format_scenario};
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::report::Report;
+use quorumloop_analysis::export::export_directory;
+use quorumloop_analysis::report::Report;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use std::collections::{BTreeSet, HashMap, HashSet};

@@ -1,10 +1,10 @@
 //! `check` on a deployment's recording, whose manifest names no fault.
 
 use crate::fixture::{Trace, create_registry, format_scenario};
+use quorumloop_analysis::manifest::Deployment;
+use quorumloop_analysis::monitor::check_directory;
+use quorumloop_analysis::report::Report;
 use quorumloop_files::recording::RecordingWriter;
-use quorumloop_testbed::manifest::Deployment;
-use quorumloop_testbed::monitor::check_directory;
-use quorumloop_testbed::report::Report;
 
 fn check_as_deployment(faults: &[&str]) -> Report {
     let (trace, directory) = (Trace::simulate(200, faults), tempfile::tempdir().unwrap());

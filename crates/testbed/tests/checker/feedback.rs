@@ -1,8 +1,8 @@
 //! The feedback channels of a frame must hold what the actuator recently applied or held.
 
 use crate::fixture::{Trace, format_scenario};
+use quorumloop_analysis::report::Check;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::Check;
 use quorumloop_wire::Period;
 use std::collections::HashMap;
 

@@ -1,13 +1,13 @@
 //! A simulated run in memory, and ways to edit it.
 
+use quorumloop_analysis::manifest::{Manifest, Setup};
+use quorumloop_analysis::monitor::Monitor;
+use quorumloop_analysis::report::{Check, Report, Violation};
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, BlockWriter, Clock, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{decode_entries, encode_entry};
-use quorumloop_testbed::manifest::{Manifest, Setup};
-use quorumloop_testbed::monitor::Monitor;
-use quorumloop_testbed::report::{Check, Report, Violation};
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{Certificate, NodeId, Period, decode_floats};
 use std::collections::BTreeSet;

@@ -1,11 +1,11 @@
 //! A miss is a violation unless a fault or a delay explains it. In virtual time the scenario must inject the delay.
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
+use quorumloop_analysis::manifest::Driver;
+use quorumloop_analysis::report::{Check, MissCause, MissedPeriod, Report, Stage};
 use quorumloop_engine::{Clock, DropReason, Record};
 use quorumloop_files::entry::Entry;
-use quorumloop_testbed::manifest::Driver;
-use quorumloop_testbed::report::{Check, MissCause, MissedPeriod, Report, Stage};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Period, decode_floats, encode_floats};
 
 const MISSED_PERIOD: Period = 60;

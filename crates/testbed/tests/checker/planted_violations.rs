@@ -1,10 +1,10 @@
 //! Each check fails on a run that is clean but for one planted violation.
 
 use crate::fixture::{Origin, PERIOD_NS, Trace, flip_bit, flip_signatures, format_scenario};
+use quorumloop_analysis::report::Check::*;
 use quorumloop_engine::{Clock, Decision, Record};
 use quorumloop_files::entry::{Entry, ProcessChange};
-use quorumloop_testbed::report::Check::*;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Certificate, Checkpoint, ReplicaSet};
 use std::sync::LazyLock;
 

@@ -1,12 +1,12 @@
 //! A recording gives the same report as the live check, and a damaged one gives an error or an incomplete report.
 
 use crate::fixture::{Trace, create_registry, format_scenario};
+use quorumloop_analysis::export::export_directory;
+use quorumloop_analysis::monitor::check_directory;
+use quorumloop_analysis::report;
+use quorumloop_analysis::report::Report;
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{self, RecordingReader, encode_entry};
-use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::monitor::check_directory;
-use quorumloop_testbed::report;
-use quorumloop_testbed::report::Report;
 use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;

@@ -1,11 +1,11 @@
 //! `replay` on simulated runs and on edited copies of them.
 
 use crate::fixture::{Trace, create_registry, flip_bit, flip_signatures, format_scenario};
+use quorumloop_analysis::export::export_directory;
+use quorumloop_analysis::replay::{Replay, Request, replay_directory};
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::export::export_directory;
-use quorumloop_testbed::replay::{Replay, Request, replay_directory};
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 use serde_json::Value;
 use std::collections::HashMap;
 use std::path::Path;

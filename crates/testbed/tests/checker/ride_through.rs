@@ -1,8 +1,8 @@
 //! The ride-through policy in simulated runs, and the checker's model of it.
 
 use crate::fixture::{Trace, flip_bit, format_scenario};
+use quorumloop_analysis::report::{Check, MissCause};
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::{Check, MissCause};
 
 /// Cuts the links to the actuator for `miss_count` periods from period 50, when the output has settled.
 fn simulate_outage(duration_ms: u32, miss_count: u32, keys: &str) -> Trace {

@@ -1,10 +1,10 @@
 //! Records in runs, and the hashes by which decisions name frames.
 
 use crate::fixture::{Trace, create_registry, format_scenario};
+use quorumloop_analysis::export::export_directory;
 use quorumloop_engine::{Block, BlockWriter, Clock, Decision, Item, Milestones, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::{RecordingReader, RecordingWriter, encode_entry};
-use quorumloop_testbed::export::export_directory;
 use quorumloop_wire::{CheckpointId, Digest, ReplicaSet, Sample};
 use serde_json::Value;
 use std::collections::HashSet;

@@ -1,10 +1,10 @@
 //! The summary and the page begin with what went wrong, also if no check failed.
 
 use crate::fixture::{PERIOD_NS, Trace, format_scenario};
+use quorumloop_analysis::manifest::Driver;
+use quorumloop_analysis::report::Check;
 use quorumloop_files::entry::{Entry, ProcessChange};
-use quorumloop_testbed::manifest::Driver;
-use quorumloop_testbed::report::Check;
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 
 /// Returns the sentences of the summary's verdict, after checking that the page begins with the same.
 fn read_verdict(trace: &Trace) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! What a correct replica sends beside a quiet liar when all loops leave lockstep at once, and in the periods after that.
 
 use crate::fixture::*;
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{Kind, Period};
 
 const LOOP_COUNT: usize = 100;

@@ -1,9 +1,9 @@
 //! Steps of several clocks. The checker shows that the device gets a call in every period of elapsed time.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_node_name};
+use quorumloop_scenario::{ACTUATOR_NODE, get_node_name};
 use quorumloop_wire::{Period, decode_floats};
 
 const ALL_NODES: u8 = 0b11_1111;

@@ -2,7 +2,7 @@
 
 use crate::fixture::{Run, create_registry, format_scenario};
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::{SENSOR_NODE, Scenario};
+use quorumloop_scenario::{SENSOR_NODE, Scenario};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ONE_SOURCE: &str = "kind = 'divergent_sensor', sources = ['ac'], loops = [0]";

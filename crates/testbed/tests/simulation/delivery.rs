@@ -1,7 +1,7 @@
 //! How the simulator delivers the datagrams of one send.
 
 use crate::fixture::*;
-use quorumloop_testbed::scenario::{SENSOR_NODE, get_replica_node};
+use quorumloop_scenario::{SENSOR_NODE, get_replica_node};
 use quorumloop_wire::DATAGRAM_SIZE_MAX;
 
 #[test]

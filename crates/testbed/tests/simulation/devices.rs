@@ -1,9 +1,9 @@
 //! Faults of the sensor and actuator nodes. The checker shows that no period is applied twice or late.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, SENSOR_NODE, get_node_name};
+use quorumloop_scenario::{ACTUATOR_NODE, SENSOR_NODE, get_node_name};
 
 const OFFSETS_US: [i64; 8] = [700, -700, 5000, -5000, 100_000, -100_000, 3_600_000_000, -3_600_000_000];
 

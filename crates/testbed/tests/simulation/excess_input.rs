@@ -1,8 +1,8 @@
 //! Input that is too old or too much.
 
 use crate::fixture::{NO_FAULT, Run};
-use quorumloop_testbed::report::Latency;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_analysis::report::Latency;
+use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 
 const COMMANDS: &str = "command = [{ values = [500, 0, 1] }, { at_ms = 2000, values = [-1000, 0, 1] }]";
 const FEEDBACK_LINK: &str = "kind = 'link', from = ['actuators'], to = ['sensors']";

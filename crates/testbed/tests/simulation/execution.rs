@@ -1,9 +1,9 @@
 //! Eager execution: what it gains, how many candidates run, and that they delay nothing.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_testbed::simulator::ExecutedStep;
 use quorumloop_wire::{LoopId, Time};
 use std::collections::BTreeSet;

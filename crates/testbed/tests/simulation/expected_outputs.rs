@@ -1,7 +1,7 @@
 //! A replica signs its outputs while its commits travel.
 
 use crate::fixture::Run;
-use quorumloop_testbed::report::Stage;
+use quorumloop_analysis::report::Stage;
 
 /// Sequential execution has no output to sign before the decision. A signature takes 10 us of virtual time.
 #[test]

@@ -1,10 +1,10 @@
 //! A step that fails costs its own loop the stated periods, and the other loops next to nothing.
 
 use crate::fixture::{RECOVERY_PERIODS_MAX, Run, format_scenario};
+use quorumloop_analysis::report::MissCause;
 use quorumloop_controller::{Channel, Controller, Description, Input, Plant, Registry, Setpoint, Source};
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{LoopId, Period};
 use std::collections::BTreeSet;
 

@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 use quorumloop_engine::{DropReason, Record};
-use quorumloop_testbed::faults::flood_size::compute_payload_cost;
-use quorumloop_testbed::scenario::{FloodInput, get_replica_node};
+use quorumloop_faults::flood_size::compute_payload_cost;
+use quorumloop_scenario::{FloodInput, get_replica_node};
 use quorumloop_wire::{Body, NodeId};
 use std::collections::BTreeSet;
 

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::ACTUATOR_NODE;
+use quorumloop_scenario::ACTUATOR_NODE;
 use quorumloop_wire::decode_floats;
 
 /// Restarts all replicas beside `fault`, and returns the mode of the last application.

@@ -1,10 +1,10 @@
 //! Simulates a scenario and answers questions about it. Periods and times count from time 0.
 
+use quorumloop_analysis::report::{MissCause, Report};
 use quorumloop_controller::{Plant, Registry};
 use quorumloop_engine::{Block, Decision, Record};
 use quorumloop_files::entry::Entry;
-use quorumloop_testbed::report::{MissCause, Report};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
 use quorumloop_testbed::simulator::{Delivery, Probe, Simulator};
 use quorumloop_wire::{
     Body, Certificate, DATAGRAM_SIZE_MAX, Header, Input, Kind, LoopId, Message, MessageGroup, NodeId, Period, Time,

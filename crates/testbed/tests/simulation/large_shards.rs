@@ -1,9 +1,9 @@
 //! Shards whose statements fill several signed batches.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::{Check, MissCause};
 use quorumloop_engine::{DropReason, Record};
-use quorumloop_testbed::report::{Check, MissCause};
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, Scenario, get_replica_node};
 use quorumloop_testbed::simulator::Simulator;
 
 /// With one replica down, every batch of outputs and checkpoints of the others is needed.

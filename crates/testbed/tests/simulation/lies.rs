@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, get_replica_node};
 use quorumloop_wire::{Body, Kind, LoopId, OutputStatement, SignedBatch};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;

@@ -20,7 +20,6 @@ mod lies;
 mod moving_faults;
 mod outages;
 mod overload;
-mod plan;
 mod random_faults;
 mod rejoin;
 mod rejoin_limits;

@@ -1,9 +1,9 @@
 //! Past the fault limit: signalled misses, no violation, and service within 250 periods of 3 connected replicas.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::{get_node_name, get_replica_node};
+use quorumloop_scenario::{get_node_name, get_replica_node};
 use quorumloop_wire::{LoopId, Period};
 
 /// The loops must stop no earlier than period 10, and recover in time from a fault that ends at `end_ms`.

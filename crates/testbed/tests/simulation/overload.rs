@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::ACTUATOR_NODE;
+use quorumloop_scenario::ACTUATOR_NODE;
 
 /// The periods that a loop may miss after a slow step or a late hop.
 const ASYNCHRONY_PERIODS: i64 = 24;
@@ -44,6 +44,6 @@ fn the_misses_of_an_overload_are_counted_beyond_the_listed_periods() {
 fn steps_that_started_under_a_load_explain_misses_until_they_have_finished() {
     let keys = "duration_ms = 240; loop_count = 16; worker_count = 1; shard_count = 1; \
                 load = [{ extra_step_us = 5000, at_ms = 20, duration_ms = 4 }]";
-    let run = Run::simulate(keys, NO_FAULT).expect_misses(quorumloop_testbed::report::MissCause::SlowStep, 10..70);
+    let run = Run::simulate(keys, NO_FAULT).expect_misses(quorumloop_analysis::report::MissCause::SlowStep, 10..70);
     assert!(run.report.missed_periods.iter().any(|missed| missed.period > 45), "{run}");
 }

@@ -1,7 +1,7 @@
 //! `[random_faults]` draws every kind of fault, one at a time, and none of them costs a deadline.
 
 use crate::fixture::*;
-use quorumloop_testbed::scenario::{FaultKind, Scenario, get_replica_node};
+use quorumloop_scenario::{FaultKind, Scenario, get_replica_node};
 use std::collections::BTreeSet;
 
 fn parse_scenario(text: &str) -> Result<Scenario, String> {

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::{Record, RestartCause};
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{Body, Kind, LoopId, Period, SlotId};
 
 fn get_self_restarts(run: &Run, replica: usize) -> Vec<(Period, LoopId, RestartCause)> {

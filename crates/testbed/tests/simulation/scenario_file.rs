@@ -1,7 +1,7 @@
 //! Reading scenario files: the shipped ones, and the errors of bad ones.
 
 use crate::fixture::*;
-use quorumloop_testbed::scenario::{Disk, FaultKind, Scenario};
+use quorumloop_scenario::{Disk, FaultKind, Scenario};
 use std::path::Path;
 
 fn parse_scenario(text: &str) -> Result<Scenario, String> {

@@ -1,7 +1,7 @@
 //! Liars that treat each peer and each loop differently.
 
 use crate::fixture::*;
-use quorumloop_testbed::scenario::get_replica_node;
+use quorumloop_scenario::get_replica_node;
 use quorumloop_wire::{Body, LoopId, NodeId, SlotId, ValueDigest};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::{Scenario, get_replica_node};
+use quorumloop_scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{Kind, LoopId, NodeId, Period, SignedBatch};
 use std::collections::{BTreeMap, BTreeSet};
 

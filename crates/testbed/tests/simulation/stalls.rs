@@ -1,7 +1,7 @@
 //! The fault `stall`, which stops single workers at any point.
 
 use crate::fixture::*;
-use quorumloop_testbed::report::MissCause;
+use quorumloop_analysis::report::MissCause;
 
 const QUIET_LIAR: &str = "kind = 'equivocate', node = 'replica3', withholds_commits = true";
 

@@ -1,8 +1,8 @@
 //! Checkpoints on disk: what a restart finds there, and what a failing disk costs.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_inverter::site::Mode;
-use quorumloop_testbed::report::MissCause;
 use quorumloop_wire::Period;
 use std::ops::RangeInclusive;
 

@@ -2,7 +2,7 @@
 
 use crate::fixture::{create_registry, format_scenario};
 use quorumloop_files::recording::encode_entry;
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_engine::Record;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, Scenario, get_node_name};
+use quorumloop_scenario::{ACTUATOR_NODE, Scenario, get_node_name};
 use quorumloop_testbed::simulator::Simulator;
 use quorumloop_wire::{NodeId, Period, decode_floats};
 

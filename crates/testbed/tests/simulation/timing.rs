@@ -1,9 +1,9 @@
 //! No deadline is missed while every hop stays within the delay bound, whatever one replica and the sources do.
 
 use crate::fixture::*;
+use quorumloop_analysis::report::MissCause;
 use quorumloop_engine::Record;
-use quorumloop_testbed::report::MissCause;
-use quorumloop_testbed::scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
+use quorumloop_scenario::{ACTUATOR_NODE, SENSOR_NODE, get_replica_node};
 
 /// The shortest period that the delay bound allows. With the simulator's own 20 to 60 us and the processing, the
 /// longest hops then take about the 250 us of the bound.

@@ -1,7 +1,7 @@
 //! Draws single faults. Each is the keys of one `[[fault]]` table, without its times.
 
 use crate::random::Random;
-use quorumloop_testbed::scenario::FloodInput;
+use quorumloop_scenario::FloodInput;
 
 const HOUR_US: i64 = 3_600_000_000;
 

@@ -11,11 +11,11 @@ pub use family::Family;
 pub use generator::Case;
 
 use crate::seeds::run_seeds;
+use quorumloop_analysis::report::Report;
 use quorumloop_controller::Registry;
 use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
-use quorumloop_testbed::report::Report;
-use quorumloop_testbed::scenario::Scenario;
+use quorumloop_scenario::Scenario;
 use quorumloop_testbed::simulator::Simulator;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};

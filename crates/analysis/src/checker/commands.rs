@@ -1,0 +1,68 @@
+//! Checks one loop's operator commands: that a confirmed one is never lost, and that a scenario lists each one.
+
+use super::findings::Context;
+use crate::report::Check;
+use quorumloop_controller::Command;
+use quorumloop_scenario::{Disk, Fault, FaultKind, Scenario};
+use quorumloop_wire::{Certificate, LoopId, NodeId, Period, QUORUM_SIZE, REPLICA_COUNT};
+use std::collections::BTreeSet;
+
+/// A command that a replica has on its disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SavedCommand {
+    effect_period: Period,
+    sequence: u64,
+}
+
+#[derive(Default)]
+pub struct CommandDurability {
+    /// By replica: the newest command that it has saved.
+    saved: [Option<SavedCommand>; REPLICA_COUNT],
+    /// The newest command that 3 replicas have saved, which is when `dispatch` confirms it.
+    confirmed: Option<SavedCommand>,
+}
+
+impl CommandDurability {
+    pub fn note_saved_command(&mut self, replica: usize, effect_period: Period, sequence: u64) {
+        let command = Some(SavedCommand { effect_period, sequence });
+        self.saved[replica] = command;
+        if self.saved.iter().filter(|&&saved| saved == command).count() >= QUORUM_SIZE {
+            self.confirmed = self.confirmed.max(command);
+        }
+    }
+
+    /// Checks that an epoch which starts after the confirmed command has it, or a later one. A replica has installed
+    /// `certificate`, whose signatures have been verified.
+    pub fn check_installation(&mut self, certificate: &Certificate, replicas: &[NodeId], context: &mut Context) {
+        let epoch = certificate.checkpoint.id.epoch;
+        let Some(SavedCommand { effect_period, sequence }) = self.confirmed else { return };
+        let newest = context.cluster.program.find_accepted_command(certificate.state);
+        if epoch < effect_period || newest.is_some_and(|newest| newest.effect_period >= effect_period) {
+            return;
+        }
+        *self = Self::default();
+        if count_unreliable_replicas(context.scenario, context.loop_id, replicas) <= 1 {
+            let detail = format_args!("3 replicas had saved command {sequence}, but a new epoch starts without it");
+            context.report_violation(Check::CommandLost, epoch, detail);
+        }
+    }
+}
+
+/// Counts those of `replicas` that lie about the loop or lose their disk at any time of the scenario.
+fn count_unreliable_replicas(scenario: &Scenario, loop_id: LoopId, replicas: &[NodeId]) -> usize {
+    let is_unreliable = |fault: &&Fault| match fault.kind {
+        FaultKind::Restart(disk) => disk != Disk::Intact,
+        _ => fault.kind.is_lie() && fault.loops.contains(loop_id),
+    };
+    let nodes = scenario.faults.iter().filter(is_unreliable).filter_map(|fault| fault.node);
+    nodes.filter(|node_id| replicas.contains(node_id)).collect::<BTreeSet<_>>().len()
+}
+
+/// True if `frame` is one of the scenario's commands for the loop, moved to other periods by a clock fault.
+pub fn is_shifted_command(scenario: &Scenario, loop_id: LoopId, frame: &[u8]) -> bool {
+    let has_clock_fault = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
+    let mut issued = scenario.commands.iter().filter(|scheduled| has_clock_fault && scheduled.loops.contains(loop_id));
+    Command::decode(frame).is_some_and(|command| {
+        issued.any(|scheduled| scheduled.create_command(command.activation_period - scheduled.get_start()) == command)
+    })
+}

@@ -1,0 +1,356 @@
+//! The decided slots of one epoch of one loop, and their sequential re-execution.
+
+use super::findings::Context;
+use super::frames::FrameStore;
+use super::outcome::Outcome;
+use super::probe::{Reexecution, Step};
+use super::votes::hash_output;
+use crate::recorded_controller::ControllerMatch;
+use crate::report::Check;
+use arrayvec::ArrayVec;
+use quorumloop_controller::{COMMAND_SOURCE, CommandFrame, SETPOINT_COUNT_MAX, StepContext};
+use quorumloop_engine::hash_state;
+use quorumloop_wire::{
+    CheckpointId, Epoch, LoopId, Period, REPLICA_COUNT, SOURCE_COUNT_MAX, SlotIndex, Time, hash_frame,
+    truncate_frame_digest,
+};
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
+
+/// Slots that re-execution waits for a missing one once blocks are known to be lost.
+const GAP_SLOT_COUNT: SlotIndex = 32;
+
+/// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
+pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
+
+/// A binary search for keys that are mostly consecutive and mostly near the end.
+#[inline(always)]
+pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
+    match items.back().map_or(-1, |last| get_key(last) - key) {
+        ..0 => Err(items.len()),
+        0 => Ok(items.len() - 1),
+        distance => search_earlier_items(items, key, distance as usize, get_key),
+    }
+}
+
+#[inline(never)]
+fn search_earlier_items<T>(
+    items: &VecDeque<T>,
+    key: i64,
+    distance: usize,
+    get_key: impl Fn(&T) -> i64,
+) -> Result<usize, usize> {
+    let index = items.len().checked_sub(distance + 1).filter(|&index| get_key(&items[index]) == key);
+    index.map_or_else(|| items.binary_search_by_key(&key, get_key), Ok)
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Slot {
+    pub index: SlotIndex,
+    pub outcome: Outcome,
+    /// By replica: nanoseconds from the tick until it had setpoints to sign or, with early votes, until its `COMMIT`.
+    pub output_delays: [Option<NonZeroU32>; REPLICA_COUNT],
+    pub needed_recovery: bool,
+}
+
+impl Slot {
+    #[inline]
+    pub fn note_output(&mut self, replica: usize, delay: Time) {
+        let delay = NonZeroU32::new(delay.clamp(1, u32::MAX.into()) as u32);
+        self.output_delays[replica] = self.output_delays[replica].or(delay);
+    }
+}
+
+/// Little-endian `f32`.
+type Setpoints = ArrayVec<[u8; 4], SETPOINT_COUNT_MAX>;
+
+/// A state and the slot after which the loop had it.
+pub struct Snapshot {
+    pub slot: SlotIndex,
+    pub period: Period,
+    /// `None` if it cannot be computed because records are missing.
+    pub state: Option<Vec<u8>>,
+}
+
+pub struct EpochLog {
+    pub epoch: Epoch,
+    /// The hash of the state of slot 0, if a record shows it.
+    pub start_hash: Option<u64>,
+    pub is_origin_checked: bool,
+    /// In order. Nodes are read in turn, so a slot can be recorded before the previous one.
+    slots: VecDeque<Slot>,
+    /// Older slots that a lagging replica may still execute.
+    retained: Vec<Slot>,
+    evicted_slot: SlotIndex,
+    executed: Snapshot,
+    /// A certified state that re-execution has not reached.
+    checkpoint: Option<Snapshot>,
+}
+
+impl EpochLog {
+    /// Each loop starts at another offset. Otherwise the newest slots of all loops would share a few sets of the cache.
+    pub fn new(epoch: Epoch, capacity: usize, loop_id: LoopId) -> Self {
+        let mut slots = VecDeque::with_capacity(capacity + 1);
+        for _ in 0..loop_id % 128 {
+            slots.push_back(Slot::default());
+            slots.pop_front();
+        }
+        Self {
+            epoch,
+            start_hash: None,
+            is_origin_checked: false,
+            slots,
+            retained: Vec::new(),
+            evicted_slot: 0,
+            executed: Snapshot { slot: 0, period: epoch, state: None },
+            checkpoint: None,
+        }
+    }
+
+    pub fn get_slots(&self) -> impl DoubleEndedIterator<Item = &Slot> {
+        self.retained.iter().chain(&self.slots)
+    }
+
+    pub fn is_state_unknown(&self) -> bool {
+        self.executed.state.is_none()
+    }
+
+    /// True if the log has never held the slot.
+    #[inline]
+    pub fn is_slot_new(&self, index: SlotIndex) -> bool {
+        index > self.evicted_slot && search_sequence(&self.slots, index, |slot| slot.index).is_err()
+    }
+
+    /// True if the slot for `period`, if there was one, may have been evicted.
+    pub fn is_period_evicted(&self, period: Period) -> bool {
+        self.evicted_slot > 0 && self.slots.front().is_none_or(|slot| period < slot.outcome.period)
+    }
+
+    #[inline]
+    pub fn find_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
+        match search_sequence(&self.slots, index, |slot| slot.index) {
+            Ok(position) => self.slots.get_mut(position),
+            Err(0) => self.retained.iter_mut().find(|slot| slot.index == index),
+            Err(_) => None,
+        }
+    }
+
+    #[inline]
+    pub fn find_period(&self, period: Period) -> Option<&Slot> {
+        search_sequence(&self.slots, period, |slot| slot.outcome.period).ok().map(|position| &self.slots[position])
+    }
+
+    #[inline]
+    pub fn insert_slot(&mut self, index: SlotIndex, outcome: Outcome) {
+        let slot = Slot { index, outcome, output_delays: [None; _], needed_recovery: false };
+        match search_sequence(&self.slots, index, |slot| slot.index) {
+            Err(position) if position == self.slots.len() => self.slots.push_back(slot),
+            Err(position) => self.slots.insert(position, slot),
+            Ok(_) => {}
+        }
+    }
+
+    /// Drops the oldest slots beyond `capacity`, except those that `is_needed`.
+    #[inline]
+    pub fn evict_slots(&mut self, capacity: usize, is_needed: impl Fn(SlotIndex) -> bool) {
+        while self.slots.len() > capacity {
+            let slot = self.slots.pop_front().expect("the log exceeds its capacity");
+            self.evicted_slot = slot.index;
+            if is_needed(slot.index) {
+                self.retained.retain(|slot| is_needed(slot.index));
+                self.retained.push(slot);
+            }
+        }
+    }
+
+    /// Compares a certified state with the decided one, or keeps it until its slot is recorded.
+    pub fn store_checkpoint(&mut self, slot: SlotIndex, period: Period, state: &[u8], context: &mut Context) {
+        let state_hash = hash_state(state);
+        let expected = match slot {
+            0 => Some((self.epoch, *self.start_hash.get_or_insert(state_hash))),
+            _ => self.find_slot(slot).map(|slot| (slot.outcome.period, slot.outcome.state_hash)),
+        };
+        if expected.is_some_and(|expected| expected != (period, state_hash)) {
+            let detail = format_args!("the certified state of slot {slot} is not the one that correct replicas have");
+            return context.report_violation(Check::Certificate, period, detail);
+        }
+        if slot > self.executed.slot {
+            self.checkpoint = Some(Snapshot { slot, period, state: Some(state.to_vec()) });
+        } else if self.executed.state.is_none() && self.executed.slot - slot <= GAP_SLOT_COUNT {
+            let state = context.controller_match.import_state(context.cluster, context.loop_id, state);
+            self.executed = Snapshot { slot, period, state };
+        }
+    }
+
+    /// Executes the slots that follow the last executed one. It skips a missing slot once `wait_count` follow it.
+    #[inline]
+    pub fn execute_slots(&mut self, frames: &mut FrameStore, wait_count: SlotIndex, context: &mut Context) {
+        while !context.statistics.probe.excludes_loop(context.loop_id) {
+            match search_sequence(&self.slots, self.executed.slot + 1, |slot| slot.index) {
+                Ok(position) => self.execute_slot(position, frames, context),
+                Err(position) => {
+                    let (Some(next), Some(last)) = (self.slots.get(position), self.slots.back()) else { return };
+                    let has_gaps = context.findings.has_gaps();
+                    if last.index - next.index < if has_gaps { wait_count.min(GAP_SLOT_COUNT) } else { wait_count } {
+                        return;
+                    }
+                    context.count_unverified();
+                    self.executed = Snapshot { slot: next.index - 1, period: self.executed.period, state: None };
+                }
+            }
+            if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.slot <= self.executed.slot) {
+                let state = checkpoint.state.expect("a checkpoint has a state");
+                self.store_checkpoint(checkpoint.slot, checkpoint.period, &state, context);
+            }
+        }
+    }
+
+    /// Checks the frames of a slot that is not in the log, and executes it on a copy of the state before it. Returns `None` if
+    /// the records do not show that state or those frames.
+    pub fn compute_state_hash(
+        &self,
+        slot: SlotIndex,
+        outcome: &Outcome,
+        frames: &FrameStore,
+        context: &mut Context,
+    ) -> Option<u64> {
+        let mut command = CommandFrame::new();
+        let readings = find_input(outcome, frames, &mut command, context)?;
+        let mut state = self
+            .executed
+            .state
+            .clone()
+            .filter(|_| self.executed.slot + 1 == slot && context.controller_match == ControllerMatch::Same)?;
+        let step = create_step_context(slot, outcome.period, self.executed.period, context);
+        repeat_step(&step, &readings, &mut state, context);
+        Some(hash_state(&state))
+    }
+
+    fn execute_slot(&mut self, position: usize, frames: &mut FrameStore, context: &mut Context) {
+        let Slot { index, outcome, .. } = self.slots[position];
+        let (period, previous_period) = (outcome.period, self.executed.period);
+        (self.executed.slot, self.executed.period) = (index, period);
+        if period <= previous_period {
+            let detail = format_args!("the period of slot {index} does not follow that of the previous slot");
+            context.report_violation(Check::SlotOrder, period, detail);
+        }
+        let mut command = CommandFrame::new();
+        let readings = find_input(&outcome, frames, &mut command, context);
+        let (mut reexecution, mut setpoints) = (Reexecution::Skipped, Setpoints::new());
+        if let (Some(readings), Some(state)) = (readings, &mut self.executed.state) {
+            let step = create_step_context(index, period, previous_period, context);
+            setpoints = repeat_step(&step, &readings, state, context);
+            let expected = Outcome {
+                output_hash: hash_output(setpoints.as_flattened()),
+                state_hash: hash_state(state),
+                ..outcome
+            };
+            reexecution = Reexecution::Reproduced;
+            if context.controller_match != ControllerMatch::Same {
+                reexecution =
+                    if expected.output_hash == outcome.output_hash { reexecution } else { Reexecution::Skipped };
+            } else if expected != outcome {
+                reexecution = Reexecution::Differs;
+                let field = expected.name_difference(&outcome);
+                let detail = format_args!("re-executing slot {index} does not reproduce the recorded {field}");
+                context.report_violation(Check::Reexecution, period, detail);
+                self.slots[position].outcome = expected;
+            }
+        }
+        if reexecution == Reexecution::Skipped {
+            self.executed.state = None;
+            context.count_unverified();
+        }
+        let conditions = context.cluster.program.get_conditions();
+        let list_conditions =
+            |state| conditions.list_conditions(conditions.read_mask(state)).map(ToString::to_string).collect();
+        context.statistics.probe.note_step(context.loop_id, || Step {
+            position: CheckpointId { epoch: self.epoch, slot: index },
+            outcome: self.slots[position].outcome,
+            readings: readings.unwrap_or_default().map(<[u8]>::to_vec),
+            setpoints: if reexecution == Reexecution::Skipped { Vec::new() } else { setpoints.concat() },
+            reexecution,
+            conditions: self.executed.state.as_deref().map(list_conditions).unwrap_or_default(),
+        });
+        // A reproduced slot is needed again only to reach a later one whose records came out of order.
+        if reexecution == Reexecution::Reproduced && !context.findings.has_gaps() {
+            frames.release_frames(period);
+        }
+        if index > ORIGIN_SLOT_COUNT {
+            frames.note_decided_period(period);
+        }
+    }
+}
+
+fn create_step_context(slot: SlotIndex, period: Period, previous_period: Period, context: &Context) -> StepContext {
+    let period_ns = context.cluster.settings.timing.period_ns;
+    StepContext { loop_id: context.loop_id, period, previous_period, period_ns, is_state_lost: slot == 1 }
+}
+
+/// Returns the readings of each source, if the sensors recorded all the decided frames and the operator issued the
+/// decided command. `command` receives that command's frame.
+fn find_input<'a>(
+    outcome: &Outcome,
+    frames: &'a FrameStore,
+    command: &'a mut CommandFrame,
+    context: &mut Context,
+) -> Option<[&'a [u8]; SOURCE_COUNT_MAX]> {
+    let mut input = frames.find_frames(outcome.period, &outcome.frames);
+    if let Some(source) = (0..COMMAND_SOURCE).find(|&source| outcome.frames[source] != 0 && input[source].is_empty()) {
+        if !frames.may_have_dropped(outcome.period) {
+            let detail = format_args!("source {source} never sent the decided frame {:016x}", outcome.frames[source]);
+            context.report_absence(Check::FrameOrigin, outcome.period, detail);
+        }
+        return None;
+    }
+    // For a deployment, a replica has recorded the command.
+    if outcome.frames[COMMAND_SOURCE] != 0 && input[COMMAND_SOURCE].is_empty() {
+        *command = find_command(outcome.period, outcome.frames[COMMAND_SOURCE], context)?;
+        input[COMMAND_SOURCE] = command;
+    }
+    Some(input)
+}
+
+/// A scenario gives the frame, so that a forged command is a violation.
+#[cold]
+fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
+    let first_periods = context.first_periods;
+    let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
+    let frame = (issued
+        .flat_map(|scheduled| first_periods.iter().map(|&first| scheduled.create_command(first).encode())))
+    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest));
+    if frame.is_none() {
+        let detail = format_args!("the operator never issued the decided command {digest:016x}");
+        context.report_absence(Check::FrameOrigin, period, detail);
+    }
+    frame
+}
+
+/// Executes a step as the replicas did, with any failure that the scenario injects into all of them. The result is empty
+/// after a failure.
+fn repeat_step(
+    step: &StepContext,
+    frames: &[&[u8]; SOURCE_COUNT_MAX],
+    state: &mut [u8],
+    context: &Context,
+) -> Setpoints {
+    let program = &context.cluster.program;
+    let setpoints = &mut [0.0; SETPOINT_COUNT_MAX][..context.cluster.settings.setpoint_count];
+    let failure = context.scenario.find_common_failure(step.loop_id, step.period - context.periods.start);
+    if failure.is_some_and(|failure| !failure.is_abort()) {
+        program.execute_failed_step(step, frames, state);
+        return Setpoints::new();
+    }
+    // These steps have returned on the replicas. Only the one loop of a replay can afford a step process.
+    let result = if context.statistics.probe.loop_id.is_some() {
+        let mut steps = [quorumloop_controller::Step::new(*step, *frames, state, setpoints)];
+        program.finish_steps(context.cluster.get_step_timeout().max(1_000_000_000), &mut steps);
+        steps[0].result.clone()
+    } else {
+        program.execute_step(step, frames, state, setpoints)
+    };
+    if result.is_ok() {
+        return setpoints.iter().map(|value| value.to_le_bytes()).collect();
+    }
+    Setpoints::new()
+}

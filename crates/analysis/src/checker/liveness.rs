@@ -1,0 +1,269 @@
+//! Checks one device's periods in order: counts each miss under its cause, and reports those that have none.
+
+use super::attribution::Attributor;
+use super::condition::Condition;
+use super::faults::FaultCursor;
+use super::findings::Context;
+use super::injected_delays::InjectedDelays;
+use super::probe::Miss;
+use super::recovery::{LoopPeriod, RECOVERY_PERIODS_MAX, Recovery};
+use super::roles::{ACTUATOR_ROLE, ROLE_COUNT, SENSOR_ROLE};
+use super::timeline::{PeriodFacts, select_loop};
+use super::timing_evidence::{ASYNCHRONY_PERIODS, Delay, EvidenceWindow, TimingEvidence};
+use crate::manifest::{Driver, Setup};
+use crate::report::{Check, MissCause};
+use quorumloop_engine::Shard;
+use quorumloop_scenario::{Scenario, ScheduledCommand};
+use quorumloop_wire::{Period, REPLICA_COUNT, ReplicaSet};
+
+/// A replica that is cut off raises the stall alarm too, while its peers serve the loop. So an alarm counts for
+/// the loop only after this many consecutive misses, which is half of the periods that the alarm is about.
+const STALL_MISS_COUNT_MIN: u64 = 64;
+
+struct LoopState {
+    condition: Condition,
+    has_inconsistent_sources: bool,
+    recovery: Recovery,
+    evidence: EvidenceWindow,
+    /// In virtual time: the last delay among correct nodes that the scenario did not inject, with its period.
+    overload: Option<(Period, MissCause)>,
+    consecutive_miss_count: u64,
+    /// The last period of the current series of misses that a failed step explains.
+    step_failure_until: Period,
+    attributor: Attributor,
+}
+
+/// The methods take the shard from [`Shard::select_device`], and the facts of the whole shard.
+pub struct Liveness {
+    device_index: usize,
+    /// The index of the device's first loop in the whole shard.
+    first_index: usize,
+    first_period: Period,
+    loops: Vec<LoopState>,
+    faults: FaultCursor,
+    injected_delays: InjectedDelays,
+    is_down: [bool; ROLE_COUNT],
+    /// The last period that a stopped sensor node affects.
+    sensor_down_until: Period,
+}
+
+/// True if a step that starts in `period`, from time 0, takes longer than a period. Its record may never come.
+fn has_overlong_step(scenario: &Scenario, period: Period) -> bool {
+    let (tick, period_ns) = (scenario.timing.get_tick(period), scenario.timing.period_ns);
+    let mut loads = scenario.loads.iter().filter(|load| load.extra_step_time > period_ns);
+    loads.any(|load| load.interval.start < tick + period_ns && tick - load.extra_step_time < load.interval.end)
+}
+
+fn misses_a_replica(command: &ScheduledCommand, shard: &Shard) -> bool {
+    shard.replicas.iter().any(|node| !command.recipients.contains(node))
+}
+
+impl Liveness {
+    pub fn new(whole_shard: &Shard, device_index: usize, first_period: Period) -> Self {
+        let loops = &whole_shard.devices[device_index].loops;
+        let first_index = (loops.start - whole_shard.loops.start) as usize;
+        let loops = loops.clone().map(|_| LoopState {
+            condition: Condition::HEALTHY,
+            has_inconsistent_sources: false,
+            recovery: Recovery::new(),
+            evidence: EvidenceWindow::default(),
+            overload: None,
+            consecutive_miss_count: 0,
+            step_failure_until: Period::MIN,
+            attributor: Attributor::default(),
+        });
+        Self {
+            device_index,
+            first_index,
+            first_period,
+            loops: loops.collect(),
+            faults: FaultCursor::default(),
+            injected_delays: InjectedDelays::default(),
+            is_down: [false; _],
+            sensor_down_until: 0,
+        }
+    }
+
+    /// Adds the evidence of periods before time 0. Call it before the first period is checked.
+    pub fn note_earlier_evidence(&mut self, periods: impl IntoIterator<Item = (Period, TimingEvidence)>) {
+        let recent_periods = self.first_period - ASYNCHRONY_PERIODS..self.first_period;
+        for (period, evidence) in periods.into_iter().filter(|(period, _)| recent_periods.contains(period)) {
+            self.loops.iter_mut().for_each(|state| state.evidence.push_period(period, evidence, ReplicaSet::ALL));
+        }
+    }
+
+    fn update_conditions(&mut self, setup: &Setup, shard: &Shard, period: Period, facts: &PeriodFacts) {
+        let is_down = facts.get_stops(self.device_index);
+        let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
+        let tick = timing.get_tick(period - self.first_period);
+        let interval = tick..tick + timing.period_ns;
+        let has_other_faults = self.faults.advance(scenario, interval.clone()).is_some() || period == self.first_period;
+        if setup.manifest.driver == Driver::Simulate {
+            self.injected_delays.update(setup, shard, &self.faults, interval, has_other_faults);
+        }
+        if has_other_faults || is_down != self.is_down {
+            self.is_down = is_down;
+            for (state, loop_id) in self.loops.iter_mut().zip(shard.loops.clone()) {
+                state.condition = Condition::new(scenario, shard, loop_id, &self.faults, is_down);
+                state.has_inconsistent_sources = self.faults.has_inconsistent_sources(scenario, loop_id)
+                    || scenario
+                        .commands
+                        .iter()
+                        .any(|command| command.loops.contains(loop_id) && misses_a_replica(command, shard));
+            }
+        }
+        if is_down[SENSOR_ROLE] {
+            self.sensor_down_until = period + ASYNCHRONY_PERIODS;
+        }
+    }
+
+    /// Call once for each period, in order.
+    pub fn check_period(
+        &mut self,
+        setup: &Setup,
+        shard: &Shard,
+        period: Period,
+        facts: &PeriodFacts,
+        context: &mut Context,
+    ) {
+        self.update_conditions(setup, shard, period, facts);
+        let mut evidence = facts.timing_evidence.unite_evidence(facts.device_evidence[self.device_index]);
+        if has_overlong_step(&setup.scenario, period - self.first_period) {
+            evidence.add_delay(Delay::SlowStep, ReplicaSet::EMPTY);
+        }
+        let has_delay = evidence != TimingEvidence::default();
+        let needs_injection = has_delay && setup.manifest.driver == Driver::Simulate;
+        let late_hops = Some(evidence.remove_slow_steps()).filter(|hops| *hops != Default::default());
+        for (index, loop_id) in shard.loops.clone().enumerate() {
+            let shard_index = self.first_index + index;
+            let select = |sets| select_loop(sets, shard_index);
+            let mut condition = self.loops[index].condition;
+            select(&facts.corruptions).iter().for_each(|replica| condition.add_faulty_replica(shard, replica));
+            let (recorded, mut evidence) = (evidence, evidence);
+            if needs_injection {
+                let is_recorded = recorded.find_cause(condition.suspects).is_some();
+                evidence =
+                    if is_recorded { self.injected_delays.get_evidence(index) } else { TimingEvidence::default() };
+            }
+            let loop_period = LoopPeriod {
+                period,
+                condition,
+                outputs: select(&facts.outputs),
+                restarts: select(&facts.restarts),
+                has_stall_alarm: facts.stall_alarms.contains(shard_index),
+                is_missed: !facts.applied.contains(shard_index),
+                is_disturbed: self.loops[index].has_inconsistent_sources
+                    || self.is_down[SENSOR_ROLE]
+                    || (has_delay && evidence.find_cause(condition.suspects).is_some()),
+                timing_evidence: self.loops[index].evidence.unite_evidence(period, evidence),
+            };
+            context.loop_id = loop_id;
+            let state = &mut self.loops[index];
+            state.recovery.advance(shard, &loop_period, context);
+            let suspects = state.recovery.get_suspects(condition);
+            state.evidence.push_period(period, evidence, suspects);
+            if needs_injection && let Some(cause) = recorded.find_cause(suspects) {
+                state.overload = Some((period, cause));
+            }
+            let late_cause = late_hops.and_then(|hops| hops.find_cause(suspects));
+            context.statistics.late_count += u64::from(late_cause.is_some());
+            if loop_period.has_stall_alarm && state.consecutive_miss_count >= STALL_MISS_COUNT_MIN {
+                context.statistics.stalled_loops.insert(loop_id);
+            }
+            // In a deployment, only the actuator's own record shows that a period was missed.
+            let is_unrecorded =
+                loop_period.is_missed && setup.manifest.deployment.is_some() && !facts.signalled.contains(shard_index);
+            if is_unrecorded {
+                context.statistics.count_unrecorded_period(period);
+            }
+            let is_missed = loop_period.is_missed && !is_unrecorded;
+            if !is_missed {
+                (state.consecutive_miss_count, state.step_failure_until) = (0, Period::MIN);
+                state.attributor.note_application(loop_period.outputs);
+            }
+            let miss = is_missed.then(|| self.check_miss(shard, index, facts, &loop_period, context));
+            context.statistics.probe.note_verdict(loop_id, period, miss);
+        }
+    }
+
+    fn check_miss(
+        &mut self,
+        shard: &Shard,
+        index: usize,
+        facts: &PeriodFacts,
+        loop_period: &LoopPeriod,
+        context: &mut Context,
+    ) -> Miss {
+        let LoopPeriod { period, condition, .. } = *loop_period;
+        let shard_index = self.first_index + index;
+        let failed_replicas = select_loop(&facts.failed_steps, shard_index);
+        let unavailable_count = failed_replicas.iter().fold(condition.faulty, ReplicaSet::add_replica).len();
+        let step_failure_until = &mut self.loops[index].step_failure_until;
+        if !failed_replicas.is_empty() && unavailable_count > usize::from(shard.replicas.len() == REPLICA_COUNT) {
+            *step_failure_until =
+                period + if facts.aborted_steps.contains(shard_index) { RECOVERY_PERIODS_MAX } else { 0 };
+        }
+        let step_failure =
+            (period <= *step_failure_until && !self.is_down[ACTUATOR_ROLE]).then_some(MissCause::StepFailed);
+        let latch = facts.latched.contains(shard_index).then_some(MissCause::Latched);
+        let cause = latch.or(step_failure).or_else(|| self.find_cause(shard, &self.loops[index].recovery, loop_period));
+        let state = &mut self.loops[index];
+        state.consecutive_miss_count += 1;
+        if !facts.signalled.contains(shard_index) && cause != Some(MissCause::ActuatorDown) {
+            context.report_absence(Check::MissSignal, period, format_args!("neither applied nor signalled as missed"));
+        }
+        let is_long_stall = state.consecutive_miss_count > RECOVERY_PERIODS_MAX as u64;
+        let overload = state.overload.filter(|&(at, _)| cause.is_none() && period <= at + ASYNCHRONY_PERIODS);
+        match cause {
+            Some(MissCause::UnverifiableCommit) if is_long_stall && !state.recovery.has_recent_alarm(period) => {
+                context.report_absence(Check::StallAlarm, period, format_args!("the loop is stalled without an alarm"))
+            }
+            Some(_) => {}
+            None if state.recovery.suspects.is_empty()
+                || state.consecutive_miss_count >= RECOVERY_PERIODS_MAX as u64 =>
+            {
+                let detail =
+                    format_args!("still missed {RECOVERY_PERIODS_MAX} periods after 3 replicas were available");
+                context.report_absence(Check::RecoveryTime, period, detail)
+            }
+            None => match overload.map(|(_, symptom)| symptom.get_description()) {
+                Some(symptom) => {
+                    let detail = format_args!("missed in an overload that the scenario does not inject: {symptom}");
+                    context.report_absence(Check::Overload, period, detail)
+                }
+                None => {
+                    let detail = format_args!("missed within all bounds, with faulty replicas {:?}", condition.faulty);
+                    context.report_absence(Check::UnexplainedMiss, period, detail)
+                }
+            },
+        }
+        let quorum = context.cluster.settings.get_vote_quorum();
+        let attribution =
+            state.attributor.attribute_miss(shard, shard_index, facts, condition, quorum, self.is_down[ACTUATOR_ROLE]);
+
+        let fallback = if context.findings.has_gaps() { MissCause::Unverified } else { MissCause::Unexplained };
+        let cause = cause.or(overload.map(|_| MissCause::Overload));
+        let statistics = &mut *context.statistics;
+        *statistics.miss_causes.entry(cause.unwrap_or(fallback)).or_default() += 1;
+        *statistics.miss_attribution.entry(attribution).or_default() += 1;
+        statistics.consecutive_miss_max = statistics.consecutive_miss_max.max(state.consecutive_miss_count);
+        Miss { cause: cause.unwrap_or(fallback), stage: attribution.0, node: attribution.1 }
+    }
+
+    fn find_cause(&self, shard: &Shard, recovery: &Recovery, loop_period: &LoopPeriod) -> Option<MissCause> {
+        let LoopPeriod { period, condition, timing_evidence, .. } = *loop_period;
+        let is_past_limit = condition.suspects.is_empty();
+        let tolerated_count = usize::from(shard.replicas.len() == REPLICA_COUNT);
+        let causes = [
+            self.is_down[ACTUATOR_ROLE].then_some(MissCause::ActuatorDown),
+            (condition.faulty.len() > tolerated_count).then_some(MissCause::FaultLimit),
+            is_past_limit.then_some(MissCause::LinkFault),
+            (recovery.is_recovering() && recovery.suspects.is_empty()).then_some(MissCause::Recovery),
+            timing_evidence.find_cause(recovery.get_suspects(condition)),
+            recovery.is_recovering().then_some(MissCause::Recovery),
+            (period <= self.sensor_down_until).then_some(MissCause::SensorDown),
+            recovery.may_have_unverifiable_commit(condition).then_some(MissCause::UnverifiableCommit),
+        ];
+        causes.into_iter().flatten().next()
+    }
+}

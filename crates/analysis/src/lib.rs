@@ -1,0 +1,14 @@
+#![doc = include_str!("../README.md")]
+
+mod checker;
+pub mod export;
+pub mod html;
+pub mod manifest;
+pub mod monitor;
+pub mod recorded_controller;
+mod recorder;
+pub mod replay;
+pub mod report;
+pub mod timed_load;
+pub mod utc_time;
+mod verdict;

@@ -1,0 +1,291 @@
+//! Everything that is needed to interpret a recording. Nodes and the checker derive the same cluster from it.
+
+use crate::recorded_controller::{ControllerMatch, select_named_controller, select_recorded_controller};
+use anyhow::{Context, Result, ensure};
+use quorumloop_controller::{Description, Registration, Registry};
+use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_devices};
+use quorumloop_scenario::{DEFAULT_CONTROLLER, Scenario, get_replica_node};
+use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const VERSION: u32 = 3;
+pub const FILE_NAME: &str = "manifest.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Driver {
+    Run,
+    Simulate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeKeys {
+    #[serde(with = "hex")]
+    pub signing_key: [u8; 32],
+    #[serde(with = "hex")]
+    pub exchange_key: [u8; 32],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u32,
+    pub driver: Driver,
+    /// The scenario's TOML source.
+    pub scenario: String,
+    /// Where the scenario's relative paths start.
+    pub scenario_directory: PathBuf,
+    /// Another controller would re-execute the recorded inputs differently.
+    #[serde(with = "hex")]
+    pub controller_fingerprint: [u8; 8],
+    /// `None` if version 0.1.0 made the recording. Its fingerprints were computed differently.
+    pub controller: Option<Description>,
+    #[serde(with = "hex")]
+    pub cluster_id: ClusterId,
+    /// Public keys by node id.
+    pub nodes: Vec<NodeKeys>,
+    pub shard_count_min: usize,
+    /// The most loops per shard. Recordings of version 0.1.0 lack it, and have 64 for any number of loops.
+    #[serde(default = "get_default_shard_size")]
+    pub shard_size: usize,
+    /// What the nodes used, whatever the scenario's default is for the reader. Version 0.1.0 had no sensor delay.
+    #[serde(default)]
+    pub sensor_delay_ns: Time,
+    /// True time minus the monotonic clock, if all nodes share that clock. No injected clock step affects it.
+    pub monotonic_offset: Option<Time>,
+    /// Blocks have times on their shard's timeline. Those of version 0.1.0 have the wall clock's, which an actuator did
+    /// not always use after a step.
+    #[serde(default)]
+    pub has_timeline: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deployment: Option<Deployment>,
+}
+
+fn get_default_shard_size() -> usize {
+    DEFAULT_SHARD_SIZE
+}
+
+/// What a scenario cannot say about a recording that was merged from deployed nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deployment {
+    /// By node id.
+    pub node_names: Vec<String>,
+    #[serde(deserialize_with = "deserialize_shards")]
+    pub shards: Vec<Shard>,
+    /// Version 1 has none.
+    pub sites: Option<Sites>,
+    /// Keys that a node had before or after its host was replaced.
+    pub alternative_keys: Vec<(NodeId, NodeKeys)>,
+    /// When and why the flight recorders saved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incident: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredShard {
+    Current(Shard),
+    /// Up to version 2, a shard has the fields of its one device.
+    SingleDevice {
+        id: ShardId,
+        replicas: Vec<NodeId>,
+        #[serde(flatten)]
+        device: Device,
+    },
+}
+
+fn deserialize_shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
+    let convert_shard = |shard| match shard {
+        StoredShard::Current(shard) => shard,
+        StoredShard::SingleDevice { id, replicas, device } => {
+            Shard { id, loops: device.loops.clone(), replicas, devices: vec![device] }
+        }
+    };
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(convert_shard).collect())
+}
+
+impl From<PublicKey> for NodeKeys {
+    fn from(key: PublicKey) -> Self {
+        Self { signing_key: key.signing, exchange_key: key.exchange }
+    }
+}
+
+impl From<&NodeKeys> for PublicKey {
+    fn from(keys: &NodeKeys) -> Self {
+        Self { signing: keys.signing_key, exchange: keys.exchange_key }
+    }
+}
+
+/// A manifest, interpreted.
+#[derive(Clone)]
+pub struct Setup {
+    pub manifest: Manifest,
+    pub scenario: Arc<Scenario>,
+    pub cluster: Arc<Cluster>,
+    pub registration: Registration,
+    pub controller_match: ControllerMatch,
+}
+
+impl Manifest {
+    pub fn new(
+        driver: Driver,
+        scenario: &Scenario,
+        cluster_id: ClusterId,
+        secret_keys: &[SecretKey],
+        shard_count_min: usize,
+        monotonic_offset: Option<Time>,
+    ) -> Self {
+        let nodes = secret_keys.iter().map(|key| key.derive_public_key().into()).collect();
+        Self {
+            version: VERSION,
+            driver,
+            scenario: scenario.text.clone(),
+            scenario_directory: scenario.directory.clone(),
+            controller_fingerprint: scenario.registration.program.get_fingerprint().to_be_bytes(),
+            controller: Some(scenario.registration.program.get_description().clone()),
+            cluster_id,
+            nodes,
+            shard_count_min,
+            shard_size: scenario.shard_size,
+            sensor_delay_ns: scenario.timing.sensor_delay_ns,
+            monotonic_offset,
+            has_timeline: true,
+            deployment: None,
+        }
+    }
+
+    pub fn read_from(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let manifest: Self =
+            serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))?;
+        let version = manifest.version;
+        ensure!((1..=VERSION).contains(&version), "{}: version is {version}, expected 1 to {VERSION}", path.display());
+        Ok(manifest)
+    }
+
+    /// Version 1 names the controller only in the scenario, which need not name a library's.
+    fn find_version_1_controller(&self, registry: &Registry) -> Result<String> {
+        let table: toml::Table = self.scenario.parse().context("cannot parse the recorded scenario")?;
+        let library_name = registry.get_names().next().filter(|_| registry.get_names().count() == 1);
+        Ok(match table.get("controller").and_then(toml::Value::as_str) {
+            Some(name) => name,
+            None if table.contains_key("controller_library") => {
+                library_name.context("the recorded controller is a library, which only --controller-library loads")?
+            }
+            None => DEFAULT_CONTROLLER,
+        }
+        .into())
+    }
+
+    pub fn write_to(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        std::fs::write(&path, serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Setup {
+    /// Interprets the manifest of a recording, which anyone may have made. It opens no file that the manifest names,
+    /// so `registry` must have a controller of the recorded name.
+    pub fn new(manifest: Manifest, registry: &Registry) -> Result<Self> {
+        let (registration, controller_match) = match &manifest.controller {
+            Some(description) => select_recorded_controller(registry, description, manifest.controller_fingerprint)?,
+            None => {
+                let name = manifest.find_version_1_controller(registry)?;
+                (select_named_controller(registry, &name)?.clone(), ControllerMatch::Unknown)
+            }
+        };
+        let scenario = Scenario::parse_recorded(&manifest.scenario, &registration)?;
+        Self::from_scenario(manifest, scenario, controller_match)
+    }
+
+    /// As [`Self::new`], for the manifest in `directory`.
+    pub fn read_from(directory: &Path, registry: &Registry) -> Result<Self> {
+        Self::new(Manifest::read_from(directory)?, registry)
+    }
+
+    /// Interprets the manifest of a run that this user started. It loads the scenario's library and traces.
+    pub fn new_trusted(manifest: Manifest, registry: &Registry) -> Result<Self> {
+        let scenario = Scenario::parse_in_directory(
+            &manifest.scenario,
+            "the recorded scenario",
+            &manifest.scenario_directory,
+            registry,
+        )?;
+        let fingerprint = scenario.registration.program.get_fingerprint();
+        ensure!(
+            fingerprint.to_be_bytes() == manifest.controller_fingerprint,
+            "controller {:?} has changed since the run was started: its fingerprint is {fingerprint:016x}, expected {}",
+            scenario.controller,
+            hex::encode(manifest.controller_fingerprint)
+        );
+        Self::from_scenario(manifest, scenario, ControllerMatch::Same)
+    }
+
+    /// Returns the shard of a loop that a user has named.
+    pub fn get_shard(&self, loop_id: LoopId) -> Result<&Shard> {
+        let last_loop_id = self.scenario.loop_count - 1;
+        let shard = self.cluster.find_shard(loop_id);
+        shard.with_context(|| format!("loop {loop_id} is not in the recording: expected 0 to {last_loop_id}"))
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        let name =
+            self.manifest.deployment.as_ref().and_then(|deployment| deployment.node_names.get(usize::from(node)));
+        name.cloned().unwrap_or_else(|| self.scenario.get_node_name(node))
+    }
+
+    /// The keys that `node` had besides the one in the cluster.
+    pub fn get_alternative_keys(&self, node: NodeId) -> impl Iterator<Item = &NodeKeys> {
+        let keys = self.manifest.deployment.iter().flat_map(|deployment| &deployment.alternative_keys);
+        keys.filter(move |(owner, _)| *owner == node).map(|(_, keys)| keys)
+    }
+
+    fn from_scenario(manifest: Manifest, mut scenario: Scenario, controller_match: ControllerMatch) -> Result<Self> {
+        scenario.timing.sensor_delay_ns = manifest.sensor_delay_ns;
+        let registration = scenario.registration.clone();
+        ensure!(manifest.shard_count_min > 0, "{FILE_NAME}: shard_count_min is 0, expected at least 1");
+        ensure!(manifest.shard_size > 0, "{FILE_NAME}: shard_size is 0, expected at least 1");
+        let replica_nodes: Vec<_> = (0..scenario.replica_node_count).map(get_replica_node).collect();
+        let shards = match &manifest.deployment {
+            Some(deployment) => deployment.shards.clone(),
+            None => {
+                place_devices(&scenario.list_devices(), manifest.shard_size, manifest.shard_count_min, &replica_nodes)
+            }
+        };
+        let loop_count =
+            shards.iter().try_fold(0, |start, shard| (shard.loops.start == start).then_some(shard.loops.end));
+        ensure!(
+            loop_count == Some(scenario.loop_count as LoopId),
+            "{FILE_NAME}: the shards do not hold the loops in order"
+        );
+        let program =
+            &registration.program.with_isolation(scenario.isolate_steps || registration.program.is_isolated());
+        let cluster = Cluster::new(
+            manifest.cluster_id,
+            if manifest.deployment.is_some() { program.clone() } else { program.with_demonstration() },
+            scenario.timing,
+            scenario.mode,
+            scenario.candidate_limit,
+            shards,
+            manifest.nodes.iter().map(PublicKey::from).collect(),
+        )?
+        .with_early_votes(scenario.early_votes)
+        .with_step_timeout(scenario.step_timeout)
+        .with_ride_through(scenario.ride_through);
+        let cluster = match manifest.deployment.as_ref().and_then(|deployment| deployment.sites.clone()) {
+            Some(sites) => {
+                let site_end = sites
+                    .0
+                    .iter()
+                    .try_fold(0, |start, (_, loops)| (loops.start == start && loops.end > start).then_some(loops.end));
+                ensure!(site_end == loop_count, "{FILE_NAME}: the sites do not hold the loops in order");
+                cluster.with_sites(sites)
+            }
+            None => cluster,
+        };
+        Ok(Self { manifest, scenario: Arc::new(scenario), cluster: Arc::new(cluster), registration, controller_match })
+    }
+}

@@ -1,0 +1,286 @@
+//! Records and checks a stream of entries, while a run goes on or from its directory afterwards.
+//!
+//! The unit of work is a batch of one shard's entries: any thread can take it, and the shard's state stays in that
+//! thread's cache until the batch ends.
+
+use crate::checker::{Checker, Coverage, Statistics};
+use crate::html::{self, Stops, TimeSeries};
+use crate::manifest::Setup;
+use crate::recorder::{Recorder, StopReason};
+use crate::report::{self, Report};
+use anyhow::{Context, Result};
+use quorumloop_controller::Registry;
+use quorumloop_engine::Shard;
+use quorumloop_files::compression::Compressor;
+use quorumloop_files::entry::{Entry, ProcessChange};
+use quorumloop_files::recording::{MAIN_STREAM, RecordingReader, RecordingWriter, decode_entries, encode_entry};
+use quorumloop_node::{count_cores, yield_if_idle};
+use quorumloop_wire::{LoopId, NodeId, Time};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+pub use crate::html::FILE_NAME as PAGE_FILE_NAME;
+
+/// Pushed entries are checked once a shard has this many bytes of them.
+const BATCH_SIZE: usize = 512 << 10;
+/// Pulled entries end a chunk at this size, so that its columns stay in the cache.
+const PULLED_CHUNK_SIZE: usize = 1 << 20;
+
+pub use crate::checker::Progress;
+
+/// Yields the `Block` and `Lost` entries of one shard.
+pub trait ShardSource: Send {
+    /// Yields the entries up to the monotonic time `cutoff`.
+    fn drain_entries(&mut self, cutoff: Time, sink: impl FnMut(Entry) -> Result<()>) -> Result<()>;
+}
+
+struct ShardMonitor {
+    checker: Checker,
+    /// Of the entries from a [`ShardSource`].
+    coverage: Coverage,
+    compressor: Compressor,
+    /// The encoded entries that were pushed and are not checked yet.
+    batch: Vec<u8>,
+}
+
+impl ShardMonitor {
+    fn new(setup: &Setup, shard: &Shard, plotted_loop: Option<LoopId>) -> Result<Self> {
+        let checker = Checker::new(setup, shard, plotted_loop.map(|loop_id| TimeSeries::new(setup, loop_id)))?;
+        let compressor = Compressor::new(MAIN_STREAM + 1 + shard.id);
+        Ok(Self { checker, coverage: Coverage::new(setup)?, compressor, batch: Vec::new() })
+    }
+
+    fn check_batch(&mut self) -> Result<()> {
+        decode_entries(&self.batch, |entry| self.checker.check_entry(entry))?;
+        self.batch.clear();
+        Ok(())
+    }
+
+    /// Returns the compressed chunks of the entries, or none unless `is_recording`. Each entry is checked and compressed
+    /// while it is in the cache.
+    fn pull_entries(
+        &mut self,
+        source: &mut impl ShardSource,
+        cutoff: Time,
+        is_recording: bool,
+    ) -> Result<Vec<Vec<u8>>> {
+        self.check_batch()?;
+        let (Self { checker, coverage, compressor, .. }, mut chunks) = (self, Vec::new());
+        source.drain_entries(cutoff, |entry| {
+            yield_if_idle();
+            coverage.note_entry(&entry)?;
+            if is_recording {
+                compressor.push_entry(&entry);
+                chunks.extend((compressor.get_pending_size() >= PULLED_CHUNK_SIZE).then(|| compressor.finish_chunk()));
+            }
+            yield_if_idle();
+            checker.check_entry(entry)
+        })?;
+        chunks.push(compressor.finish_chunk());
+        Ok(chunks)
+    }
+}
+
+/// The report depends only on the entries, not on the thread count.
+pub struct Monitor {
+    setup: Setup,
+    coverage: Coverage,
+    /// By shard id.
+    shards: Vec<ShardMonitor>,
+    /// Only for the page of a deployment. That of a scenario shows its faults instead.
+    stops: Option<Stops>,
+    pool: Option<ThreadPool>,
+    output: Option<Output>,
+}
+
+struct Output {
+    directory: PathBuf,
+    recorder: Recorder,
+}
+
+impl Monitor {
+    /// With a `thread_count` of 0, [`Self::push_entry`] checks each entry at once, on the caller's thread.
+    pub fn new(setup: &Setup, output_directory: Option<&Path>, thread_count: usize) -> Result<Self> {
+        let plotted_loop = output_directory.map(|_| html::get_default_loop(setup));
+        let output = output_directory.map(|directory| create_output(setup, directory)).transpose()?;
+        Ok(Self { output, ..Self::without_output(setup, plotted_loop, thread_count)? })
+    }
+
+    /// With a `plotted_loop`, it collects what a page needs.
+    fn without_output(setup: &Setup, plotted_loop: Option<LoopId>, thread_count: usize) -> Result<Self> {
+        let coverage = Coverage::new(setup)?;
+        let shards = setup.cluster.shards.iter().map(|shard| ShardMonitor::new(setup, shard, plotted_loop));
+        let shards: Vec<_> = shards.collect::<Result<_>>()?;
+        let builder = ThreadPoolBuilder::new().num_threads(thread_count.min(shards.len()));
+        let pool = (thread_count > 0).then(|| builder.thread_name(|_| "checker".into()).build());
+        let pool = pool.transpose().context("cannot start the checker threads")?;
+        let stops = plotted_loop.and(setup.manifest.deployment.as_ref()).map(|_| Stops::default());
+        Ok(Self { setup: setup.clone(), coverage, shards, stops, pool, output: None })
+    }
+
+    pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
+        self.coverage.note_entry(&entry)?;
+        self.stops.iter_mut().for_each(|stops| stops.note_entry(&entry));
+        if let Some(Output { recorder, .. }) = &mut self.output {
+            recorder.push_entry(&entry)?;
+        }
+        let shards = match entry {
+            Entry::Block { shard, .. } | Entry::Lost { shard, .. } => &mut self.shards[shard.into()..=shard.into()],
+            _ => &mut self.shards,
+        };
+        if self.pool.is_none() {
+            return shards.iter_mut().try_for_each(|shard| shard.checker.check_entry(entry));
+        }
+        shards.iter_mut().for_each(|shard| encode_entry(&entry, &mut shard.batch));
+        if shards.iter().any(|shard| shard.batch.len() >= BATCH_SIZE) { self.check_batches() } else { Ok(()) }
+    }
+
+    fn check_batches(&mut self) -> Result<()> {
+        let Some(pool) = &self.pool else { return Ok(()) };
+        let shards = self.shards.par_iter_mut().with_max_len(1);
+        // Collecting all results makes the error that of the first shard, whichever thread fails first.
+        pool.install(|| shards.map(ShardMonitor::check_batch).collect::<Vec<_>>()).into_iter().collect()
+    }
+
+    /// Records and checks what `sources`, one per shard, yield up to each of `cutoffs`.
+    /// A free thread takes the shard that has waited longest, and may
+    /// start its next batch before the other shards finish theirs. The file gets the batches in order.
+    pub fn pull_entries(&mut self, sources: &mut [impl ShardSource], cutoffs: &[Time]) -> Result<()> {
+        let pool = self.pool.as_ref().context("thread_count is 0, expected at least 1 to pull entries")?;
+        self.output.as_mut().map(|output| output.recorder.flush_entries()).transpose()?;
+        let recorder = self.output.as_ref().map(|output| &output.recorder).filter(|recorder| !recorder.is_stopped());
+        let queue =
+            Mutex::new(self.shards.iter_mut().zip(sources).map(|task| (task, cutoffs)).collect::<VecDeque<_>>());
+        let lock_queue = || queue.lock().expect("no holder panics");
+        let take_task = || lock_queue().pop_front();
+        let pull_batches = |_| {
+            let mut batches = Vec::new();
+            while let Some(((shard, source), cutoffs)) = take_task() {
+                let Some((&cutoff, later_cutoffs)) = cutoffs.split_first() else { continue };
+                batches.push((cutoff, shard.pull_entries(source, cutoff, recorder.is_some())?));
+                lock_queue().push_back(((shard, source), later_cutoffs));
+            }
+            Ok(batches)
+        };
+        let threads = (0..pool.current_num_threads()).into_par_iter().with_max_len(1);
+        let mut batches: Vec<_> =
+            pool.install(|| threads.map(pull_batches).collect::<Result<Vec<_>>>())?.into_iter().flatten().collect();
+        batches.sort_by_key(|&(cutoff, _)| cutoff);
+        if let Some(recorder) = recorder {
+            batches.into_iter().flat_map(|(_, chunks)| chunks).for_each(|chunk| recorder.send_chunk(chunk));
+        }
+        Ok(())
+    }
+
+    /// Leaves the CPU time of compression to the checks. The report says that the recording is truncated.
+    pub fn stop_recording(&self) {
+        self.output.iter().for_each(|output| output.recorder.stop_recording());
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.shards.iter().map(|shard| shard.checker.get_progress()).fold(Progress::default(), |sum, part| Progress {
+            applied_count: sum.applied_count + part.applied_count,
+            missed_count: sum.missed_count + part.missed_count,
+            violation_count: sum.violation_count + part.violation_count,
+        })
+    }
+
+    /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
+    pub fn finish(mut self) -> Result<Report> {
+        let (setup, output) = (self.setup.clone(), self.output.take());
+        let (mut report, time_series) = self.finish_checks()?;
+        if let Some((Output { directory, recorder }, mut time_series)) = output.zip(time_series) {
+            let stop_reason = recorder.finish()?;
+            report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
+            report.is_recording_truncated = stop_reason == Some(StopReason::Backlog);
+            report.write_to(&directory)?;
+            html::write_page(&setup, &report, &mut time_series, &directory.join(html::FILE_NAME))?;
+        }
+        Ok(report)
+    }
+
+    fn finish_checks(mut self) -> Result<(Report, Option<TimeSeries>)> {
+        self.check_batches()?;
+        self.shards.iter().for_each(|shard| self.coverage.merge_blocks(&shard.coverage));
+        let finish_shard = |shard: ShardMonitor| shard.checker.finish(&self.coverage);
+        let parts: Vec<_> = match &self.pool {
+            Some(pool) => pool.install(|| self.shards.into_par_iter().map(finish_shard).collect()),
+            None => self.shards.into_iter().map(finish_shard).collect(),
+        };
+        let mut statistics = parts.into_iter().reduce(Statistics::merge).expect("there is at least one shard");
+        let time_series = statistics.time_series.take().map(|series| series.with_stops(self.stops.unwrap_or_default()));
+        Ok((statistics.create_report(&self.setup, &self.coverage), time_series))
+    }
+}
+
+fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    // If this run is killed, the report of an earlier one must not remain beside its recording. Usually there is none.
+    for file_name in [report::FILE_NAME, html::FILE_NAME] {
+        _ = std::fs::remove_file(directory.join(file_name));
+    }
+    setup.manifest.write_to(directory)?;
+    let writer = RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?;
+    Ok(Output { directory: directory.into(), recorder: Recorder::start(writer)? })
+}
+
+/// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.
+pub fn check_directory(directory: &Path, registry: &Registry) -> Result<Report> {
+    Ok(read_recording(directory, &Setup::read_from(directory, registry)?, None)?.0)
+}
+
+/// Checks the recording in `directory`, and writes its page to `page_path`, with the signals of `loop_id`.
+pub fn write_page_of_directory(
+    directory: &Path,
+    registry: &Registry,
+    loop_id: Option<LoopId>,
+    page_path: &Path,
+) -> Result<Report> {
+    let setup = &Setup::read_from(directory, registry)?;
+    let loop_id = loop_id.unwrap_or(html::get_default_loop(setup));
+    setup.get_shard(loop_id)?;
+    let (report, time_series) = read_recording(directory, setup, Some(loop_id))?;
+    html::write_page(setup, &report, &mut time_series.expect("a loop is plotted"), page_path)?;
+    Ok(report)
+}
+
+type CheckResult = (Report, Option<TimeSeries>);
+
+/// A deployment has no scenario that names its faulty replica. So if its records contradict each other, they are checked
+/// again without those of each suspect. The promises held if there is exactly one without which no violation remains.
+fn read_recording(directory: &Path, setup: &Setup, plotted_loop: Option<LoopId>) -> Result<CheckResult> {
+    let result = check_entries(directory, setup, plotted_loop, None)?;
+    let Some(violation) = result.0.violations.first().filter(|_| setup.manifest.deployment.is_some()) else {
+        return Ok(result);
+    };
+    let mut clean_results = Vec::new();
+    for &suspect in &setup.get_shard(violation.loop_id)?.replicas {
+        let (report, time_series) = check_entries(directory, setup, plotted_loop, Some(suspect))?;
+        if report.violation_count == 0 {
+            clean_results.push((Report { faulty_replica: Some(setup.get_node_name(suspect)), ..report }, time_series));
+        }
+    }
+    Ok(clean_results.pop().filter(|_| clean_results.is_empty()).unwrap_or(result))
+}
+
+fn check_entries(
+    directory: &Path,
+    setup: &Setup,
+    plotted_loop: Option<LoopId>,
+    ignored_node: Option<NodeId>,
+) -> Result<CheckResult> {
+    let mut reader = RecordingReader::open(directory)?;
+    let mut monitor = Monitor::without_output(setup, plotted_loop, count_cores())?;
+    if let Some(node) = ignored_node {
+        monitor.push_entry(Entry::Process { node, change: ProcessChange::Killed, at: 0 })?;
+    }
+    while reader.read_chunk(|entry| match entry {
+        Entry::Block { node, .. } | Entry::Process { node, .. } if Some(node) == ignored_node => Ok(()),
+        _ => monitor.push_entry(entry),
+    })? {}
+    let (report, time_series) = monitor.finish_checks()?;
+    Ok((Report { is_recording_over_budget: reader.is_over_budget, ..report }, time_series))
+}

@@ -1,0 +1,368 @@
+//! The result of a run, as `report.json` and as a summary. `README.md` defines each key.
+
+use crate::timed_load::TimedLoad;
+use crate::verdict::Verdict;
+use anyhow::{Context, Result};
+use quorumloop_scenario::Scenario;
+use quorumloop_wire::{LoopId, Period};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+pub const FILE_NAME: &str = "report.json";
+/// The limit of promise 5b.
+pub(crate) const REJOIN_PERIODS_MAX: i64 = 50;
+/// Entries in each list of examples.
+pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
+const MISS_INTERVAL_MS_MIN: i64 = 100;
+const MISS_INTERVAL_COUNT_MAX: i64 = 20_000;
+const SUMMARY_VIOLATION_COUNT: usize = 3;
+
+/// Periods count from 0 at time 0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub loop_count: usize,
+    #[serde(default)]
+    pub sensor_delay_us: f64,
+    /// The periods that were checked: those of the scenario, unless the run or its recording ended early.
+    pub period_count: i64,
+    pub loop_period_count: u64,
+    pub applied_count: u64,
+    /// Applications that needed early votes.
+    pub early_applied_count: u64,
+    /// Loop periods of a deployment of which the actuator node has no record. They count as neither applied nor missed.
+    #[serde(default)]
+    pub unrecorded_count: u64,
+    pub missed_count: u64,
+    pub missed_ppm: f64,
+    pub consecutive_miss_max: u64,
+    pub miss_causes: BTreeMap<MissCause, u64>,
+    /// Loop periods in which a hop between correct nodes exceeded the delay bound, whether they were missed or not.
+    #[serde(default)]
+    pub late_count: u64,
+    pub timed_load: Option<TimedLoad>,
+    pub stale_input_count: u64,
+    pub stale_ppm: f64,
+    /// On the loops whose sensors and sensor links have no fault in the scenario.
+    pub healthy_stale_input_count: u64,
+    pub healthy_stale_ppm: f64,
+    pub latency_us: Latency,
+    pub stage_latency_us: BTreeMap<Stage, Latency>,
+    pub rejoin_periods_max: i64,
+    /// Rejoins of one replica of one loop that took over 50 periods, for any cause.
+    #[serde(default)]
+    pub slow_rejoin_count: u64,
+    pub candidate_count_max: u64,
+    pub eager_hit_ratio: f64,
+    pub recovery_ballot_count: u64,
+    #[serde(default)]
+    pub recovery_ballot_periods: Vec<Period>,
+    pub epoch_change_count: u64,
+    pub discontinuities: Vec<Discontinuity>,
+    pub self_repair_count: u64,
+    pub repeat_count: u64,
+    pub dropped: BTreeMap<String, u64>,
+    pub alarms: Alarms,
+    pub cpu_core_count: f64,
+    pub memory_mib_max: f64,
+    pub memory_growth_mib_max: f64,
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    /// The replica node of a deployment whose records contradict the others'. The report leaves them out.
+    #[serde(default)]
+    pub faulty_replica: Option<String>,
+    pub unverified_count: u64,
+    pub lost_block_count: u64,
+    /// The entries cover the whole scenario.
+    pub is_complete: bool,
+    /// The recording file stops early because of `recording_budget_mib`.
+    pub is_recording_over_budget: bool,
+    /// The recording file stops early because writing it was slower than the run.
+    #[serde(default)]
+    pub is_recording_truncated: bool,
+    pub miss_attribution: Vec<Attribution>,
+    pub missed_periods: Vec<MissedPeriod>,
+    /// Misses by the start of their interval, in milliseconds. Intervals without a miss are omitted. An interval lasts
+    /// 100 ms, times the power of 10 that keeps a scenario within 20,000 intervals.
+    pub miss_histogram_ms: BTreeMap<i64, u64>,
+    /// Applications by the start of their latency bucket, in microseconds. A bucket is 1% of the period.
+    pub latency_histogram_us: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latency {
+    pub p50: u64,
+    pub p99: u64,
+    pub p999: u64,
+    pub p9999: u64,
+    pub max: u64,
+}
+
+/// The steps from the tick to the application. Each lasts from the end of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Observation,
+    Commit,
+    Decision,
+    Execution,
+    /// Signing, the last hop and verification.
+    Application,
+}
+
+impl Stage {
+    pub const ALL: [Self; 5] = [Self::Observation, Self::Commit, Self::Decision, Self::Execution, Self::Application];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissCause {
+    ActuatorDown,
+    /// These two occur only in reports that version 0.2.0 wrote.
+    ClockStep,
+    ActuatorClock,
+    /// The ride-through policy waits for an operator's reset.
+    Latched,
+    /// Includes the recovery after a crash or a timeout.
+    StepFailed,
+    /// More replicas were faulty than the mode tolerates.
+    FaultLimit,
+    /// Links between correct nodes lost datagrams or exceeded the delay bound.
+    LinkFault,
+    /// The periods that a loop may take after the last two causes.
+    Recovery,
+    NodeStall,
+    Dropped,
+    SlowStep,
+    /// Only in virtual time. It is a violation unless the scenario's steps or floods occupy the workers.
+    Overload,
+    LateHop,
+    SensorDown,
+    /// One replica has restarted and another is faulty, so the other two cannot verify a value that may be decided.
+    #[serde(alias = "liar_and_restart")]
+    UnverifiableCommit,
+    /// The records that could explain the miss may be missing.
+    Unverified,
+    /// A violation.
+    Unexplained,
+}
+
+impl MissCause {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::ActuatorDown => "the actuator node was stopped or starting",
+            Self::ClockStep => "the replicas' clocks had just stepped together",
+            Self::ActuatorClock => "the actuator's clock differed from the replicas' by the delay bound or more",
+            Self::Latched => "the ride-through policy was latched, and waited for a reset",
+            Self::StepFailed => "the control step panicked, crashed, timed out or gave a non-finite setpoint",
+            Self::FaultLimit => "more replicas were faulty than the loop tolerates",
+            Self::LinkFault => "links between correct nodes lost datagrams or exceeded the delay bound",
+            Self::Recovery => "the loop was recovering from more faults than it tolerates",
+            Self::NodeStall => "a correct node was stalled or starting",
+            Self::Dropped => "a correct node dropped datagrams",
+            Self::SlowStep => "the control step took too long or waited for a busy worker",
+            Self::Overload => "correct nodes were overloaded, and delayed or dropped their work",
+            Self::LateHop => "a datagram between correct nodes was handled later than the delay bound",
+            Self::SensorDown => "the sensor node was stopped",
+            Self::UnverifiableCommit => "a restart beside a faulty replica left a commit that could not be verified",
+            Self::Unverified => "no recorded cause applies, and records may be missing",
+            Self::Unexplained => "no recorded cause applies, which violates a promise",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribution {
+    pub stage: Stage,
+    pub node: String,
+    pub missed_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedPeriod {
+    pub period: Period,
+    pub loop_count: u64,
+}
+
+/// A new epoch, which starts at `period` from a state that is `lost_periods` older than the last decided one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Discontinuity {
+    pub period: Period,
+    #[serde(rename = "loop")]
+    pub loop_id: LoopId,
+    pub lost_periods: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarms {
+    pub stalled_loops: Vec<LoopId>,
+    /// Names of the nodes that could not write their checkpoints.
+    pub disk: Vec<String>,
+}
+
+/// One test that the checker applies. Each belongs to one promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    VoteSignature,
+    VoteQuorum,
+    DecidedOutput,
+    Agreement,
+    SlotOrder,
+    ResultPerPeriod,
+    FrameOrigin,
+    StaleFeedback,
+    Reexecution,
+    EpochOrigin,
+    CommandLost,
+    PeriodOrder,
+    Deadline,
+    MissSignal,
+    SafeDefault,
+    UnexplainedMiss,
+    Overload,
+    Certificate,
+    VoteBeforeRejoin,
+    RejoinTime,
+    RecoveryTime,
+    StallAlarm,
+}
+
+impl Check {
+    pub fn get_promise(self) -> u8 {
+        use Check::*;
+        match self {
+            VoteSignature | VoteQuorum | DecidedOutput => 1,
+            Agreement | SlotOrder | ResultPerPeriod | FrameOrigin | StaleFeedback | Reexecution | EpochOrigin
+            | CommandLost => 2,
+            PeriodOrder => 3,
+            Deadline | MissSignal | SafeDefault | UnexplainedMiss | Overload => 4,
+            Certificate | VoteBeforeRejoin | RejoinTime | RecoveryTime | StallAlarm => 5,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Violation {
+    pub period: Period,
+    #[serde(rename = "loop")]
+    pub loop_id: LoopId,
+    pub promise: u8,
+    pub check: Check,
+    pub detail: String,
+}
+
+impl Report {
+    pub fn write_to(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        std::fs::write(&path, serde_json::to_string_pretty(self)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn get_warnings(&self) -> Vec<String> {
+        let Alarms { stalled_loops, disk } = &self.alarms;
+        let first_stalled = &stalled_loops[..stalled_loops.len().min(8)];
+        let warnings = [
+            (
+                !stalled_loops.is_empty(),
+                format!("{} loops stalled, starting with {first_stalled:?}", stalled_loops.len()),
+            ),
+            (!disk.is_empty(), format!("checkpoints were not written on {}", disk.join(", "))),
+            (
+                self.lost_block_count > 0,
+                format!("checking or recording fell behind, and {} blocks of records were lost", self.lost_block_count),
+            ),
+            (self.is_recording_over_budget, "the recording file stops early, at recording_budget_mib".into()),
+            (self.is_recording_truncated, "the recording file stops early, because writing it was too slow".into()),
+            (!self.is_complete, format!("incomplete: only the first {} periods were checked", self.period_count)),
+        ];
+        warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
+    }
+}
+
+/// The width of an interval of [`Report::miss_histogram_ms`]. It grows by factors of 10, to bound the interval count.
+pub(crate) fn get_miss_interval_ms(scenario: &Scenario) -> i64 {
+    let mut interval_ms = MISS_INTERVAL_MS_MIN;
+    while scenario.duration > MISS_INTERVAL_COUNT_MAX * interval_ms * 1_000_000 {
+        interval_ms *= 10;
+    }
+    interval_ms
+}
+
+/// Returns the name that `report.json` uses for a variant.
+pub(crate) fn get_variant_name(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(String::from)).unwrap_or_default()
+}
+
+/// Lists counts under their JSON keys.
+fn format_counts(counts: &impl Serialize) -> String {
+    let object = serde_json::to_value(counts).unwrap_or_default();
+    let pairs = object.as_object().into_iter().flatten();
+    pairs.map(|(name, count)| format!("{name} {count}")).collect::<Vec<_>>().join(", ")
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { promise, loop_id, period, detail, .. } = self;
+        write!(formatter, "promise {promise}, loop {loop_id}, period {period}: {detail}")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { missed_count, loop_period_count, missed_ppm, consecutive_miss_max, .. } = self;
+        let Self { stale_input_count, stale_ppm, candidate_count_max, eager_hit_ratio, recovery_ballot_count, .. } =
+            self;
+        let Self { rejoin_periods_max, epoch_change_count, self_repair_count, cpu_core_count, memory_mib_max, .. } =
+            self;
+        let Latency { p50, p99, p999, max, .. } = self.latency_us;
+        let sensor_delay = (self.sensor_delay_us > 0.0).then(|| format!("sensor delay {} us", self.sensor_delay_us));
+        let cores = (self.cpu_core_count > 0.0).then(|| format!("{cpu_core_count:.1} cores"));
+        let memory = (self.memory_mib_max > 0.0).then(|| format!("at most {memory_mib_max:.0} MiB per node"));
+        let lines = [
+            (
+                "missed",
+                format!(
+                    "{missed_count} of {loop_period_count} deadlines ({missed_ppm:.1} ppm), \
+                     at most {consecutive_miss_max} in a row"
+                ),
+            ),
+            ("causes", format_counts(&self.miss_causes)),
+            ("timed load", self.timed_load.map_or(String::new(), |load| load.to_string())),
+            ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
+            ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
+            ("sensors", sensor_delay.unwrap_or_default()),
+            (
+                "agreement",
+                format!(
+                    "eager hit ratio {eager_hit_ratio:.4}, candidates per slot at most {candidate_count_max}, \
+                     recovery ballots {recovery_ballot_count}"
+                ),
+            ),
+            (
+                "rejoin",
+                format!(
+                    "at most {rejoin_periods_max} periods; new epochs {epoch_change_count}, \
+                     self-repairs {self_repair_count}"
+                ),
+            ),
+            ("dropped", format_counts(&self.dropped)),
+            ("resources", Vec::from_iter(cores.into_iter().chain(memory)).join(", ")),
+        ];
+        let warnings = self.get_warnings().into_iter().map(|text| ("warning", text));
+        let labels = std::iter::once("verdict").chain(std::iter::repeat(""));
+        let verdict = labels.zip(Verdict::new(self).sentences);
+        for (label, text) in verdict.chain(lines).chain(warnings).filter(|(_, text)| !text.is_empty()) {
+            writeln!(formatter, "{label:<11}{text}")?;
+        }
+        write!(formatter, "{:<11}{}", "violations", self.violation_count)?;
+        if self.unverified_count > 0 {
+            write!(formatter, " ({} checks lacked their records)", self.unverified_count)?;
+        }
+        self.violations
+            .iter()
+            .take(SUMMARY_VIOLATION_COUNT)
+            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}

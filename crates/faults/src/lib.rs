@@ -1,0 +1,357 @@
+//! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
+//! and the same wrapper serves real processes and the simulator.
+
+mod budget_flood;
+mod claims;
+mod collusion;
+mod corruption;
+mod equivocation;
+mod extra_traffic;
+mod flood;
+pub mod flood_size;
+mod forgery;
+mod links;
+pub mod origin;
+mod random_lies;
+mod replay;
+pub mod stall;
+pub mod step_failure;
+mod timing;
+mod transport;
+mod vote_flood;
+
+pub use links::{DelayQueue, Delayed};
+
+use crate::origin::Origin;
+use budget_flood::BudgetFlooder;
+use claims::ClaimStore;
+use collusion::Colluder;
+use corruption::Corrupter;
+use extra_traffic::ExtraTraffic;
+use links::Route;
+use quorumloop_controller::{Program, Step, StepLimits};
+use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Work, Worker};
+use quorumloop_scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
+use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
+use replay::Replayer;
+use stall::StallSchedule;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use transport::Transport;
+use vote_flood::VoteFlooder;
+
+/// The faults of one node, shared by its workers.
+pub struct Injector {
+    node: Node,
+    scenario: Arc<Scenario>,
+    origin: Origin,
+    faults: Vec<Fault>,
+    /// It keeps its certificates in the whole run, to alter them during the fault.
+    forges_checkpoints: bool,
+    /// It keeps other replicas' lies in the whole run, to support them during the fault.
+    is_accomplice: bool,
+    /// It follows its decisions in the whole run, to name future slots during the fault.
+    signs_future_checkpoints: bool,
+    colluder: Colluder,
+    /// By shard, if the node equivocates at any time.
+    claims: Vec<Option<Mutex<ClaimStore>>>,
+    /// A simulator takes the delayed datagrams and charges the extra step time itself.
+    is_simulated: bool,
+    has_common_step_failures: bool,
+    corrupter: Corrupter,
+    replayer: Replayer,
+    pub delay_queue: DelayQueue,
+}
+
+impl Injector {
+    pub fn new(node: &Node, scenario: &Arc<Scenario>, origin: Origin, is_simulated: bool) -> Arc<Self> {
+        let is_replica = scenario.find_device(node.get_id()).is_none();
+        let is_injected = |fault: &&Fault| match &fault.kind {
+            FaultKind::Link(link) => link.senders.contains(&node.get_id()),
+            FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
+            FaultKind::Stall { nodes, .. } => nodes.contains(&node.get_id()),
+            FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
+            // An equivocating replica knows what the sources told its peers.
+            FaultKind::DivergentSensor { .. } if is_replica => fault.node == Some(SENSOR_NODE),
+            FaultKind::FailStep(_) if fault.node.is_none() => is_replica,
+            _ => fault.node == Some(node.get_id()),
+        };
+        let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
+        let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
+        let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
+        let signs_future_checkpoints =
+            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FutureCheckpoint { .. }));
+        let equivocates = faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. } | FaultKind::RandomLies { .. }));
+        let create_claims = |shard: &Shard| {
+            (equivocates && shard.replicas.contains(&node.get_id())).then(|| ClaimStore::new(node, shard).into())
+        };
+        let claims = node.cluster.shards.iter().map(create_claims).collect();
+        let has_common_step_failures =
+            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FailStep(_)) && fault.node.is_none());
+        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
+        Arc::new(Self {
+            node,
+            scenario,
+            origin,
+            faults,
+            forges_checkpoints,
+            is_accomplice,
+            signs_future_checkpoints,
+            colluder: Colluder::default(),
+            claims,
+            is_simulated,
+            has_common_step_failures,
+            corrupter,
+            replayer: Replayer::default(),
+            delay_queue: DelayQueue::default(),
+        })
+    }
+
+    /// Leaves the workers of a node without faults or synthetic load as they are.
+    pub fn wrap_workers(self: &Arc<Self>, workers: Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>> {
+        if self.faults.is_empty() && (self.is_simulated || self.scenario.loads.is_empty()) {
+            return workers;
+        }
+        let wrap_worker =
+            |(index, inner)| -> Box<dyn Worker> { Box::new(FaultyWorker { inner, state: self.create_state(index) }) };
+        workers.into_iter().enumerate().map(wrap_worker).collect()
+    }
+
+    fn lock_claims(&self, shard: ShardId) -> Option<MutexGuard<'_, ClaimStore>> {
+        Some(self.claims[usize::from(shard)].as_ref()?.lock().expect("a panic aborts the node"))
+    }
+
+    /// Keeps what the lies need and no datagram shows.
+    fn note_records(&self, shard: ShardId, block: &[u8]) {
+        let alters_commands = !self.scenario.commands.is_empty() && self.claims[usize::from(shard)].is_some();
+        if !alters_commands && !self.signs_future_checkpoints {
+            return;
+        }
+        for record in Block::parse(block).expect("the engine records valid blocks").flatten() {
+            match record {
+                Record::Command(frame) => _ = self.lock_claims(shard).map(|mut store| store.store_frame(&frame)),
+                Record::Decision(decision) if self.signs_future_checkpoints => self.colluder.note_decision(&decision),
+                _ => {}
+            }
+        }
+    }
+
+    /// Runs `action` with the host as this node sees it now.
+    pub fn with_faulty_host<T>(self: &Arc<Self>, host: &mut dyn Host, action: impl FnOnce(&mut dyn Host) -> T) -> T {
+        let mut state = self.create_state(0);
+        state.update_active_faults(host.read_clock().monotonic);
+        action(&mut FaultyHost { host, state: &mut state })
+    }
+
+    fn create_state(self: &Arc<Self>, worker_index: usize) -> WorkerState {
+        let transport = Transport::new(&self.node, self.scenario.seed, worker_index);
+        WorkerState {
+            injector: self.clone(),
+            active: ActiveFaults::default(),
+            active_by_peer: HashMap::new(),
+            changes_at: Time::MIN,
+            origin: 0,
+            transport,
+            extra_traffic: ExtraTraffic::new(&self.node, self.scenario.seed, worker_index),
+            vote_flooder: VoteFlooder::default(),
+            stalls: StallSchedule::new(&self.scenario, self.node.get_id(), worker_index).filter(|_| !self.is_simulated),
+            budget_flooder: (self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::BudgetFlood { .. })))
+                .then(|| BudgetFlooder::new(&self.node, self.scenario.seed, worker_index)),
+        }
+    }
+}
+
+/// The node's faults whose interval contains the current time.
+#[derive(Default)]
+pub struct ActiveFaults(Vec<Fault>);
+
+impl ActiveFaults {
+    fn get_kinds(&self, loop_id: LoopId) -> impl Iterator<Item = &FaultKind> {
+        self.0.iter().filter(move |fault| fault.loops.contains(loop_id)).map(|fault| &fault.kind)
+    }
+
+    fn has_kind(&self, loop_id: LoopId, kind: &FaultKind) -> bool {
+        self.get_kinds(loop_id).any(|active| active == kind)
+    }
+
+    fn has_kind_anywhere(&self, is_match: impl Fn(&FaultKind) -> bool) -> bool {
+        self.0.iter().any(|fault| is_match(&fault.kind))
+    }
+}
+
+struct WorkerState {
+    injector: Arc<Injector>,
+    /// Without the lies that name their peers.
+    active: ActiveFaults,
+    /// For the peers that such a lie names.
+    active_by_peer: HashMap<NodeId, ActiveFaults>,
+    /// The monotonic time at which the next fault starts or ends.
+    changes_at: Time,
+    /// The monotonic time of time 0.
+    origin: Time,
+    transport: Transport,
+    extra_traffic: ExtraTraffic,
+    vote_flooder: VoteFlooder,
+    /// A simulator stalls its workers itself.
+    stalls: Option<StallSchedule>,
+    budget_flooder: Option<BudgetFlooder>,
+}
+
+impl WorkerState {
+    fn update_active_faults(&mut self, now: Time) {
+        let Some(origin) = (now >= self.changes_at).then(|| (self.injector.origin)()).flatten() else { return };
+        let (faults, time) = (&self.injector.faults, now - origin);
+        let edges = faults.iter().flat_map(|fault| [fault.interval.start, fault.interval.end]);
+        let mut next_edge = edges.filter(|&edge| edge > time).min().unwrap_or(Time::MAX);
+        let (scenario, mut active) = (&self.injector.scenario, Vec::new());
+        for fault in faults.iter().filter(|fault| fault.interval.contains(&time)) {
+            if let FaultKind::RandomLies { interval_periods } = fault.kind {
+                let interval = interval_periods.saturating_mul(scenario.timing.period_ns);
+                active.extend(random_lies::draw_lies(scenario, fault, time / interval));
+                next_edge = next_edge.min(interval.saturating_mul(time / interval + 1));
+            } else {
+                active.push(fault.clone());
+            }
+        }
+        self.active_by_peer.clear();
+        for &peer in active.iter().flat_map(|fault| fault.peers.iter().flatten()) {
+            let faults = active.iter().filter(|fault| fault.is_directed_at(peer));
+            self.active_by_peer.entry(peer).or_insert_with(|| ActiveFaults(faults.cloned().collect()));
+        }
+        active.retain(|fault| fault.peers.is_none());
+        (self.active, self.changes_at, self.origin) = (ActiveFaults(active), next_edge.saturating_add(origin), origin);
+    }
+}
+
+struct FaultyWorker {
+    inner: Box<dyn Worker>,
+    state: WorkerState,
+}
+
+impl Worker for FaultyWorker {
+    fn poll(&mut self, host: &mut dyn Host) -> Poll {
+        let state = &mut self.state;
+        let now = host.read_clock().monotonic;
+        state.update_active_faults(now);
+        if let Some(stalls) = state.stalls.as_mut().filter(|_| state.changes_at != Time::MIN) {
+            stalls.arm_timer(state.origin, now);
+        }
+        if !state.injector.is_simulated {
+            while let Some(Delayed { shard, peer, datagrams, .. }) = state.injector.delay_queue.pop_due(now) {
+                host.send_datagrams(shard, peer, &datagrams);
+            }
+        }
+        let flood_at = state.transport.send_flood(&state.injector, &state.active, host);
+        let WorkerState { injector, active, extra_traffic, vote_flooder, .. } = state;
+        let flood_at = flood_at.min(vote_flooder.send_votes(injector, active, extra_traffic, host));
+        match self.inner.poll(&mut FaultyHost { host, state }) {
+            Poll::Busy => Poll::Busy,
+            Poll::Idle { wake_at, is_throttled } => {
+                let release_at =
+                    if state.injector.is_simulated { Time::MAX } else { state.injector.delay_queue.get_due_time() };
+                let changes_at = if state.changes_at == Time::MIN { Time::MAX } else { state.changes_at };
+                Poll::Idle { wake_at: wake_at.min(release_at).min(flood_at).min(changes_at), is_throttled }
+            }
+        }
+    }
+}
+
+struct FaultyHost<'a> {
+    host: &'a mut dyn Host,
+    state: &'a mut WorkerState,
+}
+
+/// The preemption points are where no mutex of the [`Injector`] is locked, which a stalled worker would keep from the others.
+impl Host for FaultyHost<'_> {
+    fn read_clock(&mut self) -> Clock {
+        self.host.note_work(Work::PreemptionPoint);
+        let mut clock = self.host.read_clock();
+        for fault in &self.state.active.0 {
+            if let FaultKind::ClockOffset(offset) = fault.kind {
+                clock.now += offset;
+            }
+        }
+        clock
+    }
+
+    fn poll_links(&mut self, shard: ShardId) -> LinkSet {
+        self.host.note_work(Work::PreemptionPoint);
+        self.host.poll_links(shard)
+    }
+
+    fn receive_datagrams(&mut self, shard: ShardId, peer: NodeId, buffer: &mut [u8]) -> Option<Reception> {
+        self.host.note_work(Work::PreemptionPoint);
+        let reception = self.host.receive_datagrams(shard, peer, buffer)?;
+        let WorkerState { injector, active, active_by_peer, transport, .. } = self.state;
+        let active = active_by_peer.get(&peer).unwrap_or(active);
+        let datagrams = buffer[..reception.size].chunks(reception.segment_size.max(1));
+        if injector.scenario.find_device(peer).is_some()
+            && let Some(mut store) = injector.lock_claims(shard)
+        {
+            store.store_datagrams(datagrams.clone());
+        }
+        if injector.is_accomplice {
+            let node = &injector.node;
+            injector.colluder.keep_lies(node, &node.cluster.shards[usize::from(shard)], peer, datagrams.clone());
+        }
+        if active.has_kind_anywhere(|kind| *kind == FaultKind::FalseCheckpoint) {
+            transport.answer_fetches(injector, active, shard, peer, datagrams, self.host);
+        }
+        Some(reception)
+    }
+
+    fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]) {
+        self.host.note_work(Work::PreemptionPoint);
+        let WorkerState { injector, active, active_by_peer, transport, extra_traffic, budget_flooder, .. } = self.state;
+        let active = active_by_peer.get(&peer).unwrap_or(active);
+        transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
+        if let Some(flooder) = budget_flooder {
+            flooder.send_flood(
+                Route::new(injector, active, shard, peer, self.host.read_clock().now),
+                datagrams,
+                self.host,
+            );
+        }
+        if active.has_kind_anywhere(|kind| matches!(kind, FaultKind::FutureCheckpoint { .. } | FaultKind::Accomplice)) {
+            let route = Route::new(injector, active, shard, peer, self.host.read_clock().now);
+            injector.colluder.send_lies(route, datagrams, extra_traffic, self.host);
+        }
+    }
+
+    fn record_block(&mut self, shard: ShardId, block: &[u8]) {
+        self.host.note_work(Work::PreemptionPoint);
+        if self.state.active.has_kind_anywhere(|kind| matches!(kind, FaultKind::CorruptState { .. })) {
+            self.state.injector.corrupter.note_repairs(block);
+        }
+        self.state.injector.note_records(shard, block);
+        self.host.record_block(shard, block);
+    }
+
+    fn save_certificate(&mut self, loop_id: LoopId, certificate: &[u8]) -> bool {
+        self.host.note_work(Work::PreemptionPoint);
+        if self.state.injector.forges_checkpoints {
+            self.state.transport.forger.remember_certificate(loop_id, certificate);
+        }
+        self.host.save_certificate(loop_id, certificate)
+    }
+
+    fn execute_steps(&mut self, program: &Program, limits: &StepLimits, steps: &mut [Step]) {
+        self.host.note_work(Work::PreemptionPoint);
+        self.state.execute_steps(program, limits, steps, self.host);
+    }
+
+    fn request_save(&mut self) {
+        self.host.request_save();
+    }
+
+    fn wake_workers(&mut self) {
+        self.host.wake_workers();
+    }
+
+    fn note_work(&mut self, work: Work) {
+        self.host.note_work(Work::PreemptionPoint);
+        self.host.note_work(work);
+    }
+}

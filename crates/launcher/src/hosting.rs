@@ -1,0 +1,53 @@
+//! Which nodes share a process, and how many threads that has.
+
+use crate::Plan;
+use quorumloop_engine::Role;
+use quorumloop_node::Polling;
+use quorumloop_scenario::Scenario;
+use quorumloop_testbed::orchestration::plan_process_actions;
+use quorumloop_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ProcessPlan {
+    pub name: String,
+    /// In ascending order.
+    pub node_ids: Vec<NodeId>,
+    pub is_replica: bool,
+    pub thread_count: usize,
+    pub polling: Polling,
+}
+
+/// Each replica has a process. Sensor nodes share one if the scenario stops and starts them at the same times, and so do
+/// actuator nodes. The largest such group of each role gets the plan's workers, and any other one sleeping thread.
+pub(crate) fn plan_processes(scenario: &Scenario, plan: &Plan) -> Vec<ProcessPlan> {
+    let (all_actions, mut groups) = (plan_process_actions(scenario), Vec::<(_, _, Vec<NodeId>)>::new());
+    for node_id in 0..scenario.get_node_count() as NodeId {
+        let role = scenario.find_device(node_id).map(|(role, _)| role);
+        let actions = all_actions.iter().filter(|action| action.1 == node_id);
+        let actions: Vec<_> = actions.map(|&(at, _, action)| (at, action)).collect();
+        match groups.iter_mut().find(|group| role.is_some() && group.0 == role && group.1 == actions) {
+            Some((_, _, node_ids)) => node_ids.push(node_id),
+            None => groups.push((role, actions, vec![node_id])),
+        }
+    }
+    let plan_process = |(role, _, node_ids): &(Option<Role>, _, Vec<NodeId>)| {
+        let largest = groups.iter().filter(|group| group.0 == *role).max_by_key(|group| group.2.len());
+        let is_largest = largest.is_some_and(|group| group.2 == *node_ids);
+        let (name, thread_count, polling) = match role {
+            None => (scenario.get_node_name(node_ids[0]), plan.replica_worker_count, plan.polling),
+            Some(_) if !is_largest => (scenario.get_node_name(node_ids[0]), 1, Polling::Sleep),
+            Some(Role::Sensor) => ("sensors".into(), plan.sensor_worker_count, plan.polling),
+            Some(_) => ("actuators".into(), plan.actuator_worker_count, plan.polling),
+        };
+        ProcessPlan { name, node_ids: node_ids.clone(), is_replica: role.is_none(), thread_count, polling }
+    };
+    groups.iter().map(plan_process).collect()
+}
+
+impl ProcessPlan {
+    /// Each node has a second worker where it can, which takes over if the thread of the first stalls.
+    pub fn get_node_worker_count(&self) -> usize {
+        self.thread_count.div_ceil(self.node_ids.len()).max(2).min(self.thread_count)
+    }
+}

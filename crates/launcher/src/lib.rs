@@ -1,0 +1,324 @@
+//! Runs a scenario on this machine: in one process per replica and a few for the devices, on real UDP sockets, with the recording checked as it goes.
+
+mod child;
+mod collector;
+mod cores;
+mod hosting;
+mod meters;
+mod namespaces;
+mod plan;
+mod process;
+mod resources;
+mod workload;
+
+pub use child::{CHILD_COMMAND, run_child};
+pub use cores::{list_allowed_cores, restrict_thread};
+pub use plan::{DEFAULT_LOOP_COUNT_MAX, Plan, format_default_scenario, get_default_loop_count};
+pub use resources::{MemorySeries, Resources};
+
+use anyhow::{Context, Result};
+use child::{Launch, ORIGIN_WORD};
+use collector::Collector;
+use meters::Meters;
+use namespaces::Namespaces;
+use process::NodeProcess;
+use quorumloop_analysis::manifest::{Driver, Manifest, Setup};
+use quorumloop_analysis::monitor::{Monitor, Progress};
+use quorumloop_analysis::report::Report;
+use quorumloop_controller::Registry;
+use quorumloop_files::entry::{Entry, Usage};
+use quorumloop_node::ProcessUsage;
+use quorumloop_node::{
+    RecordRings, SAVE_INTERVAL, count_cores, draw_random_bytes, raise_descriptor_limit, read_system_clock,
+    set_idle_policy,
+};
+use quorumloop_scenario::{Disk, FaultKind, Scenario};
+use quorumloop_testbed::orchestration::{self, ProcessAction};
+use quorumloop_wire::{NodeId, REPLICA_COUNT, SecretKey, Time};
+use resources::MachineTime;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::time::Duration;
+
+const SAMPLE_INTERVAL: Time = 200_000_000;
+/// From choosing time 0 until then, so that every node and the checker learn it in time.
+const START_NOTICE: Time = 30_000_000;
+
+/// The progress of a run.
+#[derive(Clone, Copy)]
+pub struct Status {
+    /// From time 0; `None` while the loops start.
+    pub elapsed: Option<Time>,
+    pub progress: Progress,
+}
+
+pub struct RunResult {
+    pub report: Report,
+    pub resources: Resources,
+}
+
+/// Runs `scenario` until its end, or until `is_interrupted` is set, and leaves no process behind.
+pub fn run_scenario(
+    scenario: &Scenario,
+    registry: &Registry,
+    plan: Plan,
+    output_directory: &Path,
+    is_interrupted: &AtomicBool,
+    show_status: impl FnMut(Status) + Send,
+) -> Result<RunResult> {
+    raise_descriptor_limit();
+    let process_plans = hosting::plan_processes(scenario, &plan);
+    let reservation = cores::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);
+    let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
+    let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
+    let (shard_count, clock_offset) =
+        (scenario.get_shard_count_min(plan.replica_worker_count), read_system_clock().get_offset());
+    let manifest =
+        Manifest::new(Driver::Run, scenario, draw_random_bytes()?, &secret_keys, shard_count, Some(clock_offset));
+    let manifest = Manifest { shard_size: plan.shard_size, sensor_delay_ns: plan.sensor_delay_ns, ..manifest };
+    let setup = Setup::new_trusted(manifest, registry)?;
+    let variant_count = count_frame_variants(scenario);
+    let lower_priority = || if plan.shares_cores { set_idle_policy() } else { Ok(()) };
+    // The monitor's threads inherit the priority. After the reservation, only the cores without a worker are counted.
+    let monitor = run_on_thread(|| {
+        lower_priority()?;
+        Monitor::new(&setup, Some(output_directory), plan.checker_thread_count.min(count_cores()))
+    })?;
+    let rings = (0..secret_keys.len() as NodeId)
+        .map(|node| RecordRings::create_for_variants(&setup.cluster, node, variant_count));
+    let rings = rings.collect::<Result<Vec<_>, _>>().context("cannot allocate the record rings")?;
+    rings.iter().for_each(RecordRings::touch_pages);
+
+    let namespaces = plan.has_namespaces.then(|| Namespaces::create(secret_keys.len(), scenario.receive_offload));
+    let (namespaces, meters) = (namespaces.transpose()?, Meters::create(process_plans.len())?);
+    let addresses = namespaces.as_ref().map_or(choose_addresses(secret_keys.len())?, |all| all.addresses.clone());
+    let memory = MemorySeries::new(scenario, process_plans.iter().map(|process| process.name.clone()));
+    let create_process = |(index, process): (usize, hosting::ProcessPlan)| {
+        let indexes = process.node_ids.iter().map(|&node_id| usize::from(node_id));
+        let launch = Launch {
+            launcher_pid: std::process::id(),
+            output_directory: output_directory.into(),
+            data_directory: output_directory.join("data").join(&process.name),
+            secret_keys: indexes.clone().map(|index| secret_keys[index].0).collect(),
+            process_index: index,
+            meters_descriptor: meters.file.as_raw_fd(),
+            rings_descriptors: indexes.clone().map(|index| rings[index].get_file().as_raw_fd()).collect(),
+            namespace_descriptors: indexes
+                .flat_map(|index| Some(namespaces.as_ref()?.files[index].as_raw_fd()))
+                .collect(),
+            addresses: addresses.clone(),
+            process,
+            plan,
+            cores: reservation.as_ref().map_or(Vec::new(), |reservation| reservation.get_worker_cores(index)),
+        };
+        NodeProcess::new(launch)
+    };
+    let processes = process_plans.into_iter().enumerate().map(create_process).collect::<Result<_>>()?;
+
+    let (is_ready, (entries, received_entries)) = (AtomicBool::new(false), channel());
+    std::thread::scope(|scope| {
+        let checking = scope.spawn(|| {
+            let check = || check_records(&setup, &rings, monitor, received_entries, &is_ready, show_status);
+            let result = lower_priority().map_err(Into::into).and_then(|()| check());
+            is_interrupted.fetch_or(result.is_err(), Relaxed);
+            result
+        });
+        // The nodes die with the thread that started them, so that must be this one.
+        let supervisor = Supervisor {
+            scenario,
+            clock_offset,
+            processes,
+            entries,
+            is_interrupted,
+            sample_at: 0,
+            origin: None,
+            memory,
+        };
+        let result = supervisor.run_timeline(&rings, &meters, &is_ready);
+        let report = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let (resources, report) = (result?, report?);
+        resources.memory.write_to(output_directory)?;
+        Ok(RunResult { report, resources })
+    })
+}
+
+/// For a function that changes its thread's priority or namespace.
+fn run_on_thread<T: Send>(run: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(run).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+}
+
+/// A divergent sensor records each frame as sampled, and again for each replica.
+fn count_frame_variants(scenario: &Scenario) -> usize {
+    let is_divergent = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DivergentSensor { .. }));
+    if is_divergent { 1 + REPLICA_COUNT } else { 1 }
+}
+
+/// Gives each node a random loopback address of its own, so that runs on one machine never compete for ports.
+fn choose_addresses(node_count: usize) -> Result<Vec<SocketAddr>> {
+    let [high, low, port] = draw_random_bytes()?;
+    let port = 20_000 + 32 * u16::from(port);
+    let get_address =
+        |node: usize| SocketAddr::from(([127, 1 + high % 240 + (node / 250) as u8, low, 1 + (node % 250) as u8], port));
+    Ok((0..node_count).map(get_address).collect())
+}
+
+/// Feeds the monitor until the supervisor drops its end of `entries`.
+fn check_records(
+    setup: &Setup,
+    rings: &[RecordRings],
+    mut monitor: Monitor,
+    entries: Receiver<Entry<'static>>,
+    is_ready: &AtomicBool,
+    mut show_status: impl FnMut(Status),
+) -> Result<Report> {
+    let mut collector = Collector::new(&setup.cluster, rings);
+    let (mut first_tick, mut end, mut is_finished) = (None, None, false);
+    while !is_finished {
+        collector.wait_for_batch();
+        let clock = read_system_clock();
+        loop {
+            match entries.try_recv() {
+                Ok(entry @ Entry::End(_)) => end = Some(entry),
+                Ok(entry) => {
+                    if let Entry::Start { first_period } = entry {
+                        first_tick = Some(setup.scenario.timing.get_tick(first_period));
+                    }
+                    monitor.push_entry(entry)?;
+                }
+                Err(error) => break is_finished = error == TryRecvError::Disconnected,
+            }
+        }
+        collector.drain_rings(clock.monotonic, &mut monitor)?;
+        is_ready.store(collector.have_loops_started(), Relaxed);
+        show_status(Status { elapsed: first_tick.map(|tick| clock.now - tick), progress: monitor.get_progress() });
+    }
+    collector.finish(&mut monitor)?;
+    end.map(|entry| monitor.push_entry(entry)).transpose()?;
+    monitor.finish()
+}
+
+/// Applies the scenario's process faults on time.
+struct Supervisor<'a> {
+    scenario: &'a Scenario,
+    /// The shared clock minus the monotonic clock.
+    clock_offset: Time,
+    processes: Vec<NodeProcess>,
+    entries: Sender<Entry<'static>>,
+    is_interrupted: &'a AtomicBool,
+    sample_at: Time,
+    /// The monotonic time of time 0, once it is set.
+    origin: Option<Time>,
+    memory: MemorySeries,
+}
+
+fn read_monotonic_time() -> Time {
+    read_system_clock().monotonic
+}
+
+impl Supervisor<'_> {
+    fn run_timeline(mut self, rings: &[RecordRings], meters: &Meters, is_ready: &AtomicBool) -> Result<Resources> {
+        let timing = self.scenario.timing;
+        for node in 0..self.scenario.get_node_count() as NodeId {
+            self.apply_action(node, ProcessAction::Start(Disk::Empty))?;
+        }
+        let timeout_at = read_monotonic_time() + timing.get_tick(orchestration::START_TIMEOUT_PERIODS);
+        while !is_ready.load(Relaxed)
+            && read_monotonic_time() < timeout_at
+            && self.wait_until(read_monotonic_time() + 2_000_000)?
+        {}
+        // An `old` disk must hold a checkpoint, and the first is written within this time.
+        let has_old_disk = self.scenario.faults.iter().any(|fault| fault.kind == FaultKind::Restart(Disk::Old));
+        if has_old_disk {
+            self.wait_until(read_monotonic_time() + 2 * SAVE_INTERVAL.as_nanos() as Time)?;
+            // A busy disk can block a read for long, so this precedes the choice of time 0.
+            self.processes.iter_mut().for_each(NodeProcess::remember_old_disk);
+        }
+
+        let first_period = timing.get_period(read_monotonic_time() + self.clock_offset + START_NOTICE) + 1;
+        let origin = timing.get_tick(first_period) - self.clock_offset;
+        self.origin = Some(origin);
+        rings.iter().for_each(|rings| rings.get_mailbox()[ORIGIN_WORD].store(origin as u64, Relaxed));
+        meters.set_first_period(first_period);
+        self.send_entry(Entry::Start { first_period });
+        self.wait_until(origin - START_NOTICE / 4)?;
+        for process in &mut self.processes {
+            process.sample_usage()?;
+            process.cpu_s = 0.0;
+        }
+        let (measured_at, machine_time) = (read_monotonic_time(), MachineTime::read_from_kernel());
+        let counters = Vec::from_iter((0..self.processes.len()).map(|index| meters.get_process_work(index)));
+        counters.iter().chain([&meters.get_received_byte_count()]).for_each(|counter| counter.store(0, Relaxed));
+        let read_launcher_cpu_s = || ProcessUsage::read_from_kernel(std::process::id()).map(|usage| usage.cpu_s);
+        let launcher_cpu_s = read_launcher_cpu_s()?;
+
+        for (at, node, action) in orchestration::plan_process_actions(self.scenario) {
+            if self.wait_until(origin + at)? {
+                self.apply_action(node, action)?;
+            }
+        }
+        if self.wait_until(origin + self.scenario.duration + timing.get_tick(orchestration::TRAILING_PERIODS))? {
+            self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
+            self.send_entry(Entry::End(self.get_usage(read_monotonic_time() - measured_at)));
+        }
+        let duration = (read_monotonic_time() - measured_at) as f64;
+        let work_times = counters.iter().map(|counter| counter.load(Relaxed) as f64);
+        let work_times = work_times.chain([(read_launcher_cpu_s()? - launcher_cpu_s) * 1e9]);
+        let work_core_counts = work_times.map(|time| time / duration).collect();
+        let period_work = meters.get_period_work().iter().take(self.scenario.get_period_count() as usize);
+        let period_work_us = period_work.map(|time| time.load(Relaxed) as f64 / 1e3).collect();
+        let received_bytes_per_s = meters.get_received_byte_count().load(Relaxed) as f64 * 1e9 / duration;
+        let stolen_ratio = MachineTime::read_from_kernel().get_stolen_ratio(machine_time);
+        // All at once, or the survivors would record the others' absence.
+        self.processes.iter_mut().for_each(NodeProcess::kill_process);
+        Ok(Resources { work_core_counts, period_work_us, received_bytes_per_s, stolen_ratio, memory: self.memory })
+    }
+
+    fn send_entry(&self, entry: Entry<'static>) {
+        // If the checking thread has failed, it has interrupted the run and reports why.
+        _ = self.entries.send(entry);
+    }
+
+    /// The nodes of a process have the same actions, so only those of its first node are applied.
+    fn apply_action(&mut self, node: NodeId, action: ProcessAction) -> Result<()> {
+        let Some(process) = self.processes.iter_mut().find(|process| process.get_node_ids()[0] == node) else {
+            return Ok(());
+        };
+        let node_ids = process.get_node_ids().to_vec();
+        process.apply_action(action, |change| {
+            let at = read_monotonic_time() + self.clock_offset;
+            node_ids.into_iter().for_each(|node| _ = self.entries.send(Entry::Process { node, change, at }));
+        })
+    }
+
+    /// Samples the processes while it waits. Returns false if the run was interrupted.
+    fn wait_until(&mut self, time: Time) -> Result<bool> {
+        while !self.is_interrupted.load(Relaxed) {
+            let now = read_monotonic_time();
+            if now >= time {
+                return Ok(true);
+            }
+            if now >= self.sample_at {
+                self.sample_at = now + SAMPLE_INTERVAL;
+                self.processes.iter_mut().try_for_each(NodeProcess::sample_usage)?;
+                if let Some(origin) = self.origin {
+                    self.memory.add_sample(now - origin, self.processes.iter().map(NodeProcess::get_memory_mib))?;
+                }
+            } else {
+                std::thread::sleep(Duration::from_nanos((time.min(self.sample_at) - now) as u64));
+            }
+        }
+        Ok(false)
+    }
+
+    fn get_usage(&self, duration: Time) -> Usage {
+        let processes = || self.processes.iter();
+        Usage {
+            cpu_core_count: processes().map(|process| process.cpu_s).sum::<f64>() / (duration as f64 / 1e9),
+            memory_mib_max: processes().map(|process| process.memory_mib_max).fold(0.0, f64::max),
+            memory_growth_mib_max: processes().map(|process| process.memory_growth_mib_max).fold(0.0, f64::max),
+        }
+    }
+}

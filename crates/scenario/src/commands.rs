@@ -1,0 +1,91 @@
+//! Validates what the operator does in a scenario: the `[[command]]` tables and the resets of the ride-through latch.
+
+use crate::file::{Checked, convert_time};
+use crate::{Loops, Scenario};
+use quorumloop_controller::{Command, CommandValues};
+use quorumloop_wire::{LoopId, NodeId, Period};
+use serde::Deserialize;
+
+/// A reset stays requested for this many periods, so that a short stall of the actuator does not lose it.
+const RESET_PERIOD_COUNT: Period = 16;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandTable {
+    #[serde(default)]
+    at_ms: f64,
+    duration_ms: Option<f64>,
+    loops: Option<Vec<LoopId>>,
+    values: Vec<f32>,
+    fallback: Option<Vec<f32>>,
+    sequence: Option<u64>,
+    to: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ScheduledCommand {
+    /// Its periods count from time 0.
+    command: Command,
+    /// The table gives no sequence number. Like the default of `dispatch`, the chosen one is never refused.
+    pub has_default_sequence: bool,
+    pub loops: Loops,
+    /// The nodes that it reaches.
+    pub recipients: Vec<NodeId>,
+}
+
+impl ScheduledCommand {
+    /// Returns the command for a run whose time 0 is the tick of `first_period`.
+    pub fn create_command(&self, first_period: Period) -> Command {
+        let activation_period = self.command.activation_period + first_period;
+        let expiry_period = self.command.expiry_period.saturating_add(first_period);
+        Command { activation_period, expiry_period, ..self.command.clone() }
+    }
+
+    /// Returns the activation period, counted from time 0.
+    pub fn get_start(&self) -> Period {
+        self.command.activation_period
+    }
+}
+
+impl Scenario {
+    pub(crate) fn convert_command(&self, table: CommandTable) -> Checked<ScheduledCommand> {
+        let fields = &self.registration.program.get_description().command_fields;
+        if fields.is_empty() {
+            return Err(format!("controller {:?} declares no command fields", self.controller));
+        }
+        let convert_values = |key: &str, values: Vec<f32>| {
+            let names: Vec<_> = fields.iter().map(|field| &field.name).collect();
+            (CommandValues::try_from(&values[..]).ok().filter(|values| values.len() == fields.len()))
+                .ok_or_else(|| format!("{key} = {values:?}: expected one number for each of {names:?}"))
+        };
+        let activation_period = self.timing.get_period(self.convert_start(table.at_ms)?);
+        let shortest_ms = self.timing.period_ns as f64 / 1e6;
+        let duration = table.duration_ms.map(|value| convert_time("duration_ms", value, shortest_ms..=1e12));
+        let mut command = Command {
+            sequence: table.sequence.unwrap_or(activation_period as u64 + 1),
+            activation_period,
+            expiry_period: duration
+                .transpose()?
+                .map_or(Period::MAX, |duration| activation_period + self.timing.get_period(duration)),
+            values: convert_values("values", table.values)?,
+            fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
+        };
+        command.validate(fields).map_err(|error| error.to_string())?;
+        command.remove_latch_expiry(&self.registration.program);
+        if command.sequence == 0 {
+            return Err("sequence = 0 is out of range: expected at least 1".into());
+        }
+        let is_listed = table.to.is_some();
+        let recipients = self.convert_nodes("to", table.to)?;
+        if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && self.find_device(id).is_some()) {
+            return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
+        }
+        let has_default_sequence = table.sequence.is_none();
+        Ok(ScheduledCommand { command, has_default_sequence, loops: self.convert_loops(table.loops)?, recipients })
+    }
+
+    /// True if the operator resets the ride-through latch in `period`, counted from time 0.
+    pub fn is_latch_reset(&self, period: Period) -> bool {
+        self.latch_resets.iter().any(|&at| (0..RESET_PERIOD_COUNT).contains(&(period - self.timing.get_period(at))))
+    }
+}

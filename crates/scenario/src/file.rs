@@ -1,0 +1,348 @@
+//! Parses and validates a scenario file. Every error names the key and its value.
+
+use crate::commands::CommandTable;
+use crate::events::EventTable;
+use crate::faults::{FaultTable, end_faults_at_restarts};
+use crate::random_faults::RandomFaultsTable;
+use crate::*;
+use quorumloop_controller::{Registry, RideThroughSettings};
+use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
+use quorumloop_files::toml_file::{parse_toml, read_text};
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+pub const DEFAULT_CONTROLLER: &str = "inverter";
+const LOOP_COUNT_MAX: usize = 100_000;
+/// Larger shards take less CPU time, but their stages overlap less; see `journal/shard-core.md`.
+const LARGE_SHARD_SIZE: usize = 100;
+/// Each takes about 5 MiB and 30 file descriptors.
+const DEVICE_COUNT_MAX: usize = 500;
+/// For the default sensor delay, a further device counts as this many loops, because of its system calls.
+const DEVICE_WEIGHT: usize = 4;
+/// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.
+const SATURATING_LOOP_COUNT: usize = 1000;
+pub(crate) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{origin}: {reason}")]
+pub struct ScenarioError {
+    origin: String,
+    reason: String,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ScenarioTable {
+    seed: u64,
+    duration_ms: f64,
+    loop_count: usize,
+    period_us: f64,
+    delay_bound_us: f64,
+    sensor_delay_us: Option<f64>,
+    controller: Option<String>,
+    controller_library: Option<PathBuf>,
+    execution: Execution,
+    candidate_limit: usize,
+    early_votes: bool,
+    /// Has no effect. Stored scenarios contain it.
+    #[serde(rename = "short_votes")]
+    _short_votes: bool,
+    step_timeout_us: Option<i64>,
+    isolate_steps: bool,
+    receive_offload: bool,
+    replica_node_count: usize,
+    device_count: usize,
+    worker_count: Option<usize>,
+    sensor_worker_count: Option<usize>,
+    actuator_worker_count: Option<usize>,
+    shard_count: Option<usize>,
+    shard_size: Option<usize>,
+    polling: Option<Polling>,
+    recording_budget_mib: u64,
+    ride_through: Option<RideThroughSettings>,
+    latch_resets_ms: Vec<f64>,
+    command: Vec<CommandTable>,
+    load: Vec<LoadTable>,
+    event: Vec<EventTable>,
+    fault: Vec<FaultTable>,
+    random_faults: Option<RandomFaultsTable>,
+}
+
+impl Default for ScenarioTable {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            duration_ms: 10_000.0,
+            loop_count: 200,
+            period_us: 2000.0,
+            delay_bound_us: 200.0,
+            sensor_delay_us: None,
+            controller: None,
+            controller_library: None,
+            execution: Execution::Eager,
+            candidate_limit: 8,
+            early_votes: false,
+            _short_votes: false,
+            step_timeout_us: None,
+            isolate_steps: false,
+            receive_offload: true,
+            replica_node_count: 4,
+            device_count: 1,
+            worker_count: None,
+            sensor_worker_count: None,
+            actuator_worker_count: None,
+            shard_count: None,
+            shard_size: None,
+            polling: None,
+            recording_budget_mib: 4096,
+            ride_through: None,
+            latch_resets_ms: Vec::new(),
+            command: Vec::new(),
+            load: Vec::new(),
+            event: Vec::new(),
+            fault: Vec::new(),
+            random_faults: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Execution {
+    Eager,
+    Sequential,
+    Unreplicated,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LoadTable {
+    at_ms: Option<f64>,
+    duration_ms: Option<f64>,
+    loops: Option<Vec<LoopId>>,
+    extra_step_us: Option<f64>,
+    noise_scale: Option<f64>,
+}
+
+pub(crate) type Checked<T> = Result<T, String>;
+
+pub(crate) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked<T> {
+    if range.contains(&value) {
+        return Ok(value);
+    }
+    Err(format!("{key} = {value} is out of range: expected {} to {}", range.start(), range.end()))
+}
+
+pub(crate) fn check_optional<T: PartialOrd + Display>(
+    key: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Checked<Option<T>> {
+    value.map(|value| check_range(key, value, range)).transpose()
+}
+
+/// Converts to nanoseconds from the unit that ends `key`.
+pub(crate) fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Time> {
+    Ok((check_range(key, value, range)? * if key.ends_with("_ms") { 1e6 } else { 1e3 }).round() as Time)
+}
+
+pub(crate) fn convert_duration(duration_ms: Option<f64>) -> Checked<Time> {
+    duration_ms.map_or(Ok(Time::MAX), |value| convert_time("duration_ms", value, 0.001..=DURATION_MS_MAX))
+}
+
+/// Validates each table of an array, and names the one that fails.
+fn convert_tables<T, U>(name: &str, tables: Vec<T>, convert: impl Fn(T) -> Checked<U>) -> Checked<Vec<U>> {
+    let locate = |(index, table)| convert(table).map_err(|reason| format!("[[{name}]] number {}: {reason}", index + 1));
+    tables.into_iter().enumerate().map(locate).collect()
+}
+
+/// Whether a scenario may open the files that it names.
+#[derive(Clone, Copy)]
+enum Access<'a> {
+    Files(&'a Registry),
+    /// The text comes from a recording that was made with this controller.
+    Recorded(&'a Registration),
+}
+
+impl Scenario {
+    pub fn read_file(path: &Path, registry: &Registry) -> Result<Self, ScenarioError> {
+        let origin = path.display().to_string();
+        let text =
+            read_text(path).map_err(|error| ScenarioError { origin: origin.clone(), reason: error.to_string() })?;
+        Self::parse_in_directory(&text, &origin, Path::new(".").join(path).parent().unwrap_or(path), registry)
+    }
+
+    /// `origin` names the text in errors. Paths in `text` are relative to the working directory.
+    pub fn parse(text: &str, origin: &str, registry: &Registry) -> Result<Self, ScenarioError> {
+        Self::parse_in_directory(text, origin, Path::new("."), registry)
+    }
+
+    /// Paths in `text` are relative to `directory`.
+    pub fn parse_in_directory(
+        text: &str,
+        origin: &str,
+        directory: &Path,
+        registry: &Registry,
+    ) -> Result<Self, ScenarioError> {
+        Self::parse_with_access(text, origin, directory, Access::Files(registry))
+    }
+
+    /// Parses text that anyone may have written, so it loads no library and reads no trace.
+    pub fn parse_recorded(text: &str, registration: &Registration) -> Result<Self, ScenarioError> {
+        Self::parse_with_access(text, "the recorded scenario", Path::new("."), Access::Recorded(registration))
+    }
+
+    fn parse_with_access(text: &str, origin: &str, directory: &Path, access: Access) -> Result<Self, ScenarioError> {
+        let table = parse_toml(text);
+        let scenario = table.and_then(|table| Self::convert_table(table, text, directory, access));
+        scenario.map_err(|reason| ScenarioError { origin: origin.into(), reason })
+    }
+
+    fn convert_table(table: ScenarioTable, text: &str, directory: &Path, access: Access) -> Checked<Self> {
+        let timing = table.convert_timing()?;
+        let mode = match table.execution {
+            Execution::Eager => ExecutionMode::Eager,
+            Execution::Sequential | Execution::Unreplicated => ExecutionMode::Sequential,
+        };
+        let replica_node_count = check_range("replica_node_count", table.replica_node_count, 4..=256)?;
+        let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
+        let registration = match access {
+            Access::Files(registry) => table.select_controller(&directory, registry)?,
+            Access::Recorded(registration) => registration.clone(),
+        };
+        let mut scenario = Self {
+            text: text.into(),
+            directory,
+            seed: table.seed,
+            duration: convert_time("duration_ms", table.duration_ms, table.period_us / 1e3..=DURATION_MS_MAX)?,
+            loop_count: check_range("loop_count", table.loop_count, 1..=LOOP_COUNT_MAX)?,
+            timing,
+            controller: registration.program.get_description().name.clone(),
+            registration,
+            mode,
+            candidate_limit: check_range("candidate_limit", table.candidate_limit, 1..=64)?,
+            early_votes: table.early_votes,
+            step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
+                .map(|value| value * 1000),
+            isolate_steps: table.isolate_steps,
+            receive_offload: table.receive_offload,
+            replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
+            device_count: check_range("device_count", table.device_count, 1..=table.loop_count.min(DEVICE_COUNT_MAX))?,
+            worker_count: check_optional("worker_count", table.worker_count, 1..=64)?,
+            sensor_worker_count: check_optional("sensor_worker_count", table.sensor_worker_count, 1..=64)?,
+            actuator_worker_count: check_optional("actuator_worker_count", table.actuator_worker_count, 1..=64)?,
+            shard_count: check_optional("shard_count", table.shard_count, 1..=1024)?,
+            shard_size: check_range("shard_size", table.get_shard_size(), 1..=SHARD_SIZE_MAX)?,
+            has_default_shard_size: table.shard_size.is_none(),
+            has_default_sensor_delay: table.sensor_delay_us.is_none(),
+            polling: table.polling,
+            recording_budget_mib: check_range("recording_budget_mib", table.recording_budget_mib, 0..=1 << 30)?,
+            ride_through: None,
+            latch_resets: Vec::new(),
+            commands: Vec::new(),
+            loads: Vec::new(),
+            events: Vec::new(),
+            faults: Vec::new(),
+            has_random_faults: table.random_faults.is_some(),
+        };
+        scenario.loads = convert_tables("load", table.load, |load| scenario.convert_load(load))?;
+        let reads_traces = matches!(access, Access::Files(_));
+        scenario.events = convert_tables("event", table.event, |event| scenario.convert_event(event, reads_traces))?;
+        if let (Access::Files(registry), None) = (access, &table.controller_library) {
+            scenario.select_grid_profile(registry)?;
+        }
+        let description = scenario.registration.program.get_description();
+        let ride_through = table.ride_through.map(|settings| RideThrough::new(&settings, description));
+        scenario.ride_through = ride_through.transpose().map_err(|error| error.to_string())?;
+        let convert_reset = |at_ms| convert_time("latch_resets_ms", at_ms, 0.0..=table.duration_ms);
+        scenario.latch_resets = table.latch_resets_ms.into_iter().map(convert_reset).collect::<Checked<_>>()?;
+        scenario.commands = convert_tables("command", table.command, |command| scenario.convert_command(command))?;
+        scenario.commands.sort_by_key(ScheduledCommand::get_start);
+        scenario.events.sort_by_key(|event| event.at);
+        scenario.faults = convert_tables("fault", table.fault, |fault| scenario.convert_fault(fault))?.concat();
+        if let Some(table) = table.random_faults {
+            let faults = scenario.draw_random_faults(table).map_err(|reason| format!("[random_faults]: {reason}"))?;
+            scenario.faults.extend(faults);
+        }
+        scenario.faults.sort_by_key(|fault| fault.interval.start);
+        end_faults_at_restarts(&mut scenario.faults);
+        Ok(scenario)
+    }
+
+    pub(crate) fn convert_start(&self, at_ms: f64) -> Checked<Time> {
+        convert_time("at_ms", at_ms, 0.0..=self.duration as f64 / 1e6)
+    }
+
+    pub(crate) fn convert_loops(&self, mut loops: Option<Vec<LoopId>>) -> Checked<Loops> {
+        if let Some(loops) = &mut loops {
+            loops.sort_unstable();
+            check_optional("loops", loops.last().copied(), 0..=self.loop_count as LoopId - 1)?;
+        }
+        Ok(Loops(loops))
+    }
+
+    fn convert_load(&self, table: LoadTable) -> Checked<Load> {
+        if table.noise_scale.is_some() && table.at_ms.or(table.duration_ms).is_some() {
+            return Err("noise_scale applies to the whole run, so it cannot have at_ms or duration_ms".into());
+        }
+        let start = table.at_ms.map(|at_ms| self.convert_start(at_ms)).transpose()?;
+        let end = convert_duration(table.duration_ms)?.saturating_add(start.unwrap_or(0));
+        Ok(Load {
+            interval: start.unwrap_or(Time::MIN)..end,
+            loops: self.convert_loops(table.loops)?,
+            extra_step_time: convert_time("extra_step_us", table.extra_step_us.unwrap_or(0.0), 0.0..=1e6)?,
+            noise_scale: check_range("noise_scale", table.noise_scale.unwrap_or(1.0), 0.0..=1e6)?,
+        })
+    }
+}
+
+impl ScenarioTable {
+    /// Once 4 workers would each have several shards, larger ones save signatures and system calls.
+    fn get_shard_size(&self) -> usize {
+        let is_large = self.loop_count > 4 * DEFAULT_SHARD_SIZE;
+        self.shard_size.unwrap_or(if is_large { LARGE_SHARD_SIZE } else { DEFAULT_SHARD_SIZE })
+    }
+
+    fn convert_timing(&self) -> Checked<Timing> {
+        let period_ns = convert_time("period_us", self.period_us, 100.0..=1e6)?;
+        let delay_bound_ns =
+            convert_time("delay_bound_us", self.delay_bound_us, 10.0..=self.period_us / 8.0).map_err(|reason| {
+                format!("{reason}, because period_us = {} must be 8 delay bounds or more", self.period_us)
+            })?;
+        let timing = Timing::new(period_ns, delay_bound_ns);
+        let sensor_delay_ns = match self.sensor_delay_us {
+            None if self.loop_count >= SATURATING_LOOP_COUNT => {
+                timing.limit_default_sensor_delay(timing.get_sensor_delay_max())
+            }
+            None => {
+                let further_count = self.device_count.clamp(1, DEVICE_COUNT_MAX) - 1;
+                timing.compute_default_sensor_delay(self.loop_count + DEVICE_WEIGHT * further_count)
+            }
+            Some(delay_us) => {
+                convert_time("sensor_delay_us", delay_us, 0.0..=timing.get_sensor_delay_max() as f64 / 1e3).map_err(
+                    |reason| format!("{reason}, because period_us = {} must also hold 8 delay bounds", self.period_us),
+                )?
+            }
+        };
+        Ok(Timing { sensor_delay_ns, ..timing })
+    }
+
+    fn select_controller(&self, directory: &Path, registry: &Registry) -> Checked<Registration> {
+        let Some(path) = &self.controller_library else {
+            let name = self.controller.as_deref().unwrap_or(DEFAULT_CONTROLLER);
+            return registry.get(name).cloned().map_err(|error| format!("controller: {error}"));
+        };
+        #[expect(unsafe_code, reason = "this is the C boundary")]
+        // SAFETY: the user has named this library in the scenario.
+        let registration = unsafe { Registration::load_library(&directory.join(path)) }
+            .map_err(|error| format!("controller_library: {error}"))?;
+        let library_name = &registration.program.get_description().name;
+        match &self.controller {
+            Some(name) if name != library_name => {
+                Err(format!("controller = {name:?}, but controller_library = {path:?} contains {library_name:?}"))
+            }
+            _ => Ok(registration),
+        }
+    }
+}

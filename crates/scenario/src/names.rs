@@ -1,0 +1,86 @@
+//! The ids and names of a scenario's nodes.
+
+use crate::Scenario;
+use quorumloop_engine::{Device, Role, split_evenly};
+use quorumloop_wire::{LoopId, NodeId};
+
+/// The nodes of device 0. Those of further devices follow the replicas, as in a deployment.
+pub const SENSOR_NODE: NodeId = 0;
+pub const ACTUATOR_NODE: NodeId = 1;
+const FIRST_REPLICA_NODE: NodeId = 2;
+
+/// The id of the node `replica<number>`.
+pub fn get_replica_node(number: usize) -> NodeId {
+    FIRST_REPLICA_NODE + number as NodeId
+}
+
+/// `node_id` must be a replica or belong to device 0.
+pub fn find_replica_number(node_id: NodeId) -> Option<usize> {
+    node_id.checked_sub(FIRST_REPLICA_NODE).map(usize::from)
+}
+
+/// The name in a scenario with one device.
+pub fn get_node_name(node_id: NodeId) -> String {
+    match find_replica_number(node_id) {
+        Some(number) => format!("replica{number}"),
+        None if node_id == SENSOR_NODE => "sensors".into(),
+        None => "actuators".into(),
+    }
+}
+
+impl Scenario {
+    pub fn get_node_count(&self) -> usize {
+        self.replica_node_count + 2 * self.device_count
+    }
+
+    /// The sensor node and the actuator node.
+    pub fn get_device_nodes(&self, device_index: usize) -> [NodeId; 2] {
+        let sensor = if device_index == 0 { 0 } else { self.replica_node_count + 2 * device_index } as NodeId;
+        [sensor, sensor + 1]
+    }
+
+    /// The sensor node and the actuator node of a loop.
+    pub fn get_loop_nodes(&self, loop_id: LoopId) -> [NodeId; 2] {
+        self.get_device_nodes(((loop_id as usize + 1) * self.device_count - 1) / self.loop_count)
+    }
+
+    /// Returns the role and the device index of a sensor or actuator node.
+    pub fn find_device(&self, node_id: NodeId) -> Option<(Role, usize)> {
+        let index = match find_replica_number(node_id) {
+            Some(number) => number.checked_sub(self.replica_node_count)? + 2,
+            None => node_id.into(),
+        };
+        Some((if index % 2 == 0 { Role::Sensor } else { Role::Actuator }, index / 2))
+    }
+
+    pub fn list_devices(&self) -> Vec<Device> {
+        let source_count = self.registration.program.get_description().sources.len();
+        let loops = split_evenly(self.loop_count, self.device_count).map(|loops| loops.start as _..loops.end as _);
+        let create_device = |(index, loops)| {
+            let [sensor, actuator] = self.get_device_nodes(index);
+            Device { loops, sources: vec![sensor; source_count], actuator }
+        };
+        loops.enumerate().map(create_device).collect()
+    }
+
+    pub fn get_node_name(&self, node_id: NodeId) -> String {
+        match self.find_device(node_id).filter(|_| self.device_count > 1) {
+            Some((Role::Sensor, index)) => format!("sensor{index}"),
+            Some((_, index)) => format!("actuator{index}"),
+            None => get_node_name(node_id),
+        }
+    }
+
+    /// Returns the nodes that `name` selects: one, or all sensor or actuator nodes.
+    pub(crate) fn select_nodes(&self, name: &str) -> Vec<NodeId> {
+        let has_name = |&node_id: &NodeId| {
+            let device_names = self.find_device(node_id).map(|(role, index)| {
+                let prefix = if role == Role::Sensor { "sensor" } else { "actuator" };
+                vec![format!("{prefix}s"), format!("{prefix}{index}")]
+            });
+            let names = device_names.unwrap_or_else(|| vec![get_node_name(node_id)]);
+            names.iter().any(|known| known.eq_ignore_ascii_case(name))
+        };
+        (0..self.get_node_count() as NodeId).filter(has_name).collect()
+    }
+}
