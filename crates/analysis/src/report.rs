@@ -1,7 +1,5 @@
 //! The result of a run, as `report.json` and as a summary. `README.md` defines each key.
 
-use crate::timed_load::TimedLoad;
-use crate::verdict::Verdict;
 use anyhow::{Context, Result};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{LoopId, Period};
@@ -17,7 +15,6 @@ pub(crate) const REJOIN_PERIODS_MAX: i64 = 50;
 pub(crate) const EXAMPLE_COUNT_MAX: usize = 20;
 const MISS_INTERVAL_MS_MIN: i64 = 100;
 const MISS_INTERVAL_COUNT_MAX: i64 = 20_000;
-const SUMMARY_VIOLATION_COUNT: usize = 3;
 
 /// Periods count from 0 at time 0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,6 +94,18 @@ pub struct Latency {
     pub p999: u64,
     pub p9999: u64,
     pub max: u64,
+}
+
+/// Covers the time from the first start to the last end of the `[[load]]` tables that have both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimedLoad {
+    pub loop_period_count: u64,
+    pub missed_count: u64,
+    pub later_missed_count: u64,
+    /// From the end of the load to the first period without a miss; `None` if the report shows no such period.
+    pub resumption_periods: Option<Period>,
+    /// From the end of the load to the end of the last missed period, whatever its cause; 0 if none is later.
+    pub recovery_periods: Period,
 }
 
 /// The steps from the tick to the application. Each lasts from the end of the one before.
@@ -295,74 +304,9 @@ pub(crate) fn get_variant_name(variant: impl Serialize) -> String {
     serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(String::from)).unwrap_or_default()
 }
 
-/// Lists counts under their JSON keys.
-fn format_counts(counts: &impl Serialize) -> String {
-    let object = serde_json::to_value(counts).unwrap_or_default();
-    let pairs = object.as_object().into_iter().flatten();
-    pairs.map(|(name, count)| format!("{name} {count}")).collect::<Vec<_>>().join(", ")
-}
-
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { promise, loop_id, period, detail, .. } = self;
         write!(formatter, "promise {promise}, loop {loop_id}, period {period}: {detail}")
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { missed_count, loop_period_count, missed_ppm, consecutive_miss_max, .. } = self;
-        let Self { stale_input_count, stale_ppm, candidate_count_max, eager_hit_ratio, recovery_ballot_count, .. } =
-            self;
-        let Self { rejoin_periods_max, epoch_change_count, self_repair_count, cpu_core_count, memory_mib_max, .. } =
-            self;
-        let Latency { p50, p99, p999, max, .. } = self.latency_us;
-        let sensor_delay = (self.sensor_delay_us > 0.0).then(|| format!("sensor delay {} us", self.sensor_delay_us));
-        let cores = (self.cpu_core_count > 0.0).then(|| format!("{cpu_core_count:.1} cores"));
-        let memory = (self.memory_mib_max > 0.0).then(|| format!("at most {memory_mib_max:.0} MiB per node"));
-        let lines = [
-            (
-                "missed",
-                format!(
-                    "{missed_count} of {loop_period_count} deadlines ({missed_ppm:.1} ppm), \
-                     at most {consecutive_miss_max} in a row"
-                ),
-            ),
-            ("causes", format_counts(&self.miss_causes)),
-            ("timed load", self.timed_load.map_or(String::new(), |load| load.to_string())),
-            ("stale", format!("{stale_input_count} inputs ({stale_ppm:.1} ppm)")),
-            ("latency", format!("p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")),
-            ("sensors", sensor_delay.unwrap_or_default()),
-            (
-                "agreement",
-                format!(
-                    "eager hit ratio {eager_hit_ratio:.4}, candidates per slot at most {candidate_count_max}, \
-                     recovery ballots {recovery_ballot_count}"
-                ),
-            ),
-            (
-                "rejoin",
-                format!(
-                    "at most {rejoin_periods_max} periods; new epochs {epoch_change_count}, \
-                     self-repairs {self_repair_count}"
-                ),
-            ),
-            ("dropped", format_counts(&self.dropped)),
-            ("resources", Vec::from_iter(cores.into_iter().chain(memory)).join(", ")),
-        ];
-        let warnings = self.get_warnings().into_iter().map(|text| ("warning", text));
-        let labels = std::iter::once("verdict").chain(std::iter::repeat(""));
-        let verdict = labels.zip(Verdict::new(self).sentences);
-        for (label, text) in verdict.chain(lines).chain(warnings).filter(|(_, text)| !text.is_empty()) {
-            writeln!(formatter, "{label:<11}{text}")?;
-        }
-        write!(formatter, "{:<11}{}", "violations", self.violation_count)?;
-        if self.unverified_count > 0 {
-            write!(formatter, " ({} checks lacked their records)", self.unverified_count)?;
-        }
-        self.violations
-            .iter()
-            .take(SUMMARY_VIOLATION_COUNT)
-            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
     }
 }

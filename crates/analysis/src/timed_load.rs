@@ -1,22 +1,9 @@
 //! The misses during and after a scenario's timed load, which show whether the loops recover from an overload.
 
-use crate::report::{Report, get_miss_interval_ms};
+use crate::report::{Report, TimedLoad, get_miss_interval_ms};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::Period;
-use serde::{Deserialize, Serialize};
 use std::fmt;
-
-/// Covers the time from the first start to the last end of the `[[load]]` tables that have both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimedLoad {
-    pub loop_period_count: u64,
-    pub missed_count: u64,
-    pub later_missed_count: u64,
-    /// From the end of the load to the first period without a miss; `None` if the report shows no such period.
-    pub resumption_periods: Option<Period>,
-    /// From the end of the load to the end of the last missed period, whatever its cause; 0 if none is later.
-    pub recovery_periods: Period,
-}
 
 impl TimedLoad {
     /// Returns `None` if no load ends within the checked periods.

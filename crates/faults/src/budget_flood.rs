@@ -1,19 +1,19 @@
 //! Sends each peer a burst of one type of well-formed input. It follows the replica's first observation of a period, so it
 //! delays the other replicas' votes. See `journal/link-budget.md`.
 
+use crate::decoding::decode_datagrams;
 use crate::extra_traffic::ExtraTraffic;
 use crate::flood_size::{
     DATAGRAM_COST, READ_COST, SAVED_COST, VERIFICATION_COST, compute_payload_cost, get_flood_cost,
 };
 use crate::links::Route;
-use crate::transport::decode_messages;
 use quorumloop_engine::{Host, Node};
 use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_scenario::{Fault, FaultKind, FloodInput};
 use quorumloop_wire::{
     BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
     DATAGRAM_SIZE_MAX, Digest, FRAME_SIZE_MAX, History, Input, Kind, LoopId, Message, NodeId, Period, Proof, Report,
-    Request, ShardId, SlotId, Status, Time, Value, parse_datagram,
+    Request, ShardId, SlotId, Status, Time, Value,
 };
 use std::collections::HashMap;
 use std::ops::Range;
@@ -41,10 +41,8 @@ pub struct BudgetFlooder {
 }
 
 fn decode_observations(datagrams: &[u8]) -> impl Iterator<Item = (Message<'_>, Period)> {
-    let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
-    let messages =
-        datagrams.filter(|&(_, kind, _)| kind == Kind::Messages).flat_map(|(.., bytes)| decode_messages(bytes));
-    messages.filter_map(|message| Some((message, message.body.find_observed_period()?)))
+    decode_datagrams(datagrams.chunks(DATAGRAM_SIZE_MAX))
+        .filter_map(|message| Some((message, message.body.find_observed_period()?)))
 }
 
 fn create_value(period: Period, number: u64) -> Value {
@@ -83,7 +81,7 @@ impl BudgetFlooder {
         let Some((Message { slot, .. }, period)) = decode_observations(datagrams).next() else {
             return;
         };
-        let (node, shard) = (&route.injector.node, route.header.shard);
+        let (node, shard) = (route.node, route.header.shard);
         let flooded_period = self.flooded_periods.entry((shard, route.peer)).or_default();
         if period % interval_periods != 0 || period <= *flooded_period {
             return;
@@ -114,7 +112,7 @@ impl BudgetFlooder {
     /// Spreads one datagram per message over a delay bound, so that each causes a visit of its own.
     fn send_single_messages(&mut self, route: Route, messages: Vec<Message>, token_count: usize, host: &mut dyn Host) {
         let datagram_count = token_count / (READ_COST + DATAGRAM_COST + 20);
-        let interval = route.injector.scenario.timing.delay_bound_ns / datagram_count as Time;
+        let interval = route.node.cluster.settings.timing.delay_bound_ns / datagram_count as Time;
         self.buffered = None;
         self.traffic.buffer.clear();
         for (index, message) in messages.iter().cycle().take(datagram_count).enumerate() {

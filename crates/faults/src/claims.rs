@@ -1,7 +1,7 @@
 //! What an equivocating replica remembers: the frames that its node received, and what it has claimed to each peer.
 
-use crate::equivocation::{Masks, alter_input};
-use crate::transport::decode_samples;
+use crate::decoding::decode_samples;
+use crate::readings::{Masks, alter_input};
 use quorumloop_controller::COMMAND_SOURCE;
 use quorumloop_engine::{Node, Shard};
 use quorumloop_protocol::FRAME_PERIODS;

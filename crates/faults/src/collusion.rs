@@ -1,9 +1,9 @@
 //! Lies that two replicas tell at different times. The first signs false checkpoints and announces false decisions,
 //! for slots that lie ahead. The accomplice keeps what it received of them, and later adds its own signature and votes.
 
+use crate::decoding::{decode_datagrams, decode_messages};
 use crate::extra_traffic::ExtraTraffic;
 use crate::links::Route;
-use crate::transport::decode_messages;
 use quorumloop_engine::{Decision, Host, Node, Role, Shard};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{
@@ -146,12 +146,10 @@ impl Colluder {
 
     /// Adds the lies of each loop whose first vote of a slot is in `datagrams`, so they are told once per period.
     pub fn send_lies(&self, route: Route, datagrams: &[u8], traffic: &mut ExtraTraffic, host: &mut dyn Host) {
-        let node = &route.injector.node;
+        let node = route.node;
         let shard = &node.cluster.shards[usize::from(route.header.shard)];
-        let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
-        let messages = datagrams.filter(|&(_, kind, _)| kind == Kind::Messages);
         let (mut loops, mut signed) = (self.lock_loops(), Vec::new());
-        for vote in messages.flat_map(|(_, _, payload)| decode_messages(payload)) {
+        for vote in decode_datagrams(datagrams.chunks(DATAGRAM_SIZE_MAX)) {
             let Some(period) = vote.body.find_observed_period() else { continue };
             let (lies, SlotId { epoch, previous_period }) = (loops.entry(vote.loop_id).or_default(), vote.slot);
             // The record of the last decision may follow this vote.

@@ -51,7 +51,7 @@ impl ExtraTraffic {
         if self.buffer.is_empty() {
             return;
         }
-        let node = &route.injector.node;
+        let node = route.node;
         let first_loop = node.cluster.shards[usize::from(route.header.shard)].loops.start;
         let key = node.keyring.get_outgoing_key(route.peer);
         let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
@@ -61,7 +61,7 @@ impl ExtraTraffic {
     /// Sends the buffer after `delay`, whatever the link faults, and empties it.
     pub fn send_buffer_later(&mut self, route: Route, delay: Time, host: &mut dyn Host) {
         self.finish_group();
-        let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+        let key = route.node.keyring.get_outgoing_key(route.peer);
         delay_datagrams(route, delay, self.buffer.seal_datagrams(&route.header, key, &mut self.nonces), host);
         self.buffer.clear();
     }

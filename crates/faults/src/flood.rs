@@ -1,7 +1,7 @@
 //! Floods peers with garbage, truncated, badly signed and far-future messages, and with checkpoint requests. A
 //! device node also sends input that would change the loops of other devices.
 
-use crate::transport::Outgoing;
+use crate::outgoing::Outgoing;
 use fastrand::Rng;
 use quorumloop_engine::Role;
 use quorumloop_wire::{

@@ -1,11 +1,12 @@
 //! Lies that need the faulty replica's signing key or a real certificate: false outputs and false checkpoints.
 
-use crate::equivocation::alter_input;
-use crate::transport::Outgoing;
+use crate::decoding::get_statement_loop;
+use crate::outgoing::Outgoing;
+use crate::readings::alter_input;
 use quorumloop_scenario::{FaultKind, MessageClass};
 use quorumloop_wire::{
-    BatchBuilder, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointPart, Digest, Input, Kind, LoopId,
-    Message, OutputStatement, REPLICA_COUNT, SignedBatch,
+    BatchBuilder, Body, CHECKPOINT_PART_SIZE, Certificate, CheckpointPart, Digest, Input, Kind, LoopId, Message,
+    REPLICA_COUNT, SignedBatch,
 };
 use std::collections::HashMap;
 
@@ -13,14 +14,6 @@ use std::collections::HashMap;
 pub struct Forger {
     batch: BatchBuilder,
     certificates: HashMap<LoopId, Vec<u8>>,
-}
-
-/// The loop of an output or checkpoint statement.
-pub fn get_statement_loop(statement: &[u8]) -> LoopId {
-    let output = OutputStatement::parse(statement).map(|output| output.loop_id);
-    output
-        .or_else(|_| Checkpoint::parse(statement).map(|checkpoint| checkpoint.loop_id))
-        .expect("the engine signs valid statements")
 }
 
 impl Forger {

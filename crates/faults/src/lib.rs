@@ -1,18 +1,23 @@
 //! Injects the faults that act inside a node, by wrapping its workers' [`Host`]. The engine stays the production one,
 //! and the same wrapper serves real processes and the simulator.
 
+mod active_faults;
 mod budget_flood;
 mod claims;
 mod collusion;
 mod corruption;
+mod decoding;
 mod equivocation;
 mod extra_traffic;
 mod flood;
 pub mod flood_size;
 mod forgery;
+mod injector;
 mod links;
 pub mod origin;
+mod outgoing;
 mod random_lies;
+mod readings;
 mod replay;
 pub mod stall;
 pub mod step_failure;
@@ -20,95 +25,23 @@ mod timing;
 mod transport;
 mod vote_flood;
 
-pub use links::{DelayQueue, Delayed};
+pub use injector::Injector;
+pub use links::Delayed;
 
-use crate::origin::Origin;
+use active_faults::ActiveFaults;
 use budget_flood::BudgetFlooder;
-use claims::ClaimStore;
-use collusion::Colluder;
-use corruption::Corrupter;
 use extra_traffic::ExtraTraffic;
-use links::Route;
 use quorumloop_controller::{Program, Step, StepLimits};
-use quorumloop_engine::{Block, Clock, Host, LinkSet, Node, Poll, Reception, Record, Shard, Work, Worker};
-use quorumloop_scenario::{Fault, FaultKind, SENSOR_NODE, Scenario};
+use quorumloop_engine::{Clock, Host, LinkSet, Poll, Reception, Work, Worker};
+use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{LoopId, NodeId, ShardId, Time};
-use replay::Replayer;
 use stall::StallSchedule;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use transport::Transport;
 use vote_flood::VoteFlooder;
 
-/// The faults of one node, shared by its workers.
-pub struct Injector {
-    node: Node,
-    scenario: Arc<Scenario>,
-    origin: Origin,
-    faults: Vec<Fault>,
-    /// It keeps its certificates in the whole run, to alter them during the fault.
-    forges_checkpoints: bool,
-    /// It keeps other replicas' lies in the whole run, to support them during the fault.
-    is_accomplice: bool,
-    /// It follows its decisions in the whole run, to name future slots during the fault.
-    signs_future_checkpoints: bool,
-    colluder: Colluder,
-    /// By shard, if the node equivocates at any time.
-    claims: Vec<Option<Mutex<ClaimStore>>>,
-    /// A simulator takes the delayed datagrams and charges the extra step time itself.
-    is_simulated: bool,
-    has_common_step_failures: bool,
-    corrupter: Corrupter,
-    replayer: Replayer,
-    pub delay_queue: DelayQueue,
-}
-
 impl Injector {
-    pub fn new(node: &Node, scenario: &Arc<Scenario>, origin: Origin, is_simulated: bool) -> Arc<Self> {
-        let is_replica = scenario.find_device(node.get_id()).is_none();
-        let is_injected = |fault: &&Fault| match &fault.kind {
-            FaultKind::Link(link) => link.senders.contains(&node.get_id()),
-            FaultKind::Crash | FaultKind::Restart(_) | FaultKind::Pause => false,
-            FaultKind::Stall { nodes, .. } => nodes.contains(&node.get_id()),
-            FaultKind::FullDisk | FaultKind::SlowDisk(_) => false,
-            // An equivocating replica knows what the sources told its peers.
-            FaultKind::DivergentSensor { .. } if is_replica => fault.node == Some(SENSOR_NODE),
-            FaultKind::FailStep(_) if fault.node.is_none() => is_replica,
-            _ => fault.node == Some(node.get_id()),
-        };
-        let faults: Vec<_> = scenario.faults.iter().filter(is_injected).cloned().collect();
-        let forges_checkpoints = faults.iter().any(|fault| fault.kind == FaultKind::FalseCheckpoint);
-        let is_accomplice = faults.iter().any(|fault| fault.kind == FaultKind::Accomplice);
-        let signs_future_checkpoints =
-            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FutureCheckpoint { .. }));
-        let equivocates = faults
-            .iter()
-            .any(|fault| matches!(fault.kind, FaultKind::Equivocate { .. } | FaultKind::RandomLies { .. }));
-        let create_claims = |shard: &Shard| {
-            (equivocates && shard.replicas.contains(&node.get_id())).then(|| ClaimStore::new(node, shard).into())
-        };
-        let claims = node.cluster.shards.iter().map(create_claims).collect();
-        let has_common_step_failures =
-            faults.iter().any(|fault| matches!(fault.kind, FaultKind::FailStep(_)) && fault.node.is_none());
-        let (node, scenario, corrupter) = (node.clone(), scenario.clone(), Corrupter::new(scenario));
-        Arc::new(Self {
-            node,
-            scenario,
-            origin,
-            faults,
-            forges_checkpoints,
-            is_accomplice,
-            signs_future_checkpoints,
-            colluder: Colluder::default(),
-            claims,
-            is_simulated,
-            has_common_step_failures,
-            corrupter,
-            replayer: Replayer::default(),
-            delay_queue: DelayQueue::default(),
-        })
-    }
-
     /// Leaves the workers of a node without faults or synthetic load as they are.
     pub fn wrap_workers(self: &Arc<Self>, workers: Vec<Box<dyn Worker>>) -> Vec<Box<dyn Worker>> {
         if self.faults.is_empty() && (self.is_simulated || self.scenario.loads.is_empty()) {
@@ -117,25 +50,6 @@ impl Injector {
         let wrap_worker =
             |(index, inner)| -> Box<dyn Worker> { Box::new(FaultyWorker { inner, state: self.create_state(index) }) };
         workers.into_iter().enumerate().map(wrap_worker).collect()
-    }
-
-    fn lock_claims(&self, shard: ShardId) -> Option<MutexGuard<'_, ClaimStore>> {
-        Some(self.claims[usize::from(shard)].as_ref()?.lock().expect("a panic aborts the node"))
-    }
-
-    /// Keeps what the lies need and no datagram shows.
-    fn note_records(&self, shard: ShardId, block: &[u8]) {
-        let alters_commands = !self.scenario.commands.is_empty() && self.claims[usize::from(shard)].is_some();
-        if !alters_commands && !self.signs_future_checkpoints {
-            return;
-        }
-        for record in Block::parse(block).expect("the engine records valid blocks").flatten() {
-            match record {
-                Record::Command(frame) => _ = self.lock_claims(shard).map(|mut store| store.store_frame(&frame)),
-                Record::Decision(decision) if self.signs_future_checkpoints => self.colluder.note_decision(&decision),
-                _ => {}
-            }
-        }
     }
 
     /// Runs `action` with the host as this node sees it now.
@@ -160,24 +74,6 @@ impl Injector {
             budget_flooder: (self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::BudgetFlood { .. })))
                 .then(|| BudgetFlooder::new(&self.node, self.scenario.seed, worker_index)),
         }
-    }
-}
-
-/// The node's faults whose interval contains the current time.
-#[derive(Default)]
-pub struct ActiveFaults(Vec<Fault>);
-
-impl ActiveFaults {
-    fn get_kinds(&self, loop_id: LoopId) -> impl Iterator<Item = &FaultKind> {
-        self.0.iter().filter(move |fault| fault.loops.contains(loop_id)).map(|fault| &fault.kind)
-    }
-
-    fn has_kind(&self, loop_id: LoopId, kind: &FaultKind) -> bool {
-        self.get_kinds(loop_id).any(|active| active == kind)
-    }
-
-    fn has_kind_anywhere(&self, is_match: impl Fn(&FaultKind) -> bool) -> bool {
-        self.0.iter().any(|fault| is_match(&fault.kind))
     }
 }
 
@@ -309,13 +205,13 @@ impl Host for FaultyHost<'_> {
         transport.send_datagrams(injector, active, shard, peer, datagrams, self.host);
         if let Some(flooder) = budget_flooder {
             flooder.send_flood(
-                Route::new(injector, active, shard, peer, self.host.read_clock().now),
+                injector.create_route(active, shard, peer, self.host.read_clock().now),
                 datagrams,
                 self.host,
             );
         }
         if active.has_kind_anywhere(|kind| matches!(kind, FaultKind::FutureCheckpoint { .. } | FaultKind::Accomplice)) {
-            let route = Route::new(injector, active, shard, peer, self.host.read_clock().now);
+            let route = injector.create_route(active, shard, peer, self.host.read_clock().now);
             injector.colluder.send_lies(route, datagrams, extra_traffic, self.host);
         }
     }

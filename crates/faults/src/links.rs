@@ -1,9 +1,8 @@
 //! Loss, delay, jitter and duplication, applied by the sender.
 
-use crate::forgery::get_statement_loop;
+use crate::active_faults::ActiveFaults;
+use crate::decoding::{decode_messages, decode_samples, get_statement_loop};
 use crate::timing::draw_adversarial_delay;
-use crate::transport::{decode_messages, decode_samples};
-use crate::{ActiveFaults, Injector};
 use fastrand::Rng;
 use quorumloop_engine::{Host, Node};
 use quorumloop_scenario::{Fault, FaultKind};
@@ -64,34 +63,14 @@ impl DelayQueue {
 /// The destination and header of one send.
 #[derive(Clone, Copy)]
 pub struct Route<'a> {
-    pub injector: &'a Injector,
+    pub node: &'a Node,
+    pub delay_queue: &'a DelayQueue,
     pub active: &'a ActiveFaults,
     pub peer: NodeId,
     pub header: Header,
 }
 
 impl<'a> Route<'a> {
-    pub fn new(
-        injector: &'a Injector,
-        active: &'a ActiveFaults,
-        shard: ShardId,
-        peer: NodeId,
-        caused_at: Time,
-    ) -> Self {
-        let node = &injector.node;
-        let header = Header {
-            sender: node.get_id(),
-            shard,
-            fingerprint: match injector.scenario.find_device(peer) {
-                Some(_) => node.timelines[usize::from(shard)].get_fingerprint(),
-                None => node.cluster.fingerprint,
-            },
-            caused_at,
-            is_shifted: false,
-        };
-        Self { injector, active, peer, header }
-    }
-
     /// The faults that decide whether and when a datagram arrives.
     pub fn get_link_faults(self) -> impl Iterator<Item = &'a Fault> + Clone {
         self.active.0.iter().filter(move |fault| match &fault.kind {
@@ -111,9 +90,9 @@ impl<'a> Route<'a> {
 
 /// Sends `datagrams` through each link fault of `loop_id` in turn.
 pub fn impair_datagrams(route: Route, loop_id: LoopId, random: &mut Rng, datagrams: &[u8], host: &mut dyn Host) {
-    let (Route { injector, peer, header: Header { shard, .. }, .. }, faults) = (route, route.get_loop_faults(loop_id));
+    let (Route { node, peer, header: Header { shard, .. }, .. }, faults) = (route, route.get_loop_faults(loop_id));
     let held_time = if faults.clone().any(|fault| fault.kind == FaultKind::DelayVotes) {
-        draw_adversarial_delay(injector.scenario.timing, host.read_clock().now, random)
+        draw_adversarial_delay(node.cluster.settings.timing, host.read_clock().now, random)
     } else {
         0
     };
@@ -134,7 +113,7 @@ pub fn impair_datagrams(route: Route, loop_id: LoopId, random: &mut Rng, datagra
 
 pub fn delay_datagrams(route: Route, delay: Time, datagrams: &[u8], host: &mut dyn Host) {
     let (due_at, shard) = (host.read_clock().monotonic.saturating_add(delay), route.header.shard);
-    route.injector.delay_queue.push_delayed(Delayed { due_at, shard, peer: route.peer, datagrams: datagrams.into() });
+    route.delay_queue.push_delayed(Delayed { due_at, shard, peer: route.peer, datagrams: datagrams.into() });
     host.wake_workers();
 }
 
@@ -174,7 +153,7 @@ impl Splitter {
         {
             split_payload(kind, payload, &is_selected, &mut self.groups, &mut self.buffer);
         }
-        let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+        let key = route.node.keyring.get_outgoing_key(route.peer);
         self.buffer.seal_datagrams(&route.header, key, &mut self.nonces)
     }
 }

@@ -1,6 +1,7 @@
 //! Resends old messages and votes, as they were or relabelled as new.
 
-use crate::transport::{Outgoing, decode_messages};
+use crate::decoding::decode_messages;
+use crate::outgoing::Outgoing;
 use arrayvec::ArrayVec;
 use fastrand::Rng;
 use quorumloop_wire::{Body, Kind, Message, MessageGroup, NodeId, PAYLOAD_SIZE_MAX, ShardId, SlotId};

@@ -1,95 +1,23 @@
 //! The path of a faulty node's datagrams: first its lies rewrite them, then its links delay or lose them.
 
-use crate::equivocation::{Equivocator, get_divergence};
+use crate::Injector;
+use crate::active_faults::ActiveFaults;
+use crate::decoding::{decode_datagrams, decode_samples};
+use crate::equivocation::Equivocator;
 use crate::flood::Flooder;
 use crate::forgery::Forger;
 use crate::links::{Route, Splitter, draw_lost_faults, impair_datagrams};
-use crate::{ActiveFaults, Injector};
+use crate::outgoing::Outgoing;
+use crate::readings::get_divergence;
 use fastrand::Rng;
 use quorumloop_engine::{BlockWriter, Host, Node, Record, Role};
-use quorumloop_protocol::LoopSet;
-use quorumloop_scenario::{Fault, FaultKind, MessageClass};
+use quorumloop_scenario::{Fault, FaultKind};
 use quorumloop_wire::{
-    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, Message, MessageGroup, NodeId,
-    NonceSequence, Period, REPLICA_COUNT, Reader, ReplicaSet, SOURCE_COUNT_MAX, Sample, ShardId, Time, parse_datagram,
+    Body, DATAGRAM_SIZE_MAX, DatagramBuffer, GroupWriter, Header, Kind, LoopId, NodeId, NonceSequence, REPLICA_COUNT,
+    ReplicaSet, Sample, ShardId, Time, parse_datagram,
 };
 
 const BUFFER_DATAGRAM_COUNT: usize = 256;
-
-/// Where rewritten datagrams go, and the keys with which to sign them.
-pub struct Outgoing<'a> {
-    pub node: &'a Node,
-    pub active: &'a ActiveFaults,
-    pub random: &'a mut Rng,
-    pub buffer: &'a mut DatagramBuffer,
-    pub shard: &'a quorumloop_engine::Shard,
-    pub peer: NodeId,
-    pub period: Period,
-    scratch: &'a mut Vec<u8>,
-    /// Its last group is added to `buffer` when that is sealed.
-    groups: &'a mut GroupWriter,
-}
-
-impl Outgoing<'_> {
-    #[inline]
-    pub fn push_message(&mut self, message: &Message) {
-        self.groups.push_message(message, |group| self.buffer.push_message(Kind::Messages, group));
-    }
-
-    /// The replica index of a node in this shard.
-    pub fn find_replica(&self, node_id: NodeId) -> Option<usize> {
-        self.shard.replicas.iter().position(|&id| id == node_id)
-    }
-
-    /// `loop_id` is from a datagram that the engine sends for this shard.
-    #[inline]
-    pub fn get_loop_index(&self, loop_id: LoopId) -> usize {
-        (loop_id - self.shard.loops.start) as usize
-    }
-
-    /// Returns the shard's loops that have an active fault of this kind.
-    pub fn select_loops(&self, kind: &FaultKind) -> LoopSet {
-        let mut loops = LoopSet::EMPTY;
-        for fault in self.active.0.iter().filter(|fault| fault.kind == *kind) {
-            loops |= fault.loops.select_in_shard(self.shard);
-        }
-        loops
-    }
-
-    /// Returns, by source, the shard's loops in which that source gives each replica other readings.
-    pub fn select_divergent_loops(&self) -> [LoopSet; SOURCE_COUNT_MAX] {
-        let mut loops = [LoopSet::EMPTY; _];
-        for fault in &self.active.0 {
-            if let FaultKind::DivergentSensor { sources } = fault.kind {
-                let fault_loops = fault.loops.select_in_shard(self.shard);
-                loops.iter_mut().zip(sources).for_each(|(loops, is_listed)| *loops |= fault_loops.keep_if(is_listed));
-            }
-        }
-        loops
-    }
-
-    /// Returns the loops whose messages of `class` the peer does not get. A withholding replica serves one peer, a
-    /// different one in each period, and never the actuator.
-    pub fn select_withheld_loops(&self, class: MessageClass) -> LoopSet {
-        let mut peers = self.shard.replicas.iter().filter(|&&id| id != self.node.get_id());
-        let is_served = peers.nth(self.period as usize % 3) == Some(&self.peer);
-        let is_withheld = |fault: &&Fault| match &fault.kind {
-            FaultKind::Omit(classes) => classes.contains(&class),
-            kind => *kind == FaultKind::Withhold && !is_served,
-        };
-        let faults = self.active.0.iter().filter(is_withheld);
-        faults.fold(LoopSet::EMPTY, |loops, fault| loops | fault.loops.select_in_shard(self.shard))
-    }
-}
-
-pub fn decode_messages(payload: &[u8]) -> impl Iterator<Item = Message<'_>> {
-    MessageGroup::decode_all(payload).flat_map(MessageGroup::get_messages)
-}
-
-pub fn decode_samples(payload: &[u8]) -> impl Iterator<Item = Sample<'_>> {
-    let mut reader = Reader::new(payload);
-    std::iter::from_fn(move || Sample::decode(&mut reader).ok())
-}
 
 /// One worker's state for all faults of the transport.
 pub struct Transport {
@@ -135,7 +63,7 @@ impl Transport {
         if active.0.is_empty() {
             return host.send_datagrams(shard, peer, datagrams);
         }
-        let route = Route { injector, active, peer, header };
+        let route = injector.get_route(active, peer, header);
         let is_rewritten = active.has_kind_anywhere(|fault| match fault {
             FaultKind::DivergentSensor { .. } => kind == Kind::Frames,
             FaultKind::Equivocate { .. } => kind == Kind::Messages,
@@ -149,7 +77,7 @@ impl Transport {
             return send_over_link(route, datagrams, &mut self.random, &mut self.splitter, host);
         }
         self.block.start_block(host.read_clock());
-        self.rewrite_datagrams(route, kind, datagrams, host);
+        self.rewrite_datagrams(injector, route, kind, datagrams, host);
         if let Some(block) = self.block.find_block() {
             host.record_block(shard, block);
         }
@@ -170,7 +98,7 @@ impl Transport {
     /// Empties the buffer, and borrows it separately from the [`Parts`] that write to it.
     fn start_buffer<'a>(&'a mut self, route: Route<'a>, host: &mut dyn Host) -> (Outgoing<'a>, Parts<'a>) {
         let Self { random, buffer, scratch, groups, block, equivocator, forger, flooder, .. } = self;
-        let node = &route.injector.node;
+        let node = route.node;
         buffer.clear();
         let shard = &node.cluster.shards[usize::from(route.header.shard)];
         let shift = node.timelines[usize::from(shard.id)].get_shift();
@@ -181,20 +109,27 @@ impl Transport {
     }
 
     /// All datagrams of one send have the same `kind`.
-    fn rewrite_datagrams(&mut self, route: Route, kind: Kind, datagrams: &[u8], host: &mut dyn Host) {
+    fn rewrite_datagrams(
+        &mut self,
+        injector: &Injector,
+        route: Route,
+        kind: Kind,
+        datagrams: &[u8],
+        host: &mut dyn Host,
+    ) {
         let (mut outgoing, parts) = self.start_buffer(route, host);
         let datagrams = datagrams.chunks(DATAGRAM_SIZE_MAX).filter_map(|datagram| parse_datagram(datagram).ok());
         let payloads = datagrams.map(|(_, _, payload)| payload);
         match kind {
             Kind::Frames => rewrite_frames(payloads.clone(), &mut outgoing, parts.block),
             Kind::Messages => {
-                let mut store = route.injector.lock_claims(route.header.shard);
+                let mut store = injector.lock_claims(route.header.shard);
                 parts.equivocator.rewrite_messages(payloads.clone(), store.as_deref_mut(), &mut outgoing);
             }
             _ => parts.forger.rewrite_batch(kind, payloads.clone(), &mut outgoing),
         }
         if route.active.has_kind_anywhere(|fault| *fault == FaultKind::Replay) {
-            payloads.for_each(|payload| route.injector.replayer.replay_payload(kind, payload, &mut outgoing));
+            payloads.for_each(|payload| injector.replayer.replay_payload(kind, payload, &mut outgoing));
         }
     }
 
@@ -209,12 +144,9 @@ impl Transport {
         datagrams: impl Iterator<Item = &'a [u8]>,
         host: &mut dyn Host,
     ) {
-        let route = Route::new(injector, active, shard, peer, host.read_clock().now);
+        let route = injector.create_route(active, shard, peer, host.read_clock().now);
         let (mut outgoing, parts) = self.start_buffer(route, host);
-        let payloads = datagrams
-            .filter_map(|datagram| parse_datagram(datagram).ok())
-            .filter(|&(_, kind, _)| kind == Kind::Messages);
-        for message in payloads.flat_map(|(_, _, payload)| decode_messages(payload)) {
+        for message in decode_datagrams(datagrams) {
             if matches!(message.body, Body::Fetch(_) | Body::Status(..))
                 && active.has_kind(message.loop_id, &FaultKind::FalseCheckpoint)
             {
@@ -237,7 +169,7 @@ impl Transport {
             let peers =
                 shard.get_peers(node.get_id()).into_iter().filter(|&id| shard.find_role(id) != Some(Role::Sensor));
             let peer = self.random.choice(peers.collect::<Vec<_>>()).expect("a node has a peer that is no sensor node");
-            let route = Route::new(injector, active, shard.id, peer, clock.now);
+            let route = injector.create_route(active, shard.id, peer, clock.now);
             let (mut outgoing, parts) = self.start_buffer(route, host);
             parts.flooder.push_datagram(&mut outgoing);
             self.finish_group();
@@ -258,7 +190,7 @@ impl Transport {
     fn send_buffer(&mut self, route: Route, host: &mut dyn Host) {
         self.finish_group();
         if !self.buffer.is_empty() {
-            let key = route.injector.node.keyring.get_outgoing_key(route.peer);
+            let key = route.node.keyring.get_outgoing_key(route.peer);
             let datagrams = self.buffer.seal_datagrams(&route.header, key, &mut self.nonces);
             send_over_link(route, datagrams, &mut self.random, &mut self.splitter, host);
         }
@@ -267,8 +199,8 @@ impl Transport {
 
 /// Splits `datagrams` if their loops have different link faults.
 fn send_over_link(route: Route, datagrams: &[u8], random: &mut Rng, splitter: &mut Splitter, host: &mut dyn Host) {
-    let Route { injector, peer, header, .. } = route;
-    let loops = injector.node.cluster.shards[usize::from(header.shard)].loops.clone();
+    let Route { node, peer, header, .. } = route;
+    let loops = node.cluster.shards[usize::from(header.shard)].loops.clone();
     let first_loop = loops.start;
     if route.get_link_faults().all(|fault| fault.loops.0.is_none())
         || loops.clone().all(|loop_id| route.has_same_link_faults(first_loop, loop_id))

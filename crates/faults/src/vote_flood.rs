@@ -1,8 +1,8 @@
 //! Loads the actuator with full datagrams of well-formed votes, each of which it would have to hash and verify.
 
+use crate::Injector;
+use crate::active_faults::ActiveFaults;
 use crate::extra_traffic::ExtraTraffic;
-use crate::links::Route;
-use crate::{ActiveFaults, Injector};
 use quorumloop_engine::{Device, Host, Node};
 use quorumloop_scenario::{Fault, FaultKind};
 use quorumloop_wire::{BATCH_SIZE_MAX, Kind, OutputStatement, PAYLOAD_SIZE_MAX, Period, Proof, Time};
@@ -52,7 +52,7 @@ impl VoteFlooder {
             for payload in payloads.iter().cycle().take(BURST_DATAGRAM_COUNT.saturating_sub(payloads.len())) {
                 traffic.buffer.push_datagram(Kind::Outputs, payload);
             }
-            traffic.send_buffer(Route::new(injector, active, shard.id, device.actuator, clock.now), host);
+            traffic.send_buffer(injector.create_route(active, shard.id, device.actuator, clock.now), host);
         }
         self.due_at
     }

@@ -1,8 +1,6 @@
-//! Gives each worker a core. Otherwise the kernel now and then puts a new, resumed or woken worker on the core of another, and
-//! both miss deadlines; see `journal/polling.md` and `journal/hosting.md`.
+//! The cores of the calling thread, and whether they are free.
 
-use crate::hosting::ProcessPlan;
-use quorumloop_node::{Polling, set_idle_policy};
+use quorumloop_node::set_idle_policy;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
@@ -13,14 +11,7 @@ use std::time::{Duration, Instant};
 /// Several scheduler ticks.
 const IDLE_PROBE_DURATION: Duration = Duration::from_millis(20);
 
-pub struct CoreReservation {
-    /// By process.
-    worker_cores: Vec<Vec<usize>>,
-    allowed_cores: CpuSet,
-    _lock: UnixDatagram,
-}
-
-fn list_cores(cores: &CpuSet) -> Vec<usize> {
+pub fn list_cores(cores: &CpuSet) -> Vec<usize> {
     (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
 }
 
@@ -37,7 +28,7 @@ pub fn restrict_thread(cores: &[usize]) -> io::Result<()> {
 }
 
 /// The lock is an abstract socket, which the kernel releases however the process ends.
-fn lock_cores(cores: &CpuSet) -> Option<UnixDatagram> {
+pub fn lock_cores(cores: &CpuSet) -> Option<UnixDatagram> {
     let address = SocketAddr::from_abstract_name(format!("quorumloop-cores-{}", list_cores(cores).last()?)).ok()?;
     UnixDatagram::bind_addr(&address).ok()
 }
@@ -58,43 +49,4 @@ fn has_idle_core() -> bool {
 /// False while another run has reserved these cores, or other programs occupy all of them.
 pub fn are_cores_free() -> bool {
     sched_getaffinity(None).is_ok_and(|cores| lock_cores(&cores).is_some()) && (0..3).any(|_| has_idle_core())
-}
-
-impl CoreReservation {
-    /// Unless `shares_cores`, moves the calling thread, and so all that it starts, to the cores that no worker gets. Returns
-    /// `None` if the plan needs no cores, if there are too few, or if another run has them.
-    pub fn reserve_cores(processes: &[ProcessPlan], shares_cores: bool) -> Option<Self> {
-        let count_cores = |plan: &ProcessPlan| if plan.polling == Polling::Sleep { 0 } else { plan.thread_count };
-        let worker_count: usize = processes.iter().map(count_cores).sum();
-        let allowed_cores = sched_getaffinity(None).ok().filter(|_| worker_count > 0)?;
-        let (lock, mut cores) = (lock_cores(&allowed_cores)?, list_cores(&allowed_cores));
-        if !shares_cores {
-            // Yielding workers take turns on the cores, of which the checker keeps one.
-            let is_yielding = processes.iter().any(|plan| plan.polling == Polling::Yield);
-            let other_count = cores.len().saturating_sub(worker_count).max(usize::from(is_yielding));
-            let other_cores =
-                (1..cores.len()).contains(&other_count).then(|| Vec::from_iter(cores.drain(..other_count)))?;
-            restrict_thread(&other_cores).ok()?;
-        }
-        // The way back pairs the sensor node with the actuator node if it can, which work at different times.
-        let mut next_cores = cores.iter().rev().chain(&cores).copied().cycle();
-        let mut worker_cores = vec![Vec::new(); processes.len()];
-        let mut indexes = Vec::from_iter((0..processes.len()).rev());
-        indexes.sort_by_key(|&index| !processes[index].is_replica);
-        for index in indexes {
-            worker_cores[index].extend(next_cores.by_ref().take(count_cores(&processes[index])));
-        }
-        Some(Self { worker_cores, allowed_cores, _lock: lock })
-    }
-
-    pub fn get_worker_cores(&self, process_index: usize) -> Vec<usize> {
-        self.worker_cores[process_index].clone()
-    }
-}
-
-impl Drop for CoreReservation {
-    fn drop(&mut self) {
-        // This fails only if the cores were taken offline meanwhile.
-        _ = sched_setaffinity(None, &self.allowed_cores);
-    }
 }

@@ -8,7 +8,9 @@ mod meters;
 mod namespaces;
 mod plan;
 mod process;
+mod reservation;
 mod resources;
+mod scoped_thread;
 mod workload;
 
 pub use child::{CHILD_COMMAND, run_child};
@@ -36,6 +38,7 @@ use quorumloop_scenario::{Disk, FaultKind, Scenario};
 use quorumloop_testbed::orchestration::{self, ProcessAction};
 use quorumloop_wire::{NodeId, REPLICA_COUNT, SecretKey, Time};
 use resources::MachineTime;
+use scoped_thread::run_on_thread;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::Path;
@@ -71,7 +74,7 @@ pub fn run_scenario(
 ) -> Result<RunResult> {
     raise_descriptor_limit();
     let process_plans = hosting::plan_processes(scenario, &plan);
-    let reservation = cores::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);
+    let reservation = reservation::CoreReservation::reserve_cores(&process_plans, plan.shares_cores);
     let secret_keys = (0..scenario.get_node_count()).map(|_| draw_random_bytes().map(SecretKey));
     let secret_keys = secret_keys.collect::<Result<Vec<_>, _>>()?;
     let (shard_count, clock_offset) =
@@ -143,11 +146,6 @@ pub fn run_scenario(
         resources.memory.write_to(output_directory)?;
         Ok(RunResult { report, resources })
     })
-}
-
-/// For a function that changes its thread's priority or namespace.
-fn run_on_thread<T: Send>(run: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| scope.spawn(run).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 
 /// A divergent sensor records each frame as sampled, and again for each replica.

@@ -1,6 +1,7 @@
 //! Gives each node a network namespace of its own, with a virtual Ethernet link to one bridge. The namespaces have no
 //! names, so the kernel removes them however the run ends.
 
+use crate::scoped_thread::run_on_thread;
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use std::fs::File;
@@ -42,7 +43,7 @@ impl Namespaces {
     /// With `has_offload`, the datagrams of one send cross a link together, as between network cards that segment and
     /// coalesce them. Otherwise each is a packet of its own.
     pub fn create(node_count: usize, has_offload: bool) -> Result<Self> {
-        super::run_on_thread(|| {
+        run_on_thread(|| {
             let (bridge, mut files, mut addresses) = (create_namespace()?, Vec::new(), Vec::new());
             run_ip("link add bridge0 up type bridge\n")?;
             let bridge_path = format!("/proc/{}/fd/{}", std::process::id(), bridge.as_raw_fd());

@@ -1,9 +1,9 @@
 //! Validates what the operator does in a scenario: the `[[command]]` tables and the resets of the ride-through latch.
 
-use crate::file::{Checked, convert_time};
-use crate::{Loops, Scenario};
+use crate::ranges::{Checked, convert_time};
+use crate::{Scenario, ScheduledCommand};
 use quorumloop_controller::{Command, CommandValues};
-use quorumloop_wire::{LoopId, NodeId, Period};
+use quorumloop_wire::{LoopId, Period};
 use serde::Deserialize;
 
 /// A reset stays requested for this many periods, so that a short stall of the actuator does not lose it.
@@ -20,31 +20,6 @@ pub struct CommandTable {
     fallback: Option<Vec<f32>>,
     sequence: Option<u64>,
     to: Option<Vec<String>>,
-}
-
-#[derive(Clone, Debug)]
-pub struct ScheduledCommand {
-    /// Its periods count from time 0.
-    command: Command,
-    /// The table gives no sequence number. Like the default of `dispatch`, the chosen one is never refused.
-    pub has_default_sequence: bool,
-    pub loops: Loops,
-    /// The nodes that it reaches.
-    pub recipients: Vec<NodeId>,
-}
-
-impl ScheduledCommand {
-    /// Returns the command for a run whose time 0 is the tick of `first_period`.
-    pub fn create_command(&self, first_period: Period) -> Command {
-        let activation_period = self.command.activation_period + first_period;
-        let expiry_period = self.command.expiry_period.saturating_add(first_period);
-        Command { activation_period, expiry_period, ..self.command.clone() }
-    }
-
-    /// Returns the activation period, counted from time 0.
-    pub fn get_start(&self) -> Period {
-        self.command.activation_period
-    }
 }
 
 impl Scenario {

@@ -1,6 +1,6 @@
 //! Validates the `[[event]]` tables of a scenario file, and reads their traces.
 
-use crate::file::Checked;
+use crate::ranges::Checked;
 use crate::{Event, Scenario};
 use quorumloop_controller::{Description, GridTrace, Registry, TRACE_EVENT_KIND};
 use quorumloop_trace::{FeedOptions, GapPolicy, MissingValue, TimeUnit, TraceFile, TraceOptions, TransformerSide};

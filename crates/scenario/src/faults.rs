@@ -1,6 +1,6 @@
 //! Validates the `[[fault]]` tables of a scenario file.
 
-use crate::file::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
+use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
 use crate::*;
 use serde::Serialize;
 use std::fmt::Display;

@@ -4,12 +4,11 @@ use crate::commands::CommandTable;
 use crate::events::EventTable;
 use crate::faults::{FaultTable, end_faults_at_restarts};
 use crate::random_faults::RandomFaultsTable;
+use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, convert_duration, convert_time};
 use crate::*;
 use quorumloop_controller::{Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
 use quorumloop_files::toml_file::{parse_toml, read_text};
-use std::fmt::Display;
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 pub const DEFAULT_CONTROLLER: &str = "inverter";
@@ -22,7 +21,6 @@ const DEVICE_COUNT_MAX: usize = 500;
 const DEVICE_WEIGHT: usize = 4;
 /// One sensor node with this many loops also needs the time that the default sensor delay leaves to the step.
 const SATURATING_LOOP_COUNT: usize = 1000;
-pub(crate) const DURATION_MS_MAX: f64 = 7.0 * 24.0 * 3600e3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{origin}: {reason}")]
@@ -123,32 +121,6 @@ struct LoadTable {
     loops: Option<Vec<LoopId>>,
     extra_step_us: Option<f64>,
     noise_scale: Option<f64>,
-}
-
-pub(crate) type Checked<T> = Result<T, String>;
-
-pub(crate) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Checked<T> {
-    if range.contains(&value) {
-        return Ok(value);
-    }
-    Err(format!("{key} = {value} is out of range: expected {} to {}", range.start(), range.end()))
-}
-
-pub(crate) fn check_optional<T: PartialOrd + Display>(
-    key: &str,
-    value: Option<T>,
-    range: RangeInclusive<T>,
-) -> Checked<Option<T>> {
-    value.map(|value| check_range(key, value, range)).transpose()
-}
-
-/// Converts to nanoseconds from the unit that ends `key`.
-pub(crate) fn convert_time(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked<Time> {
-    Ok((check_range(key, value, range)? * if key.ends_with("_ms") { 1e6 } else { 1e3 }).round() as Time)
-}
-
-pub(crate) fn convert_duration(duration_ms: Option<f64>) -> Checked<Time> {
-    duration_ms.map_or(Ok(Time::MAX), |value| convert_time("duration_ms", value, 0.001..=DURATION_MS_MAX))
 }
 
 /// Validates each table of an array, and names the one that fails.

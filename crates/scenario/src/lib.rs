@@ -6,12 +6,12 @@ mod faults;
 mod file;
 mod names;
 mod random_faults;
+mod ranges;
 
-pub use commands::ScheduledCommand;
 pub use file::{DEFAULT_CONTROLLER, ScenarioError};
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
-use quorumloop_controller::{Registration, RideThrough};
+use quorumloop_controller::{Command, Registration, RideThrough};
 use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_protocol::LoopSet;
@@ -93,6 +93,31 @@ impl Loops {
         let indexes = loops[start..].iter().map_while(|&loop_id| shard.find_loop_index(loop_id));
         indexes.for_each(|index| selected.add_member(index));
         selected
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ScheduledCommand {
+    /// Its periods count from time 0.
+    command: Command,
+    /// The table gives no sequence number. Like the default of `dispatch`, the chosen one is never refused.
+    pub has_default_sequence: bool,
+    pub loops: Loops,
+    /// The nodes that it reaches.
+    pub recipients: Vec<NodeId>,
+}
+
+impl ScheduledCommand {
+    /// Returns the command for a run whose time 0 is the tick of `first_period`.
+    pub fn create_command(&self, first_period: Period) -> Command {
+        let activation_period = self.command.activation_period + first_period;
+        let expiry_period = self.command.expiry_period.saturating_add(first_period);
+        Command { activation_period, expiry_period, ..self.command.clone() }
+    }
+
+    /// Returns the activation period, counted from time 0.
+    pub fn get_start(&self) -> Period {
+        self.command.activation_period
     }
 }
 

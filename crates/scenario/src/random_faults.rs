@@ -2,7 +2,7 @@
 //!
 //! A recording stores only the table, so the schedule that a seed yields is part of the recording format.
 
-use crate::file::{Checked, DURATION_MS_MAX, convert_time};
+use crate::ranges::{Checked, DURATION_MS_MAX, convert_time};
 use crate::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

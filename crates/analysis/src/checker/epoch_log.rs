@@ -4,6 +4,7 @@ use super::findings::Context;
 use super::frames::FrameStore;
 use super::outcome::Outcome;
 use super::probe::{Reexecution, Step};
+use super::search::search_sequence;
 use super::votes::hash_output;
 use crate::recorded_controller::ControllerMatch;
 use crate::report::Check;
@@ -22,27 +23,6 @@ const GAP_SLOT_COUNT: SlotIndex = 32;
 
 /// Slots of an epoch during which older frames are kept. The check of its origin needs those of a carried slot.
 pub const ORIGIN_SLOT_COUNT: SlotIndex = 64;
-
-/// A binary search for keys that are mostly consecutive and mostly near the end.
-#[inline(always)]
-pub fn search_sequence<T>(items: &VecDeque<T>, key: i64, get_key: impl Fn(&T) -> i64) -> Result<usize, usize> {
-    match items.back().map_or(-1, |last| get_key(last) - key) {
-        ..0 => Err(items.len()),
-        0 => Ok(items.len() - 1),
-        distance => search_earlier_items(items, key, distance as usize, get_key),
-    }
-}
-
-#[inline(never)]
-fn search_earlier_items<T>(
-    items: &VecDeque<T>,
-    key: i64,
-    distance: usize,
-    get_key: impl Fn(&T) -> i64,
-) -> Result<usize, usize> {
-    let index = items.len().checked_sub(distance + 1).filter(|&index| get_key(&items[index]) == key);
-    index.map_or_else(|| items.binary_search_by_key(&key, get_key), Ok)
-}
 
 #[derive(Clone, Copy, Default)]
 pub struct Slot {

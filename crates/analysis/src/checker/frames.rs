@@ -1,5 +1,6 @@
 //! The frames that one loop's sensors sent, in every variant, until their periods are decided.
 
+use super::search::search_sequence;
 use quorumloop_wire::{Frames, Period, SOURCE_COUNT_MAX, Sample, hash_frame, truncate_frame_digest};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -65,7 +66,7 @@ impl FrameStore {
 
     #[inline]
     fn search_period(&self, period: Period) -> Result<usize, usize> {
-        super::epoch_log::search_sequence(&self.periods, period, |frames| frames.period)
+        search_sequence(&self.periods, period, |frames| frames.period)
     }
 
     #[inline]

@@ -23,6 +23,7 @@ mod probe;
 mod recovery;
 mod replica;
 mod roles;
+mod search;
 mod shard;
 mod signatures;
 mod statistics;

@@ -5,10 +5,9 @@ use super::probe::Probe;
 use crate::html::TimeSeries;
 use crate::manifest::Setup;
 use crate::report::{
-    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, Violation,
-    get_miss_interval_ms,
+    Alarms, Attribution, Discontinuity, EXAMPLE_COUNT_MAX, Latency, MissCause, MissedPeriod, Report, Stage, TimedLoad,
+    Violation, get_miss_interval_ms,
 };
-use crate::timed_load::TimedLoad;
 use hdrhistogram::Histogram;
 use quorumloop_engine::DropReason;
 use quorumloop_scenario::Scenario;

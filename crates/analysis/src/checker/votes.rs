@@ -1,7 +1,7 @@
 //! The signed votes that one loop's actuator may still apply.
 
 use quorumloop_protocol::EARLY_VOTE_QUORUM;
-use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, SlotIndex};
+use quorumloop_wire::{Epoch, OutputStatement, Period, ReplicaSet, SlotIndex, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Votes stored per loop. Only a faulty replica or a run of misses fills the store.
@@ -124,4 +124,13 @@ impl<Proof> VoteStore<Proof> {
             false => self.0.retain(|stored| stored.vote.period > period),
         }
     }
+}
+
+/// A vote that its replica has not recorded yet.
+pub struct PendingVote {
+    pub replica: usize,
+    pub loop_index: usize,
+    pub vote: Vote,
+    /// The true time at which the actuator node stored it.
+    pub stored_at: Time,
 }

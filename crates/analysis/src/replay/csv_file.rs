@@ -1,8 +1,8 @@
 //! Writes one row per period. No cell can start a spreadsheet formula: the controller's names appear only after a
 //! prefix.
 
-use super::Subject;
 use super::rows::Row;
+use super::subject::Subject;
 use crate::checker::Reexecution;
 use crate::report::get_variant_name;
 use anyhow::{Context, Result, ensure};

@@ -1,7 +1,7 @@
 //! Collects what each node recorded about one period of one loop, and the incidents around it.
 
-use super::Subject;
 use super::shifts::Shift;
+use super::subject::Subject;
 use crate::checker::{ASYNCHRONY_PERIODS, hash_output};
 use crate::export::FrameDigests;
 use quorumloop_engine::{Clock, Decision, Record, RestartCause};

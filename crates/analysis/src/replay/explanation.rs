@@ -1,8 +1,8 @@
 //! The text that explains one period: the verdict, each node's records in time order, and the step's input and output.
 
-use super::Subject;
 use super::evidence::{Claim, Event, Evidence};
 use super::rows::Row;
+use super::subject::Subject;
 use crate::checker::{Miss, Reexecution, Step};
 use crate::report::{MissCause, get_variant_name};
 use quorumloop_controller::Command;

@@ -8,25 +8,26 @@ mod evidence;
 mod explanation;
 mod rows;
 mod shifts;
+mod subject;
 mod summary;
 
 pub use summary::Summary;
 
 use crate::checker::{Checker, Coverage, Probe, StepMeter, get_true_time};
-use crate::manifest::{Driver, Setup};
-use crate::utc_time::UtcTime;
+use crate::manifest::Setup;
 use anyhow::{Context, Result};
 use csv_file::CsvFile;
 use evidence::Evidence;
 use explanation::Explanation;
 use quorumloop_controller::Registry;
-use quorumloop_engine::{Block, Record, Shard};
+use quorumloop_engine::{Block, Record};
 use quorumloop_files::entry::Entry;
 use quorumloop_files::recording::RecordingReader;
-use quorumloop_wire::{LoopId, NodeId, Period, ReplicaSet, Time};
+use quorumloop_wire::{LoopId, Period, Time};
 use rows::{Row, RowQueue};
 use shifts::Shift;
 use std::path::Path;
+use subject::Subject;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Request<'a> {
@@ -50,34 +51,6 @@ pub fn replay_directory(directory: &Path, registry: &Registry, request: Request)
     let mut replayer = Replayer::new(&setup, request)?;
     while reader.read_chunk(|entry| replayer.push_entry(entry))? {}
     replayer.finish()
-}
-
-/// The replayed loop.
-#[derive(Clone, Copy)]
-struct Subject<'a> {
-    setup: &'a Setup,
-    /// With only the loop's device.
-    shard: &'a Shard,
-    loop_id: LoopId,
-}
-
-impl Subject<'_> {
-    fn get_name(&self, node: NodeId) -> String {
-        self.setup.get_node_name(node)
-    }
-
-    /// Returns the tick of `absolute_period` on the actuator's wall clock, unless the time is virtual or the run never started.
-    fn find_utc_time(&self, absolute_period: Period, shift: Shift) -> Option<UtcTime> {
-        let is_real = self.setup.manifest.driver == Driver::Run && absolute_period > 0;
-        let tick = self.setup.scenario.timing.get_tick(absolute_period);
-        is_real.then(|| UtcTime(tick - shift.from_wall_clock))
-    }
-
-    /// Lists the names of the nodes that hold `replicas`.
-    fn format_replicas(&self, replicas: ReplicaSet) -> String {
-        let nodes = replicas.iter().filter_map(|replica| self.shard.replicas.get(replica));
-        nodes.map(|&node| self.get_name(node)).collect::<Vec<_>>().join(" ")
-    }
 }
 
 struct Replayer<'a> {

@@ -1,16 +1,20 @@
 //! The engine's [`Host`] in virtual time. Each action of a worker advances that worker's clock by its cost.
 
-use super::preemption::{Peripherals, Preemption};
-use super::{CLOCK_OFFSET, Delivery, Transmission};
+use super::Delivery;
 use quorumloop_controller::{Program, Step, StepContext, StepError, StepLimits};
-use quorumloop_engine::{Clock, Host, LinkSet, Reception, Work};
+use quorumloop_engine::{Clock, Host, LinkSet, Poll, Reception, Work, Worker};
 use quorumloop_faults::origin::get_scenario_time;
 use quorumloop_faults::step_failure::DelayedResult;
-use quorumloop_node::{SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
+use quorumloop_node::{CheckpointFile, SEGMENT_COUNT_MAX, SOCKET_BUFFER_SIZE};
 use quorumloop_scenario::Scenario;
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, LoopId, NodeId, ShardId, Time};
 use std::collections::VecDeque;
+use std::mem::take;
 use std::ops::Range;
+use std::sync::mpsc::{Receiver, Sender};
+
+/// The shared clock minus the monotonic clock, which is the simulator's own time.
+pub const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
 
 // Costs in nanoseconds, near those of a current server core.
 const RECEIVE_COST: Time = 1_000;
@@ -45,6 +49,40 @@ impl Socket {
     }
 }
 
+pub struct Transmission {
+    pub sent_at: Time,
+    pub shard: ShardId,
+    pub peer: NodeId,
+    pub datagrams: Vec<u8>,
+}
+
+/// What the workers of a process share. A poll has it while it runs.
+#[derive(Default)]
+pub struct Peripherals {
+    /// By shard id and link index.
+    pub sockets: Vec<Vec<Socket>>,
+    pub checkpoints: CheckpointFile,
+}
+
+/// The outcome of a poll, or of its part up to a stall.
+pub struct Progress {
+    /// The time at which the worker can go on.
+    pub now: Time,
+    pub effects: Effects,
+    pub is_stalled: bool,
+    /// `None` if the poll has not ended.
+    pub result: Option<(Box<dyn Worker>, Poll)>,
+}
+
+/// The state of a poll that can stall.
+pub struct Preemption {
+    pub stall: Range<Time>,
+    /// The calls that still pass once the stall is due. Most calls take no virtual time, and would never be reached otherwise.
+    pub call_count: usize,
+    pub requests: Receiver<(Time, Peripherals)>,
+    pub responses: Sender<(Progress, Peripherals)>,
+}
+
 /// What an event did to the world outside its node.
 #[derive(Default)]
 pub struct Effects {
@@ -77,6 +115,23 @@ pub struct VirtualHost<'a> {
 impl<'a> VirtualHost<'a> {
     pub fn new(now: Time, origin: Option<Time>, scenario: &'a Scenario, peripherals: &'a mut Peripherals) -> Self {
         Self { now, origin, scenario, peripherals, effects: Effects::default(), preemption: None }
+    }
+
+    fn stall_if_due(&mut self) {
+        let Some(preemption) = self.preemption.as_mut().filter(|preemption| preemption.stall.contains(&self.now))
+        else {
+            return;
+        };
+        if preemption.call_count > 0 {
+            preemption.call_count -= 1;
+            return;
+        }
+        let progress =
+            Progress { now: preemption.stall.end, effects: take(&mut self.effects), result: None, is_stalled: true };
+        _ = preemption.responses.send((progress, take(self.peripherals)));
+        // If the process is killed meanwhile, the poll ends here.
+        (self.now, *self.peripherals) =
+            preemption.requests.recv().unwrap_or_else(|_| std::panic::resume_unwind(Box::new(())));
     }
 }
 

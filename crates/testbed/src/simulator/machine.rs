@@ -1,9 +1,9 @@
 //! One node's virtual machine. It handles its polls and its arriving datagrams without access to any other machine.
 
+use super::Delivery;
 use super::disk::VirtualDisk;
-use super::host::{Effects, Socket, VirtualHost};
-use super::preemption::{Peripherals, PreemptiblePoll, Progress};
-use super::{Delivery, EventKey, Transmission};
+use super::host::{Effects, Peripherals, Progress, Socket, Transmission, VirtualHost};
+use super::preemption::PreemptiblePoll;
 use quorumloop_engine::{CommandMailbox, Node, Poll, Worker};
 use quorumloop_faults::origin::get_scenario_time;
 use quorumloop_faults::stall::StallSchedule;
@@ -16,6 +16,9 @@ use std::sync::Arc;
 
 /// Even a poll that finds nothing takes time, which also guarantees progress.
 const POLL_COST: Time = 200;
+
+/// Orders events by time, then by creation.
+pub type EventKey = (Time, u64);
 
 struct SimulatedWorker {
     /// `None` while `stalled_poll` has it.
@@ -41,7 +44,7 @@ impl SimulatedWorker {
                 return Progress { now: stall.end, effects: Effects::default(), result, is_stalled: true };
             }
             let call_count = stalls.random.usize(..4);
-            self.stalled_poll = Some(PreemptiblePoll::new(worker, stall, call_count, window));
+            self.stalled_poll = Some(PreemptiblePoll::new(worker, stall, call_count, window.scenario.clone(), origin));
         }
         if let Some(mut poll) = self.stalled_poll.take() {
             let progress = poll.resume_poll(now, peripherals);

@@ -16,10 +16,9 @@ use crate::assembly::assemble_workers;
 use crate::orchestration::{self, ProcessAction, StartDetector};
 use anyhow::Result;
 use fastrand::Rng;
-use host::VirtualHost;
-use machine::{Machine, Process};
+use host::{CLOCK_OFFSET, Peripherals, VirtualHost};
+use machine::{EventKey, Machine, Process};
 use mode_selector::ModeSelector;
-use preemption::Peripherals;
 use quorumloop_analysis::manifest::{Driver, Manifest, Setup};
 use quorumloop_analysis::monitor::Monitor;
 use quorumloop_analysis::report::Report;
@@ -38,8 +37,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 use threads::MachineThreads;
 
-/// The shared clock minus the monotonic clock, which is the simulator's own time.
-const CLOCK_OFFSET: Time = 1_800_000_000_000_000_000;
 const FIRST_TIME: Time = 100_000_000_000_000;
 /// Between the datagrams of one send that arrive one by one, as at 10 Gbit/s.
 const DATAGRAM_INTERVAL: Time = 1_100;
@@ -47,13 +44,6 @@ const DATAGRAM_INTERVAL: Time = 1_100;
 const STARTUP_TIME: RangeInclusive<Time> = 5_000_000..=15_000_000;
 /// From a worker's request for a save until the file is on a healthy disk.
 const SAVE_TIME: Time = 5_000_000;
-
-struct Transmission {
-    sent_at: Time,
-    shard: ShardId,
-    peer: NodeId,
-    datagrams: Vec<u8>,
-}
 
 /// An event of the driver. Polls and arrivals are queued in their [`Machine`].
 enum Event {
@@ -65,9 +55,6 @@ enum Event {
     CheckStart,
     End,
 }
-
-/// Orders events by time, then by creation.
-type EventKey = (Time, u64);
 
 /// A scenario that is ready to be simulated.
 pub struct Simulator {

@@ -2,9 +2,9 @@
 //! each other. Their effects are then committed in the order of one global event queue, which makes every random draw
 //! and every entry independent of the thread count.
 
-use super::host::Effects;
-use super::machine::Window;
-use super::{DATAGRAM_INTERVAL, EventKey, ExecutedStep, SAVE_TIME, Simulator, Sink, Transmission};
+use super::host::{Effects, Transmission};
+use super::machine::{EventKey, Window};
+use super::{DATAGRAM_INTERVAL, ExecutedStep, SAVE_TIME, Simulator, Sink};
 use anyhow::Result;
 use quorumloop_files::entry::Entry;
 use quorumloop_scenario::SIMULATED_HOP_TIME;

@@ -1,10 +1,10 @@
 //! The records of an actuator node.
 
-use super::pending_votes::PendingVote;
 use super::{ShardChecker, Visit};
 use crate::checker::history::Application;
 use crate::checker::statistics::Statistics;
 use crate::checker::timing_evidence::Delay;
+use crate::checker::votes::PendingVote;
 use crate::checker::votes::{Support, Vote, hash_output};
 use crate::report::Check;
 use anyhow::{Result, bail};

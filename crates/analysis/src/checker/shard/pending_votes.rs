@@ -3,16 +3,8 @@
 
 use super::ShardChecker;
 use crate::checker::statistics::Statistics;
-use crate::checker::votes::Vote;
+use crate::checker::votes::PendingVote;
 use quorumloop_wire::Time;
-
-pub struct PendingVote {
-    pub replica: usize,
-    pub loop_index: usize,
-    pub vote: Vote,
-    /// The true time at which the actuator node stored it.
-    pub stored_at: Time,
-}
 
 impl ShardChecker {
     /// Checks the votes of `replica` that were stored before `time`, up to which its records have arrived. `has_ended` tells that
