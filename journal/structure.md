@@ -13,11 +13,19 @@ The controller's other rules and its fingerprint are unchanged. `Command::get_or
 
 | Option | Result |
 |---|---|
-| A feature of `testbed` that removes `faults`, `launcher` and `simulator` | Not built. The checker, the plots and the memory limit each use an item from those modules, so it needs the crate split first |
-| A feature of the root crate that removes `run`, `simulate`, `benchmark` and `plot` | Chosen. Nothing else calls the injector, so the linker drops it |
+| A feature of the root crate that only removes `run`, `simulate`, `benchmark` and `plot` | The first design. The injector was compiled, and only a search of the binary's symbols showed that the linker had dropped it |
+| The same feature, with `faults`, `testbed`, `launcher` and `benchmark` as optional crates | Chosen. `scripts/check-deployment-build` reads the dependency tree |
 
-The code is thus compiled but not linked, and `scripts/check-deployment-build` checks the binary's symbols. Its first version
-reported destructors of the injector's types, which were only further names of functions that the compiler had merged.
+`scenario` stays in the deployment build, because the checker must know which faults a recording was made with. The checker's tests stay
+in `testbed`, because they need the simulator. The split left 34 import cycles. In `faults`, a `Route` held the whole `Injector`, whose
+parts took a `Route`; it now holds only the node and the delay queue. The other cycles ended when shared items moved.
+
+## Scenarios and configurations
+
+`files::cluster_keys` has the defaults and ranges that both files share. The two still have their own tables. A scenario's default
+sensor delay depends on its loop count and a deployment's is 0, and a scenario rounds to nanoseconds where a deployment truncates. Both
+differences enter the fingerprint, so stored files need them. `merge` still writes a scenario without faults into the manifest.
+Another form would not replace that reader, which released manifests need.
 
 ## Libraries
 

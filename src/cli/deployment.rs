@@ -4,6 +4,7 @@ use crate::Devices;
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumloop_controller::Registry;
+use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_operations::init::{self, DeploymentParameters};
 use quorumloop_operations::keys::{OPERATOR_NAME, get_key_path, read_key_file};
 use quorumloop_operations::log::start_node_log;
@@ -11,7 +12,6 @@ use quorumloop_operations::{
     Configuration, Daemon, DaemonOptions, DeviceSettingsError, NodeKind, RenumberedLoops, StartCancelled,
     TransientError,
 };
-use quorumloop_scenario::DEFAULT_CONTROLLER;
 use quorumloop_sunspec::Gateway;
 use quorumloop_wire::SecretKey;
 use std::path::PathBuf;

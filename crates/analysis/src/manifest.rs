@@ -4,7 +4,8 @@ use crate::recorded_controller::{ControllerMatch, select_named_controller, selec
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, Registration, Registry};
 use quorumloop_engine::{Cluster, DEFAULT_SHARD_SIZE, Device, Shard, Sites, place_devices};
-use quorumloop_scenario::{DEFAULT_CONTROLLER, Scenario, get_replica_node};
+use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
+use quorumloop_scenario::{Scenario, get_replica_node};
 use quorumloop_wire::{ClusterId, LoopId, NodeId, PublicKey, SecretKey, ShardId, Time};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::path::{Path, PathBuf};

@@ -189,11 +189,11 @@ impl Monitor {
     }
 
     /// Completes the checks, and writes `report.json` and `report.html` if there is an output directory.
-    pub fn finish(mut self) -> Result<Report> {
+    pub fn finish_report(mut self) -> Result<Report> {
         let (setup, output) = (self.setup.clone(), self.output.take());
         let (mut report, time_series) = self.finish_checks()?;
         if let Some((Output { directory, recorder }, mut time_series)) = output.zip(time_series) {
-            let stop_reason = recorder.finish()?;
+            let stop_reason = recorder.finish_recording()?;
             report.is_recording_over_budget = stop_reason == Some(StopReason::OverBudget);
             report.is_recording_truncated = stop_reason == Some(StopReason::Backlog);
             report.write_to(&directory)?;
@@ -205,12 +205,13 @@ impl Monitor {
     fn finish_checks(mut self) -> Result<(Report, Option<TimeSeries>)> {
         self.check_batches()?;
         self.shards.iter().for_each(|shard| self.coverage.merge_blocks(&shard.coverage));
-        let finish_shard = |shard: ShardMonitor| shard.checker.finish(&self.coverage);
+        let finish_shard = |shard: ShardMonitor| shard.checker.finish_checks(&self.coverage);
         let parts: Vec<_> = match &self.pool {
             Some(pool) => pool.install(|| self.shards.into_par_iter().map(finish_shard).collect()),
             None => self.shards.into_iter().map(finish_shard).collect(),
         };
-        let mut statistics = parts.into_iter().reduce(Statistics::merge).expect("there is at least one shard");
+        let mut statistics =
+            parts.into_iter().reduce(Statistics::merge_statistics).expect("there is at least one shard");
         let time_series = statistics.time_series.take().map(|series| series.with_stops(self.stops.unwrap_or_default()));
         Ok((statistics.create_report(&self.setup, &self.coverage), time_series))
     }
@@ -224,7 +225,7 @@ fn create_output(setup: &Setup, directory: &Path) -> Result<Output> {
     }
     setup.manifest.write_to(directory)?;
     let writer = RecordingWriter::create(directory, setup.scenario.recording_budget_mib)?;
-    Ok(Output { directory: directory.into(), recorder: Recorder::start(writer)? })
+    Ok(Output { directory: directory.into(), recorder: Recorder::start_thread(writer)? })
 }
 
 /// Checks the recording in `directory`, and writes nothing. A truncated recording gives a report that is not complete.

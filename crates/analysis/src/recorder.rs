@@ -47,7 +47,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn start(writer: RecordingWriter) -> Result<Self> {
+    pub fn start_thread(writer: RecordingWriter) -> Result<Self> {
         let ((sender, receiver), queue) = (channel(), Arc::<Queue>::default());
         let shared_queue = queue.clone();
         let thread = std::thread::Builder::new().name("recorder".into()).spawn(move || {
@@ -114,7 +114,7 @@ impl Recorder {
     }
 
     /// Waits until all entries are written.
-    pub fn finish(mut self) -> Result<Option<StopReason>> {
+    pub fn finish_recording(mut self) -> Result<Option<StopReason>> {
         self.wait_for_space();
         self.flush_entries()?;
         drop(self.sender);

@@ -1,6 +1,7 @@
 //! The benchmark matrix, as scenarios.
 
 use quorumloop_controller::Registry;
+use quorumloop_files::cluster_keys::DEFAULT_CONTROLLER;
 use quorumloop_launcher::format_default_scenario;
 use std::collections::BTreeMap;
 
@@ -104,7 +105,7 @@ impl Case {
 
 /// The built-in scenario of `run`, with its own duration and its recording.
 fn create_default_case(name: &str, core_count: usize, registry: &Registry) -> Option<Case> {
-    let text = format_default_scenario(core_count, registry.get(quorumloop_scenario::DEFAULT_CONTROLLER).ok()?);
+    let text = format_default_scenario(core_count, registry.get(DEFAULT_CONTROLLER).ok()?);
     let (keys, tables) = text.split_at(text.find("[[")?);
     Some(Case::new(format!("default/{name}"), format!("recording_budget_mib = 4096\n{keys}"), &[tables]))
 }

@@ -1,6 +1,7 @@
 //! Sends each peer a burst of one type of well-formed input. It follows the replica's first observation of a period, so it
 //! delays the other replicas' votes. See `journal/link-budget.md`.
 
+use crate::certificate_parts::split_certificate;
 use crate::decoding::decode_datagrams;
 use crate::extra_traffic::ExtraTraffic;
 use crate::flood_size::{
@@ -11,9 +12,8 @@ use quorumloop_engine::{Host, Node};
 use quorumloop_protocol::LOG_LENGTH;
 use quorumloop_scenario::{Fault, FaultKind, FloodInput};
 use quorumloop_wire::{
-    BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
-    DATAGRAM_SIZE_MAX, Digest, FRAME_SIZE_MAX, History, Input, Kind, LoopId, Message, NodeId, Period, Proof, Report,
-    Request, ShardId, SlotId, Status, Time, Value,
+    BATCH_SIZE_MAX, Body, Certificate, Checkpoint, CheckpointId, DATAGRAM_SIZE_MAX, Digest, FRAME_SIZE_MAX, History,
+    Input, Kind, LoopId, Message, NodeId, Period, Proof, Report, Request, ShardId, SlotId, Status, Time, Value,
 };
 use std::collections::HashMap;
 use std::ops::Range;
@@ -213,9 +213,7 @@ impl BudgetFlooder {
         let checkpoint = Checkpoint { loop_id, id, period, state_digest: Digest::compute(&[&state]) };
         self.certificate.clear();
         Certificate::encode(&checkpoint, [&proof, &proof, &[], &[]], &state, &mut self.certificate);
-        for (index, bytes) in self.certificate.chunks(CHECKPOINT_PART_SIZE).enumerate() {
-            let part = CheckpointPart { id, index: index as u8, total_size: self.certificate.len() as u16, bytes };
-            self.traffic.push_message(&Message { loop_id, slot, body: Body::Checkpoint(part) });
-        }
+        split_certificate(id, &self.certificate)
+            .for_each(|body| self.traffic.push_message(&Message { loop_id, slot, body }));
     }
 }

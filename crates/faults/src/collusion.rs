@@ -1,15 +1,15 @@
 //! Lies that two replicas tell at different times. The first signs false checkpoints and announces false decisions,
 //! for slots that lie ahead. The accomplice keeps what it received of them, and later adds its own signature and votes.
 
+use crate::certificate_parts::split_certificate;
 use crate::decoding::{decode_datagrams, decode_messages};
 use crate::extra_traffic::ExtraTraffic;
 use crate::links::Route;
 use quorumloop_engine::{Decision, Host, Node, Role, Shard};
 use quorumloop_scenario::FaultKind;
 use quorumloop_wire::{
-    BATCH_SIZE_MAX, Body, CHECKPOINT_PART_SIZE, Certificate, Checkpoint, CheckpointId, CheckpointPart,
-    DATAGRAM_SIZE_MAX, DatagramBuffer, Digest, Input, Kind, LoopId, MerkleTree, Message, NodeId, Period, REPLICA_COUNT,
-    SignedBatch, SlotId, Time, parse_datagram,
+    BATCH_SIZE_MAX, Body, Certificate, Checkpoint, CheckpointId, DATAGRAM_SIZE_MAX, DatagramBuffer, Digest, Input,
+    Kind, LoopId, MerkleTree, Message, NodeId, Period, REPLICA_COUNT, SignedBatch, SlotId, Time, parse_datagram,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
@@ -84,10 +84,7 @@ fn push_certificate(node: &Node, shard: &Shard, vote: &Message, kept: &KeptSigna
     (proofs[kept.signer], proofs[own_index]) = (&kept.proof, &own_proof);
     let (mut certificate, id) = (Vec::new(), kept.checkpoint.id);
     Certificate::encode(&kept.checkpoint, proofs, &create_false_state(node, vote.loop_id), &mut certificate);
-    for (index, bytes) in certificate.chunks(CHECKPOINT_PART_SIZE).enumerate() {
-        let part = CheckpointPart { id, index: index as u8, total_size: certificate.len() as u16, bytes };
-        traffic.push_message(&Message { body: Body::Checkpoint(part), ..*vote });
-    }
+    split_certificate(id, &certificate).for_each(|body| traffic.push_message(&Message { body, ..*vote }));
 }
 
 impl Colluder {

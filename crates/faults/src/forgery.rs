@@ -1,12 +1,12 @@
 //! Lies that need the faulty replica's signing key or a real certificate: false outputs and false checkpoints.
 
+use crate::certificate_parts::split_certificate;
 use crate::decoding::get_statement_loop;
 use crate::outgoing::Outgoing;
 use crate::readings::alter_input;
 use quorumloop_scenario::{FaultKind, MessageClass};
 use quorumloop_wire::{
-    BatchBuilder, Body, CHECKPOINT_PART_SIZE, Certificate, CheckpointPart, Digest, Input, Kind, LoopId, Message,
-    REPLICA_COUNT, SignedBatch,
+    BatchBuilder, Body, Certificate, Digest, Input, Kind, LoopId, Message, REPLICA_COUNT, SignedBatch,
 };
 use std::collections::HashMap;
 
@@ -71,11 +71,7 @@ impl Forger {
         }
         let mut bytes = Vec::new();
         Certificate::encode(&checkpoint, proofs.each_ref().map(Vec::as_slice), &state, &mut bytes);
-        for (index, part) in bytes.chunks(CHECKPOINT_PART_SIZE).enumerate() {
-            let part =
-                CheckpointPart { id: checkpoint.id, index: index as u8, total_size: bytes.len() as u16, bytes: part };
-            outgoing.push_message(&Message { body: Body::Checkpoint(part), ..*fetch });
-        }
+        split_certificate(checkpoint.id, &bytes).for_each(|body| outgoing.push_message(&Message { body, ..*fetch }));
         let readings = vec![0; 4 * outgoing.node.cluster.program.get_description().sources[0].channel_indexes.len()];
         let mut input = Input { period: outgoing.period, ..Input::default() };
         input.frames[0] = &readings;

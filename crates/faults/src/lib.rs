@@ -3,6 +3,7 @@
 
 mod active_faults;
 mod budget_flood;
+mod certificate_parts;
 mod claims;
 mod collusion;
 mod corruption;

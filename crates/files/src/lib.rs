@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+pub mod cluster_keys;
 pub mod compression;
 pub mod entry;
 pub mod recording;

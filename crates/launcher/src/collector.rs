@@ -150,7 +150,7 @@ impl<'a> Collector<'a> {
     }
 
     /// Passes all remaining blocks to `monitor`. The nodes must have stopped.
-    pub fn finish(mut self, monitor: &mut Monitor) -> Result<()> {
+    pub fn drain_remaining_blocks(mut self, monitor: &mut Monitor) -> Result<()> {
         self.overload_detector.lag_max = Time::MAX;
         self.drain_rings(read_system_clock().monotonic, monitor)?;
         self.drain_batches(&[Time::MAX], monitor)
@@ -203,7 +203,7 @@ mod tests {
             }
             _ => monitor.push_entry(entry),
         });
-        let report = result.and_then(|()| monitor.finish()).unwrap();
+        let report = result.and_then(|()| monitor.finish_report()).unwrap();
         assert!(collector.have_loops_started() && report.is_complete && report.violation_count == 0, "{report}");
         assert_eq!(check_directory(directory.path(), &registry).unwrap(), report);
         report

@@ -193,9 +193,9 @@ fn check_records(
         is_ready.store(collector.have_loops_started(), Relaxed);
         show_status(Status { elapsed: first_tick.map(|tick| clock.now - tick), progress: monitor.get_progress() });
     }
-    collector.finish(&mut monitor)?;
+    collector.drain_remaining_blocks(&mut monitor)?;
     end.map(|entry| monitor.push_entry(entry)).transpose()?;
-    monitor.finish()
+    monitor.finish_report()
 }
 
 /// Applies the scenario's process faults on time.

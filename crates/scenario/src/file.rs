@@ -8,10 +8,10 @@ use crate::ranges::{Checked, DURATION_MS_MAX, check_optional, check_range, conve
 use crate::*;
 use quorumloop_controller::{Registry, RideThroughSettings};
 use quorumloop_engine::{DEFAULT_SHARD_SIZE, SHARD_SIZE_MAX};
+use quorumloop_files::cluster_keys::{DEFAULT_CONTROLLER, check_period, convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{parse_toml, read_text};
 use std::path::Path;
 
-pub const DEFAULT_CONTROLLER: &str = "inverter";
 const LOOP_COUNT_MAX: usize = 100_000;
 /// Larger shards take less CPU time, but their stages overlap less; see `journal/shard-core.md`.
 const LARGE_SHARD_SIZE: usize = 100;
@@ -41,7 +41,7 @@ struct ScenarioTable {
     controller: Option<String>,
     controller_library: Option<PathBuf>,
     execution: Execution,
-    candidate_limit: usize,
+    candidate_limit: Option<usize>,
     early_votes: bool,
     /// Has no effect. Stored scenarios contain it.
     #[serde(rename = "short_votes")]
@@ -79,7 +79,7 @@ impl Default for ScenarioTable {
             controller: None,
             controller_library: None,
             execution: Execution::Eager,
-            candidate_limit: 8,
+            candidate_limit: None,
             early_votes: false,
             _short_votes: false,
             step_timeout_us: None,
@@ -193,10 +193,9 @@ impl Scenario {
             controller: registration.program.get_description().name.clone(),
             registration,
             mode,
-            candidate_limit: check_range("candidate_limit", table.candidate_limit, 1..=64)?,
+            candidate_limit: convert_candidate_limit(table.candidate_limit).map_err(|error| error.to_string())?,
             early_votes: table.early_votes,
-            step_timeout: check_optional("step_timeout_us", table.step_timeout_us, 200..=10_000_000)?
-                .map(|value| value * 1000),
+            step_timeout: convert_step_timeout(table.step_timeout_us).map_err(|error| error.to_string())?,
             isolate_steps: table.isolate_steps,
             receive_offload: table.receive_offload,
             replica_node_count: if matches!(table.execution, Execution::Unreplicated) { 1 } else { replica_node_count },
@@ -277,11 +276,9 @@ impl ScenarioTable {
     }
 
     fn convert_timing(&self) -> Checked<Timing> {
-        let period_ns = convert_time("period_us", self.period_us, 100.0..=1e6)?;
-        let delay_bound_ns =
-            convert_time("delay_bound_us", self.delay_bound_us, 10.0..=self.period_us / 8.0).map_err(|reason| {
-                format!("{reason}, because period_us = {} must be 8 delay bounds or more", self.period_us)
-            })?;
+        check_period(self.period_us, self.delay_bound_us).map_err(|error| error.to_string())?;
+        let [period_ns, delay_bound_ns] =
+            [self.period_us, self.delay_bound_us].map(|time_us| (time_us * 1e3).round() as Time);
         let timing = Timing::new(period_ns, delay_bound_ns);
         let sensor_delay_ns = match self.sensor_delay_us {
             None if self.loop_count >= SATURATING_LOOP_COUNT => {

@@ -8,7 +8,7 @@ mod names;
 mod random_faults;
 mod ranges;
 
-pub use file::{DEFAULT_CONTROLLER, ScenarioError};
+pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
 use quorumloop_controller::{Command, Registration, RideThrough};

@@ -111,5 +111,5 @@ pub fn run_simulation(arguments: SimulateArguments, registry: &Registry) -> Resu
     let directory = arguments.output.create_directory()?;
     let mut monitor = Monitor::new(&simulator.setup, Some(&directory), count_cores())?;
     simulator.run_in_parallel(count_cores(), |entry| monitor.push_entry(entry))?;
-    Ok(print_report(&monitor.finish()?, Some(&directory)))
+    Ok(print_report(&monitor.finish_report()?, Some(&directory)))
 }

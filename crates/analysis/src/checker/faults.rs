@@ -41,7 +41,7 @@ impl FaultCursor {
     /// Selects the faults that overlap `interval`, whose bounds must not decrease. If the selection changed, returns
     /// the indexes of the faults that have just started.
     #[inline]
-    pub fn advance(&mut self, scenario: &Scenario, interval: Range<Time>) -> Option<Range<usize>> {
+    pub fn enter_interval(&mut self, scenario: &Scenario, interval: Range<Time>) -> Option<Range<usize>> {
         let (first_index, active_count) = (self.next_index, self.active_indexes.len());
         self.active_indexes.retain(|&index| scenario.faults[index].interval.end > interval.start);
         let has_ended = self.active_indexes.len() < active_count;

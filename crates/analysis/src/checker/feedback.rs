@@ -139,7 +139,7 @@ impl FeedbackCheck {
         context.report_absence(Check::StaleFeedback, frame.period, detail);
     }
 
-    pub fn finish(&mut self, context: &mut Context) {
+    pub fn finish_checks(&mut self, context: &mut Context) {
         while let Some(frame) = self.unmatched.pop_front_if(|frame| frame.period < context.periods.end) {
             self.check_frame(frame, context);
         }

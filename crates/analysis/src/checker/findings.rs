@@ -72,7 +72,7 @@ impl Findings {
         self.confirmed.count + self.provisional.iter().map(|list| list.count).sum::<u64>()
     }
 
-    pub fn finish(self, statistics: &mut Statistics) {
+    pub fn finish_checks(self, statistics: &mut Statistics) {
         statistics.violation_count += self.get_violation_count();
         statistics.unverified_count += self.unverified_count;
         let lists = self.provisional.into_iter().chain([self.confirmed]);

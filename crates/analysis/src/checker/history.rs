@@ -353,7 +353,7 @@ impl History {
         context.report_absence(Check::DecidedOutput, period, format_args!("no correct replica decided this period"));
     }
 
-    pub fn finish(&mut self, context: &mut Context) {
+    pub fn finish_checks(&mut self, context: &mut Context) {
         (0..self.epochs.len()).for_each(|index| self.close_epoch(index, context));
         self.unmatched.iter().for_each(|&application| self.reject_application(application, context));
         context.statistics.healthy_loop_count += u64::from(self.has_healthy_sensors);

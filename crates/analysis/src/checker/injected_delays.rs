@@ -60,7 +60,7 @@ impl InjectedDelays {
 
     /// `faults` must have been advanced to `period`, which is in times from time 0. `shard` must have one device.
     #[inline]
-    pub fn update(
+    pub fn update_delays(
         &mut self,
         setup: &Setup,
         shard: &Shard,

@@ -97,9 +97,10 @@ impl Liveness {
         let (scenario, timing) = (&*setup.scenario, setup.scenario.timing);
         let tick = timing.get_tick(period - self.first_period);
         let interval = tick..tick + timing.period_ns;
-        let has_other_faults = self.faults.advance(scenario, interval.clone()).is_some() || period == self.first_period;
+        let has_other_faults =
+            self.faults.enter_interval(scenario, interval.clone()).is_some() || period == self.first_period;
         if setup.manifest.driver == Driver::Simulate {
-            self.injected_delays.update(setup, shard, &self.faults, interval, has_other_faults);
+            self.injected_delays.update_delays(setup, shard, &self.faults, interval, has_other_faults);
         }
         if has_other_faults || is_down != self.is_down {
             self.is_down = is_down;
@@ -159,7 +160,7 @@ impl Liveness {
             };
             context.loop_id = loop_id;
             let state = &mut self.loops[index];
-            state.recovery.advance(shard, &loop_period, context);
+            state.recovery.check_period(shard, &loop_period, context);
             let suspects = state.recovery.get_suspects(condition);
             state.evidence.push_period(period, evidence, suspects);
             if needs_injection && let Some(cause) = recorded.find_cause(suspects) {

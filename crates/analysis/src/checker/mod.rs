@@ -83,8 +83,8 @@ impl Checker {
         Progress { violation_count: self.shard.get_violation_count(), ..self.statistics.progress }
     }
 
-    pub fn finish(mut self, coverage: &Coverage) -> Statistics {
-        self.shard.finish(coverage, &mut self.statistics);
+    pub fn finish_checks(mut self, coverage: &Coverage) -> Statistics {
+        self.shard.finish_checks(coverage, &mut self.statistics);
         self.statistics
     }
 }

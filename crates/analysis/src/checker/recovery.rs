@@ -34,7 +34,7 @@ struct Timer {
 }
 
 impl Timer {
-    fn start(period: Period) -> Option<Self> {
+    fn start_timer(period: Period) -> Option<Self> {
         Some(Self { started_at: period, undisturbed_count: 0 })
     }
 }
@@ -100,7 +100,7 @@ impl Recovery {
 
     /// Call once for each period, in order.
     #[inline]
-    pub fn advance(&mut self, shard: &Shard, facts: &LoopPeriod, context: &mut Context) {
+    pub fn check_period(&mut self, shard: &Shard, facts: &LoopPeriod, context: &mut Context) {
         let (period, mut condition) = (facts.period, facts.condition);
         if facts.has_stall_alarm {
             self.stall_alarm_at = period;
@@ -130,7 +130,7 @@ impl Recovery {
         let (period, condition) = (facts.period, facts.condition);
         let (is_absent, has_restarted) = (condition.absent.contains(replica), facts.restarts.contains(replica));
         if is_absent || has_restarted {
-            self.rejoins[replica] = Timer::start(period);
+            self.rejoins[replica] = Timer::start_timer(period);
 
             self.reported = self.reported.remove_replica(replica);
             // A clock step fences a replica without a record.
@@ -160,7 +160,7 @@ impl Recovery {
             || !facts.restarts.is_empty();
         let is_past_limit = self.suspects.is_empty();
         if facts.condition.suspects.is_empty() || is_past_limit && (was_within_limit || has_changed) {
-            self.outage = Timer::start(facts.period);
+            self.outage = Timer::start_timer(facts.period);
         } else if let Some(timer) = &mut self.outage {
             timer.undisturbed_count += i64::from(facts.timing_evidence.find_cause(facts.condition.suspects).is_none());
             let is_disturbed = is_past_limit || facts.is_missed;

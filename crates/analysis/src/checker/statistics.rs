@@ -53,7 +53,7 @@ impl Durations {
         }
     }
 
-    fn merge(&mut self, mut other: Self) {
+    fn merge_latencies(&mut self, mut other: Self) {
         other.flush_run();
         self.histogram.add(other.histogram).expect("the histogram resizes itself");
     }
@@ -160,10 +160,10 @@ impl Statistics {
         add_examples(&mut self.discontinuities, [discontinuity]);
     }
 
-    pub fn merge(mut self, other: Self) -> Self {
-        self.time_series.iter_mut().zip(other.time_series).for_each(|(sum, part)| sum.merge(part));
-        self.latency.merge(other.latency);
-        self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge(part));
+    pub fn merge_statistics(mut self, other: Self) -> Self {
+        self.time_series.iter_mut().zip(other.time_series).for_each(|(sum, part)| sum.merge_series(part));
+        self.latency.merge_latencies(other.latency);
+        self.stage_latencies.iter_mut().zip(other.stage_latencies).for_each(|(sum, part)| sum.merge_latencies(part));
         self.applied_count += other.applied_count;
         self.unrecorded_count += other.unrecorded_count;
         self.early_applied_count += other.early_applied_count;

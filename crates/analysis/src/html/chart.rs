@@ -17,7 +17,7 @@ pub struct Scale {
 
 impl Scale {
     /// Covers `min` to `max` with a margin, also if they are equal.
-    pub fn enclose(min: f64, max: f64, pixels: Range<f64>) -> Self {
+    pub fn cover_range(min: f64, max: f64, pixels: Range<f64>) -> Self {
         let margin = if max > min { (max - min) * 0.08 } else { (max.abs() * 0.01).max(1.0) };
         Self { values: min - margin..max + margin, pixels }
     }

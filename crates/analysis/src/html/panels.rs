@@ -208,8 +208,8 @@ impl<'a> Panels<'a> {
             .map(|(periods, bucket)| (get_center(self.map_periods(periods)), select(bucket)))
             .collect();
         let mut total = Envelope::default();
-        points.iter().for_each(|&(_, envelope)| total.merge(envelope));
-        let y = Scale::enclose(total.min, total.max, top + PANEL_HEIGHT..top);
+        points.iter().for_each(|&(_, envelope)| total.merge_envelope(envelope));
+        let y = Scale::cover_range(total.min, total.max, top + PANEL_HEIGHT..top);
         let format_point = |x: f64, value: f64| format!("{x},{} ", y.map_value(value));
         html! {
             text.title x=(PLOT.start) y=(top - 5.0) { (title) }

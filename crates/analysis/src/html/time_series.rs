@@ -24,12 +24,12 @@ impl Envelope {
     #[inline]
     fn add_value(&mut self, value: f64) {
         if value.is_finite() {
-            self.merge(Self { min: value, max: value, sum: value, count: 1 });
+            self.merge_envelope(Self { min: value, max: value, sum: value, count: 1 });
         }
     }
 
     #[inline]
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_envelope(&mut self, other: Self) {
         if self.count == 0 {
             *self = other;
         } else if other.count > 0 {
@@ -65,10 +65,10 @@ impl Bucket {
         &mut self.signals[index]
     }
 
-    fn merge(&mut self, other: &Self) {
-        self.latency_us.merge(other.latency_us);
+    fn merge_bucket(&mut self, other: &Self) {
+        self.latency_us.merge_envelope(other.latency_us);
         self.unrecorded_count += other.unrecorded_count;
-        other.signals.iter().enumerate().for_each(|(index, &signal)| self.open_signal(index).merge(signal));
+        other.signals.iter().enumerate().for_each(|(index, &signal)| self.open_signal(index).merge_envelope(signal));
         other.rejoin_counts.iter().for_each(|(&node, count)| *self.rejoin_counts.entry(node).or_default() += count);
     }
 }
@@ -127,12 +127,12 @@ impl TimeSeries {
     }
 
     /// Adds the series of another shard.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_series(&mut self, other: Self) {
         while self.width_log2 < other.width_log2 {
             self.widen_buckets();
         }
         for (first_period, bucket) in (0..).step_by(1 << other.width_log2).zip(&other.buckets) {
-            self.update_bucket(self.periods.start + first_period, |sum| sum.merge(bucket));
+            self.update_bucket(self.periods.start + first_period, |sum| sum.merge_bucket(bucket));
         }
     }
 
@@ -222,7 +222,7 @@ impl TimeSeries {
     fn widen_buckets(&mut self) {
         let merge_pair = |pair: &[Bucket]| {
             let mut merged = pair[0].clone();
-            pair[1..].iter().for_each(|second| merged.merge(second));
+            pair[1..].iter().for_each(|second| merged.merge_bucket(second));
             merged
         };
         self.buckets = self.buckets.chunks(2).map(merge_pair).collect();

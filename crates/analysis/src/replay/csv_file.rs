@@ -116,7 +116,7 @@ impl<'a> CsvFile<'a> {
         self.writer.write_record(cells).with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish_file(mut self) -> Result<()> {
         self.writer.flush().with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

@@ -50,7 +50,7 @@ pub fn replay_directory(directory: &Path, registry: &Registry, request: Request)
     let mut reader = RecordingReader::open(directory)?;
     let mut replayer = Replayer::new(&setup, request)?;
     while reader.read_chunk(|entry| replayer.push_entry(entry))? {}
-    replayer.finish()
+    replayer.finish_replay()
 }
 
 struct Replayer<'a> {
@@ -155,10 +155,10 @@ impl<'a> Replayer<'a> {
         }
     }
 
-    fn finish(mut self) -> Result<Replay> {
-        self.results.drain_probe(&mut self.checker.finish(&self.coverage).probe)?;
+    fn finish_replay(mut self) -> Result<Replay> {
+        self.results.drain_probe(&mut self.checker.finish_checks(&self.coverage).probe)?;
         let Results { mut summary, csv_file, requested_row, rows, .. } = self.results;
-        csv_file.map_or(Ok(()), CsvFile::finish)?;
+        csv_file.map_or(Ok(()), CsvFile::finish_file)?;
         let first_period = self.coverage.scheduled_periods.start;
         summary.start_time = self.subject.find_utc_time(first_period, rows.shifts.get_shift(first_period));
         summary.is_complete = self.coverage.is_complete();

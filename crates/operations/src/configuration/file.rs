@@ -6,6 +6,7 @@ use crate::recording::FlightRecorderSettings;
 use anyhow::{Result, ensure};
 use quorumloop_controller::{Retention, RideThroughSettings};
 use quorumloop_engine::Timing;
+use quorumloop_files::cluster_keys::check_period;
 use quorumloop_files::toml_file::{check_range, parse_toml};
 use quorumloop_node::Polling;
 use quorumloop_wire::{ClusterId, PublicKey, REPLICA_COUNT, Time};
@@ -101,15 +102,7 @@ impl RootTable {
 
     pub fn convert_timing(&self) -> Result<Timing> {
         let RootTable { period_us, delay_bound_us, sensor_delay_us, .. } = *self;
-        check_range("period_us", period_us, 100.0..=1e6)?;
-        check_range("delay_bound_us", delay_bound_us, 10.0..=1e6)?;
-        ensure!(
-            8.0 * delay_bound_us <= period_us,
-            "delay_bound_us = {delay_bound_us} does not fit period_us = {period_us}: a period must last 8 delay bounds, so \
-         set delay_bound_us to at most {} or period_us to at least {}",
-            period_us / 8.0,
-            8.0 * delay_bound_us
-        );
+        check_period(period_us, delay_bound_us)?;
         check_range("sensor_delay_us", sensor_delay_us, 0.0..=1e6)?;
         ensure!(
             sensor_delay_us + 8.0 * delay_bound_us <= period_us,

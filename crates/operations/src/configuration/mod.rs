@@ -13,13 +13,13 @@ pub use nodes::{NodeConfiguration, NodeKind};
 pub use placement::Site;
 use quorumloop_controller::{Registration, Registry, RideThrough};
 use quorumloop_engine::{Cluster, ExecutionMode};
+use quorumloop_files::cluster_keys::{convert_candidate_limit, convert_step_timeout};
 use quorumloop_files::toml_file::{self, check_range};
 use quorumloop_wire::{NodeId, PublicKey};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-const DEFAULT_CANDIDATE_LIMIT: usize = 8;
 pub(crate) const DEFAULT_RECORDING_BUDGET_MIB: u64 = 1024;
 pub(crate) const DEFAULT_DATA_DIRECTORY: &str = "data";
 
@@ -114,9 +114,8 @@ impl Configuration {
             table.controller
         );
         let timing = table.convert_timing()?;
-        let candidate_limit = table.candidate_limit.unwrap_or(DEFAULT_CANDIDATE_LIMIT);
-        check_range("candidate_limit", candidate_limit, 1..=64)?;
-        table.step_timeout_us.map_or(Ok(()), |value| check_range("step_timeout_us", value, 200..=10_000_000))?;
+        let candidate_limit = convert_candidate_limit(table.candidate_limit)?;
+        let step_timeout = convert_step_timeout(table.step_timeout_us)?;
         let recording_budget_mib = table.recording_budget_mib.unwrap_or(DEFAULT_RECORDING_BUDGET_MIB);
         check_range("recording_budget_mib", recording_budget_mib, 0..=1 << 30)?;
         table.flight_recorder.check_values(registration.program.get_description())?;
@@ -137,7 +136,7 @@ impl Configuration {
             .with_sites(placement::list_site_loops(&sites))
             .with_carry_over(table.carry_over)
             .with_early_votes(table.early_votes)
-            .with_step_timeout(table.step_timeout_us.map(|value| value * 1000))
+            .with_step_timeout(step_timeout)
             .with_ride_through(ride_through.transpose()?);
         nodes::check_ports(&nodes, &cluster)?;
         Ok(Self {

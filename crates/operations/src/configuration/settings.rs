@@ -2,11 +2,12 @@
 //!
 //! It works on the TOML tables, so a key that is added to the file format needs a restart unless it is listed here.
 
-use super::{DEFAULT_CANDIDATE_LIMIT, DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
+use super::{DEFAULT_DATA_DIRECTORY, DEFAULT_RECORDING_BUDGET_MIB};
 use crate::{NodeConfiguration, NodeKind};
 use anyhow::Result;
 use quorumloop_controller::RideThroughSettings;
 use quorumloop_engine::hash_state;
+use quorumloop_files::cluster_keys::DEFAULT_CANDIDATE_LIMIT;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use toml::{Table, Value};

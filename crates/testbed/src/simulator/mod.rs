@@ -122,7 +122,7 @@ impl Simulator {
         if let Some((output, probe)) = probe.zip(self.probe) {
             *output = probe;
         }
-        monitor.finish()
+        monitor.finish_report()
     }
 
     /// Passes the whole recording to `sink`.
@@ -134,7 +134,7 @@ impl Simulator {
     pub fn run_in_parallel(mut self, thread_count: usize, mut sink: impl FnMut(Entry) -> Result<()>) -> Result<()> {
         if thread_count > 1 {
             let selector = ModeSelector::new(Instant::now(), self.setup.scenario.timing.get_period(self.now));
-            self.threads = Some((MachineThreads::start(thread_count.min(self.machines.len()))?, selector));
+            self.threads = Some((MachineThreads::start_threads(thread_count.min(self.machines.len()))?, selector));
         }
         self.handle_events(&mut sink)
     }

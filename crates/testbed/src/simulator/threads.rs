@@ -46,7 +46,7 @@ fn spawn_thread() -> Result<Channel> {
 
 impl MachineThreads {
     /// `thread_count` includes the caller's thread.
-    pub fn start(thread_count: usize) -> Result<Self> {
+    pub fn start_threads(thread_count: usize) -> Result<Self> {
         let channels = (0..thread_count).map(|index| (index > 0).then(spawn_thread).transpose());
         Ok(Self { channels: channels.collect::<Result<_>>()? })
     }

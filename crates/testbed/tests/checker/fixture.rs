@@ -163,7 +163,7 @@ impl Trace {
     pub fn run_monitor(&self, output_directory: Option<&Path>, thread_count: usize) -> anyhow::Result<Report> {
         let mut monitor = Monitor::new(&self.setup, output_directory, thread_count)?;
         decode_entries(&self.bytes, |entry| monitor.push_entry(entry))?;
-        monitor.finish()
+        monitor.finish_report()
     }
 
     /// Returns the output directory of a run with these entries.

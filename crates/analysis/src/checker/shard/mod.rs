@@ -323,16 +323,16 @@ impl ShardChecker {
         }
     }
 
-    pub fn finish(mut self, coverage: &Coverage, statistics: &mut Statistics) {
+    pub fn finish_checks(mut self, coverage: &Coverage, statistics: &mut Statistics) {
         self.verify_queued_votes(statistics);
         (0..self.shard.replicas.len())
             .for_each(|replica| self.check_pending_votes(replica, Time::MAX, true, statistics));
         self.check_periods(coverage.get_checked_periods().end, statistics);
         for (state, loop_id) in self.loops.iter_mut().zip(self.shard.loops.clone()) {
             let context = &mut self.reporter.open_context(loop_id, statistics);
-            state.history.finish(context);
-            state.feedback.iter_mut().for_each(|feedback| feedback.finish(context));
+            state.history.finish_checks(context);
+            state.feedback.iter_mut().for_each(|feedback| feedback.finish_checks(context));
         }
-        self.reporter.findings.finish(statistics);
+        self.reporter.findings.finish_checks(statistics);
     }
 }

@@ -137,7 +137,7 @@ impl ShardChecker {
             let start_time = self.timing.get_tick(self.reporter.periods.start);
             // Datagrams that a fault affected arrive after it has ended.
             let interval = previous_time - start_time - 2 * self.timing.period_ns..time - start_time + 1;
-            let started = self.nodes[role].faults.advance(&self.reporter.setup.scenario, interval);
+            let started = self.nodes[role].faults.enter_interval(&self.reporter.setup.scenario, interval);
             if started.is_some() || created_at.is_some() {
                 self.update_faults(role, if created_at.is_some() { 0 } else { started.unwrap_or_default().start });
             }
