@@ -13,10 +13,10 @@ pub const LOCK_RETRY_DELAY: Time = 20_000;
 /// The shortest time between renewals of a lease. Each renewal invalidates a cache line on the other cores.
 pub const LEASE_RENEWAL_INTERVAL: Time = 20_000;
 /// The steps per second and worker up to which a replica keeps a second copy of its shards: 70 loops at 500 Hz. Beyond that,
-/// a worker may lack the time to replay the visits of a period in which every loop needs a recovery ballot.
+/// a period has too little idle time to replay the visits, or to copy the state.
 pub const STANDBY_STEP_RATE_MAX: f64 = 35_000.0;
-/// The visits of a few periods. A takeover must first replay them.
-pub const REPLAY_LAG_MAX: u64 = 32;
+/// The visits of about 10 periods. A takeover must first replay them, so a standby that lags by more is detached.
+pub const REPLAY_LAG_MAX: usize = 128;
 
 // Input
 

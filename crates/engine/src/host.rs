@@ -72,7 +72,8 @@ pub trait Host {
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
 
     /// Takes an encoded [`Block`](crate::Block). The engine records the blocks of one shard in order, and an action
-    /// before any datagram shows its effect unless another worker has stalled in an earlier visit.
+    /// before any datagram shows its effect unless another worker has stalled in an earlier visit. An empty `block` stands for
+    /// blocks that are lost.
     fn record_block(&mut self, shard: ShardId, block: &[u8]);
 
     /// Queues a loop's newest certificate for the disk. Returns false to be asked again later.
@@ -89,9 +90,14 @@ pub trait Host {
     /// There is work that this worker will not reach soon.
     fn wake_workers(&mut self) {}
 
-    /// The two copies of a shard's state have diverged, and one goes on alone. By default that fails the test or simulation.
+    /// The two copies of a shard's state have diverged, and one is detached. By default that fails the test or simulation.
     fn report_divergence(&mut self) {
         panic!("the two copies of a shard's state have diverged");
+    }
+
+    /// `allocate` creates memory that the workers can start without, so a driver should call it after they have started.
+    fn defer_allocation(&mut self, allocate: Box<dyn FnOnce() + Send>) {
+        allocate();
     }
 
     /// Lets a simulator advance its virtual clock.

@@ -82,6 +82,8 @@ pub fn select_roles<State>(lane: &Lane<State>, is_selected: impl Fn(Role) -> boo
 }
 
 /// The timeline of a lane in any role.
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct LaneTimeline {
     pub timeline: Timeline,
     answer_interval: Time,

@@ -7,6 +7,7 @@ use quorumloop_engine::{Clock, Host, LinkSet, Node, Reception, Shard};
 use quorumloop_wire::{Certificate, LoopId, NodeId, ShardId, Time};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use rustix::time::{ClockId, clock_gettime};
+use spin::mutex::SpinMutex;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -52,6 +53,7 @@ struct Resources {
     sleepers: Vec<CachePadded<Sleeper>>,
     /// By worker; empty unless the node is a replica.
     step_runners: Vec<StepRunner>,
+    deferred_allocation: SpinMutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
 #[derive(Clone)]
@@ -81,12 +83,24 @@ impl SystemHost {
         let step_runners =
             (0..runner_count).map(|_| StepRunner::new(&node.cluster.program)).collect::<io::Result<_>>()?;
         let polled_links = vec![0; node.get_shards().count()];
-        let resources = Arc::new(Resources { node: node.clone(), network, rings, store, sleepers, step_runners });
+        let resources = Arc::new(Resources {
+            node: node.clone(),
+            network,
+            rings,
+            store,
+            sleepers,
+            step_runners,
+            deferred_allocation: None.into(),
+        });
         Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links, is_throttled: false })
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
         Self { worker_index, ..self.clone() }
+    }
+
+    pub(crate) fn run_deferred_allocation(&self) {
+        self.resources.deferred_allocation.lock().take().into_iter().for_each(|allocate| allocate());
     }
 
     pub fn get_node(&self) -> &Node {
@@ -214,10 +228,11 @@ impl Host for SystemHost {
 
     fn report_divergence(&mut self) {
         debug_assert!(false, "the two copies of a shard's state have diverged");
-        tracing::error!(
-            "the two copies of a shard's state have diverged, which takes corrupt memory or a bug; until this replica is \
-             restarted, one stalled worker can stop that shard"
-        );
+        tracing::error!("the two copies of a shard's state have diverged, which takes corrupt memory or a bug");
+    }
+
+    fn defer_allocation(&mut self, allocate: Box<dyn FnOnce() + Send>) {
+        *self.resources.deferred_allocation.lock() = Some(allocate);
     }
 
     fn wake_workers(&mut self) {

@@ -77,13 +77,14 @@ impl RecordRings {
         words[lane_index * word_count..][..word_count].split_at(HEADER_WORD_COUNT)
     }
 
-    /// Appends `block`, or counts it as lost if the ring is full.
+    /// Appends `block`, or counts it as lost if it is empty or the ring is full.
     #[inline]
     pub fn write_block(&self, lane_index: usize, block: &[u8]) {
         let (header, data) = self.get_ring(lane_index);
         let guard = (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.writer_locks[lane_index].try_lock());
         let (written, word_count) = (header[WRITTEN].load(Relaxed), 1 + block.len().div_ceil(8) as u64);
-        if guard.is_none() || written + word_count - header[READ].load(Acquire) > data.len() as u64 {
+        if block.is_empty() || guard.is_none() || written + word_count - header[READ].load(Acquire) > data.len() as u64
+        {
             header[LOST].fetch_add(1, Relaxed);
             return;
         }

@@ -102,7 +102,8 @@ impl OpenNode {
             checkpoints.map_or(Ok(()), |bytes| write_atomically(&path, &bytes)).and(period_result)
         };
         runtime.start_saving(self.stored.file, write_files, report_disk)?;
-        // This takes up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
+        // These take up to 2 ms per MB, so a replica votes first; see `journal/startup.md`.
+        self.host.run_deferred_allocation();
         self.host.get_rings().touch_pages();
         Ok(runtime)
     }

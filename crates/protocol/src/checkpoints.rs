@@ -19,7 +19,8 @@ struct Signatures {
 }
 
 /// This replica's state at its last checkpoint slot.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 struct Snapshot {
     id: CheckpointId,
     period: Period,
@@ -31,7 +32,8 @@ struct Snapshot {
     needs_signature: bool,
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Checkpoints {
     timing: Timing,
     /// Before the first certificate: the initial state, in epoch 0.
@@ -52,7 +54,8 @@ pub struct Checkpoints {
     /// This replica's last `RESET`, until it is signed.
     unsigned_reset: Option<Checkpoint>,
     /// The state of the last `RESET` for which the replica had it, and its digest.
-    reset_state: (Digest, Box<[u8]>),
+    reset_state: Box<[u8]>,
+    reset_digest: Digest,
     signatures: Signatures,
     resets: Signatures,
 }
@@ -74,7 +77,8 @@ impl Checkpoints {
             initial_state: initial_state.into(),
             snapshot: Snapshot { id, period: 0, digest: None, state, is_voted: false, needs_signature: false },
             unsigned_reset: None,
-            reset_state: (Digest::compute(&[initial_state]), initial_state.into()),
+            reset_state: initial_state.into(),
+            reset_digest: Digest::compute(&[initial_state]),
             signatures: Signatures::default(),
             resets: Signatures::default(),
         };
@@ -185,8 +189,8 @@ impl Checkpoints {
     pub fn propose_reset(&mut self, reset: Checkpoint, state: Option<&[u8]>) {
         self.unsigned_reset = Some(reset);
         if let Some(state) = state {
-            self.reset_state.0 = reset.state_digest;
-            self.reset_state.1.copy_from_slice(state);
+            self.reset_digest = reset.state_digest;
+            self.reset_state.copy_from_slice(state);
         }
     }
 
@@ -266,8 +270,8 @@ impl Checkpoints {
         if checkpoint.state_digest != self.certified.state_digest {
             match checkpoint.is_reset() {
                 false => self.certified_state.copy_from_slice(&self.snapshot.state),
-                true if checkpoint.state_digest != self.reset_state.0 => return,
-                true => self.certified_state.copy_from_slice(&self.reset_state.1),
+                true if checkpoint.state_digest != self.reset_digest => return,
+                true => self.certified_state.copy_from_slice(&self.reset_state),
             }
         }
         let proofs =

@@ -27,7 +27,8 @@ struct Entry {
 }
 
 /// If it is full, the older half is dropped.
-#[derive(Clone, Default)]
+#[derive(educe::Educe, Default)]
+#[educe(Clone)]
 pub struct DeferredMessages {
     entries: Vec<Entry>,
     bytes: Vec<u8>,

@@ -14,7 +14,8 @@ enum Progress {
     Done(Option<StepFailure>),
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 struct Candidate {
     /// Never reused, so a result that arrives after its slot is recognized.
     id: u64,
@@ -34,7 +35,8 @@ pub struct Speculation {
     pub execution_count: usize,
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct LoopExecution {
     /// The last executed slot.
     pub position: CheckpointId,
@@ -43,7 +45,8 @@ pub struct LoopExecution {
     pub has_output: bool,
     pub current: StepResult,
     /// The period and the state of the slot before it. There is no period if `current` was installed.
-    pub previous: (Option<Period>, Box<[u8]>),
+    pub previous_period: Option<Period>,
+    pub previous_state: Box<[u8]>,
     /// Present once the next slot is decided. Its value is then the only candidate.
     pub decision: Option<Speculation>,
     #[expect(clippy::vec_box, reason = "the boxes move between the loops and the pool")]
@@ -70,7 +73,7 @@ impl LoopExecution {
     }
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 pub struct Executor {
     pub loops: Box<[LoopExecution]>,
     /// Candidates per slot before the decision.
@@ -84,6 +87,24 @@ pub struct Executor {
     waiting_loops: [LoopSet; 3],
 }
 
+impl Clone for Executor {
+    fn clone(&self) -> Self {
+        Self { loops: self.loops.clone(), pool: self.pool.clone(), ..*self }
+    }
+
+    /// Allocates nothing if both have the same size, because each loop first takes as many candidates as it has in `source`.
+    fn clone_from(&mut self, source: &Self) {
+        let Self { mut loops, mut pool, .. } = std::mem::take(self);
+        loops.iter_mut().for_each(|execution| pool.append(&mut execution.candidates));
+        for (execution, source) in loops.iter_mut().zip(&source.loops) {
+            execution.candidates.extend(pool.drain(pool.len().saturating_sub(source.candidates.len())..));
+        }
+        loops.clone_from(&source.loops);
+        pool.clone_from(&source.pool);
+        *self = Self { loops, pool, ..*source };
+    }
+}
+
 impl Executor {
     pub fn new(settings: &Settings, loop_count: usize) -> Self {
         let spare_count = (settings.candidate_limit - 1) * loop_count.min(SPECULATING_LOOP_COUNT) + loop_count / 4;
@@ -94,7 +115,8 @@ impl Executor {
             period: 0,
             has_output: false,
             current: StepResult::new(settings),
-            previous: (None, allocate_bytes(settings.state_size)),
+            previous_period: None,
+            previous_state: allocate_bytes(settings.state_size),
             decision: None,
             candidates: Vec::with_capacity(settings.candidate_limit),
         };
@@ -153,7 +175,7 @@ impl Executor {
         self.drop_candidates(index, |_| true);
         let execution = &mut self.loops[index];
         (execution.position, execution.period) = (position, period);
-        (execution.has_output, execution.previous.0, execution.decision) = (false, None, None);
+        (execution.has_output, execution.previous_period, execution.decision) = (false, None, None);
         execution.current.state.copy_from_slice(state);
     }
 
@@ -247,9 +269,9 @@ impl Executor {
         let (speculation, candidate) = (execution.decision?, &mut *execution.candidates[0]);
         let Progress::Done(failure) = candidate.progress else { return None };
         if !failure.is_some_and(StepFailure::is_abort) {
-            std::mem::swap(&mut execution.current.state, &mut execution.previous.1);
+            std::mem::swap(&mut execution.current.state, &mut execution.previous_state);
             std::mem::swap(&mut execution.current, &mut candidate.result);
-            (execution.previous.0, execution.decision) = (Some(execution.period), None);
+            (execution.previous_period, execution.decision) = (Some(execution.period), None);
             (execution.position.slot, execution.period) = (execution.position.slot + 1, period);
             self.pool.push(execution.candidates.pop().expect("the decision is a candidate"));
         }

@@ -30,7 +30,8 @@ impl Head {
     }
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Log {
     layout: FrameLayout,
     /// By loop.

@@ -16,7 +16,8 @@ pub fn allocate_vector(capacity: usize) -> Vec<u8> {
 }
 
 /// One item per member of a [`SlotSet`](crate::SlotSet).
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub(crate) struct Column<T>([Box<[T]>; 2]);
 
 impl<T: Clone + Default> Column<T> {

@@ -5,7 +5,8 @@ use crate::{FrameLayout, allocate_bytes};
 use quorumloop_wire::{Input, Period, REPORT_TAG_COUNT_MAX};
 
 /// One row for each value that a `REPORT` can name.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct RetainedFrames {
     layout: FrameLayout,
     rows: [(Period, SourceSet); REPORT_TAG_COUNT_MAX],

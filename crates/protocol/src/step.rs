@@ -34,8 +34,9 @@ impl StepFailure {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct StepResult {
+#[derive(educe::Educe)]
+#[educe(Clone)]
+pub struct StepResult {
     pub state: Box<[u8]>,
     pub setpoints: Box<[f32]>,
 }

@@ -8,7 +8,8 @@ pub fn split_certificate(id: CheckpointId, certificate: &[u8]) -> impl Iterator<
     parts.map(move |(index, bytes)| CheckpointPart { id, index: index as u8, total_size, bytes })
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 struct Transfer {
     /// The loop's index, the checkpoint and the size of the certificate.
     key: (usize, CheckpointId, usize),
@@ -19,7 +20,8 @@ struct Transfer {
 }
 
 /// The certificates that one peer is sending. Nothing in them is trusted before their signatures are verified.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Transfers {
     /// At most one with parts per loop.
     transfers: Box<[Transfer]>,

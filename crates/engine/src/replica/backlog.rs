@@ -30,12 +30,15 @@ pub struct Backlog {
     /// The tick of the first period that a loop with a quick step has not decided.
     pub busy_from: AtomicI64,
     pub background_at: AtomicI64,
+    /// The last slot of most loops needed a recovery ballot.
+    pub is_contested: AtomicBool,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
         let [slow_step_at, alternative_at, busy_from, background_at] = [Time::MAX, Time::MAX, 0, 0].map(AtomicI64::new);
-        Self { slow_step_at, has_likely_step: false.into(), alternative_at, busy_from, background_at }
+        let (has_likely_step, is_contested) = Default::default();
+        Self { slow_step_at, has_likely_step, alternative_at, busy_from, background_at, is_contested }
     }
 }
 

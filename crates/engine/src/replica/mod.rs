@@ -11,19 +11,19 @@ mod signatures;
 mod steps;
 mod visit;
 
-use crate::constants::REPLAY_LAG_MAX;
 use crate::lane::{InputClaim, Lane};
 use crate::output_sender::{prepare_outputs, send_outputs};
 use crate::parallel::map_in_parallel;
 use crate::schedule::{Service, WorkerContext, WorkerPool, create_workers};
 use crate::{CertificateOpener, Host, Node, Role, SHARD_SIZE_MAX, Shard, Work, Worker};
 use backlog::{Backlogs, Purpose};
-use copies::{Replayer, ShardCopies, Standby, count_copies};
+use copies::{ShardCopies, needs_standbys};
 pub(crate) use effects::VisitEffects;
 use quorumloop_protocol::{Clock, OpenedCertificate, Priority, Timing};
 use quorumloop_wire::{DatagramBuffer, Kind, LoopId, Time};
 use shard::ReplicaShard;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 pub use steps::classify_step_error;
 use steps::{OfferedSteps, StepBatch};
 use visit::{Outcome, Task, Visit};
@@ -33,8 +33,6 @@ struct ReplicaService {
     /// By lane.
     shards: Arc<[ShardCopies]>,
     visit: Visit,
-    /// `None` if the shards have one copy.
-    replayer: Option<Replayer>,
     signed: DatagramBuffer,
     /// The lane for which `steps` or `verifier` hold results.
     unfinished_lane: Option<usize>,
@@ -53,24 +51,9 @@ pub fn create_replica_workers<'a>(
     let clock = host.read_clock();
     // A controller's initial state need not be thread-safe, so it is not part of the parallel work.
     let shards: Vec<_> = node.get_shards().map(|shard| (shard, create_initial_states(&node, shard))).collect();
-    // Touching this memory is most of a rejoin, so each copy and each log gets a thread.
-    let copy_count = count_copies(&node);
-    let part_count = 2 * copy_count - 1;
-    let parts: Vec<_> = shards.iter().flat_map(|shard| (0..part_count).map(move |index| (shard, index))).collect();
-    let create_part = |&((shard, states), index): &(&(&Shard, Vec<_>), usize)| match index < copy_count {
-        true => (Some(ReplicaShard::new(&node, shard, states, clock)), None),
-        false => (None, Some(Standby::new(&node, shard))),
-    };
-    let (states, standbys): (Vec<_>, Vec<_>) =
-        map_in_parallel(&parts, part_count * node.worker_count, create_part).into_iter().unzip();
-    let (mut states, mut standbys) = (states.into_iter().flatten(), standbys.into_iter().flatten());
-    let create_copies = |shard: &Shard| {
-        let mut states: Vec<_> = states.by_ref().take(copy_count).collect();
-        for state in &mut states {
-            let replica = &mut state.replica;
-            replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
-            replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
-        }
+    let states =
+        map_in_parallel(&shards, node.worker_count, |(shard, states)| create_state(&node, shard, states, clock));
+    let create_copies = |(shard, mut state): (&Shard, ReplicaShard)| {
         for loop_id in shard.loops.clone() {
             let may_verify = &mut || {
                 host.note_work(Work::Verify);
@@ -80,29 +63,40 @@ pub fn create_replica_workers<'a>(
                 && let Ok((checkpoint, signers)) =
                     opener.open_certificate(&node, loop_id, bytes, &mut stored_state, may_verify)
             {
-                for ReplicaShard { replica, .. } in &mut states {
-                    _ = replica.store_certificate(
-                        None,
-                        OpenedCertificate { checkpoint, state: &stored_state, signers, bytes },
-                    );
-                }
+                let certificate = OpenedCertificate { checkpoint, state: &stored_state, signers, bytes };
+                _ = state.replica.store_certificate(None, certificate);
             }
         }
-        ShardCopies::new(&node, shard, states, standbys.next())
+        ShardCopies::new(&node, shard, state)
     };
-    let shards: Arc<[_]> = node.get_shards().map(create_copies).collect();
+    let shards: Arc<[_]> = node.get_shards().zip(states).map(create_copies).collect();
+    if needs_standbys(&node) {
+        let (node, shards) = (node.clone(), shards.clone());
+        host.defer_allocation(Box::new(move || {
+            for (shard, copies) in node.get_shards().zip(&*shards) {
+                let states = vec![vec![0; node.cluster.settings.state_size]; shard.loops.len()];
+                copies.allocate_standby(&node, shard, create_state(&node, shard, &states, clock));
+            }
+        }));
+    }
     let lanes: Vec<_> = node.get_shards().map(|shard| Lane::new(&node, shard, ())).collect();
     let (backlogs, offered_steps) = (Arc::new(Backlogs::new(lanes.len())), Arc::new(OfferedSteps::default()));
     create_workers(node, lanes, |node| ReplicaService {
         backlogs: backlogs.clone(),
         shards: shards.clone(),
         visit: Visit::new(node, StepBatch::new(&node.cluster.settings, offered_steps.clone())),
-        replayer: (copy_count > 1).then(|| Replayer::new(node)),
         signed: DatagramBuffer::new(SHARD_SIZE_MAX / 4),
         unfinished_lane: None,
         input_claim: None,
         slow_priority: None,
     })
+}
+
+fn create_state(node: &Node, shard: &Shard, initial_states: &[Vec<u8>], clock: Clock) -> ReplicaShard {
+    let mut state = ReplicaShard::new(node, shard, initial_states, clock);
+    state.replica.set_saved_period(node.saved_timelines.get(&shard.id).map_or(0, |saved| saved.period));
+    state.replica.accept_stored_state_size(node.earlier_layouts.get_state_size_max());
+    state
 }
 
 fn create_initial_states(node: &Node, shard: &Shard) -> Vec<Vec<u8>> {
@@ -136,8 +130,8 @@ impl ReplicaService {
         self.unfinished_lane = None;
         let WorkerContext { pool, inbox, .. } = context;
         self.visit.verifier.verify_signature_batches(&pool.node, &pool.lanes[lane_index], inbox, host);
-        let (buffers, backlog) = ((&mut self.visit, self.replayer.as_mut()), &self.backlogs.lanes[lane_index]);
-        let result = self.shards[lane_index].advance_shard(context, (lane_index, purpose), backlog, buffers, host);
+        let (visit, backlog) = (&mut self.visit, &self.backlogs.lanes[lane_index]);
+        let result = self.shards[lane_index].advance_shard(context, (lane_index, purpose), backlog, visit, host);
         self.release_input(&context.pool.lanes[lane_index]);
         let Some(Outcome { task, caused_at, .. }) = result else { return self.visit.drop_input() };
         let WorkerContext { pool, sender, assignment, .. } = context;
@@ -192,20 +186,22 @@ impl ReplicaService {
         self.unfinished_lane = Some(lane_index);
     }
 
-    /// Replays one visit on a standby of this worker, and returns true if there was one. While a replay could delay a round of
-    /// agreement or a suspended step, it waits until it is [`REPLAY_LAG_MAX`] visits behind.
-    fn replay_visit(&mut self, context: &WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
-        let node = &context.pool.node;
-        let is_free = self.is_finished(context, now + node.cluster.settings.timing.delay_bound_ns)
-            && !self.visit.steps.has_suspended_steps();
-        let (Some(replayer), lag_max) = (&mut self.replayer, if is_free { 0 } else { REPLAY_LAG_MAX }) else {
+    /// Replays one visit on a standby of this worker, or attaches one, and returns true if it has. That must not delay a round
+    /// of agreement or a suspended step. Recovery ballots in most loops leave no time for a takeover, so their replay waits too.
+    fn update_standby(&mut self, context: &WorkerContext<()>, now: Time, host: &mut dyn Host) -> bool {
+        let (node, timing) = (&context.pool.node, context.pool.node.cluster.settings.timing);
+        if !self.is_finished(context, now + timing.delay_bound_ns) || self.visit.steps.has_suspended_steps() {
             return false;
-        };
-        // The standbys are assigned like further lanes, so first to the workers that have none.
-        let mut shards = (self.shards.len()..)
-            .zip(&*self.shards)
-            .filter(|&(index, _)| node.get_usual_worker(index) == context.assignment.index);
-        shards.any(|(_, shard)| shard.get_standby_lag() > lag_max && shard.replay_visit(node, replayer, host))
+        }
+        // Ballot 0 leaves the 4 hops of a recovery ballot unused.
+        let attached_at = now + 4 * timing.delay_bound_ns;
+        self.shards.iter().zip(&self.backlogs.lanes).enumerate().any(|(index, (shard, backlog))| {
+            let can_attach = || attached_at < backlog.busy_from.load(Relaxed) && self.is_finished(context, attached_at);
+            // The standbys are assigned like further lanes, so first to the workers that have none.
+            node.get_usual_worker(self.shards.len() + index) == context.assignment.index
+                && !backlog.is_contested.load(Relaxed)
+                && (shard.replay_visit(node, 0, host) || can_attach() && shard.attach_standby(node, now, host))
+        })
     }
 
     fn sign_batch(&mut self, node: &Node, kind: Kind, host: &mut dyn Host) {
@@ -243,6 +239,9 @@ impl Service for ReplicaService {
         if links == 0 && !is_due {
             return false;
         }
+        if self.shards[lane_index].prepare_takeover(node, now, host) {
+            return true;
+        }
         // Results cannot wait for another worker's claim, because this worker does nothing else meanwhile.
         let links = match self.claim_input(node, lane, now) {
             true => links,
@@ -269,7 +268,7 @@ impl Service for ReplicaService {
         host: &mut dyn Host,
     ) -> Result<(), Time> {
         let (lane_index, purpose) = match self.find_background_work(context, now) {
-            Err(_) if self.replay_visit(context, now, host) => return Ok(()),
+            Err(_) if self.update_standby(context, now, host) => return Ok(()),
             Err(wake_at) if self.visit.steps.has_suspended_steps() => {
                 self.unfinished_lane =
                     self.visit.steps.resume_step(&context.pool.node, now, host).map_err(|time| time.min(wake_at))?;

@@ -6,6 +6,7 @@ use quorumloop_protocol::{Clock, LoopSet, Timing};
 use quorumloop_wire::{BATCH_SIZE_MAX, Period, Time};
 
 /// Times are monotonic.
+#[derive(Clone)]
 pub struct OutputQueue {
     timing: Timing,
     loops: LoopSet,

@@ -1,12 +1,13 @@
 //! No poll of a worker allocates in Rust code, with or without faults. Allocations inside the cryptographic C
 //! library are not counted.
 
-use crate::cluster::{ACTUATOR, Faults, SENSORS, TestCluster};
+use crate::cluster::{ACTUATOR, Faults, SENSORS, STANDBY_LOOP_COUNT, TestCluster};
 use quorumloop_engine::{Record, RestartCause};
 
 /// Runs `period_count` periods under `faults`, and requires a record that `is_evidence` of the path under test.
 #[track_caller]
 fn run_phase(cluster: &mut TestCluster, period_count: i64, faults: Faults, is_evidence: impl Fn(&Record) -> bool) {
+    cluster.allocate_standbys();
     let allocations = cluster.run_periods(period_count, &faults);
     assert!(cluster.take_records(is_evidence), "the expected record is missing");
     assert_eq!(allocations.count_total, 0, "{allocations:?}");
@@ -14,7 +15,16 @@ fn run_phase(cluster: &mut TestCluster, period_count: i64, faults: Faults, is_ev
 
 #[test]
 fn neither_the_steady_state_nor_a_fault_allocates() {
-    let cluster = &mut TestCluster::new(0);
+    run_all_phases(&mut TestCluster::new(0));
+}
+
+/// Each struct in a shard's state that owns heap memory needs a `clone_from` that goes field by field, as `educe` derives it.
+#[test]
+fn neither_attaching_a_standby_nor_a_replay_allocates() {
+    run_all_phases(&mut TestCluster::with_loops(STANDBY_LOOP_COUNT, 0));
+}
+
+fn run_all_phases(cluster: &mut TestCluster) {
     let is_applied = |record: &Record| matches!(record, Record::Applied { .. });
     let is_installed = |record: &Record| matches!(record, Record::Installed { .. });
     let is_restarted =

@@ -10,7 +10,8 @@ use std::sync::Arc;
 /// The replicas are the nodes 0 to 3.
 pub const SENSORS: NodeId = 4;
 pub const ACTUATOR: NodeId = 5;
-const LOOP_COUNT: usize = 512;
+/// A replica with 2 workers keeps a standby for this many loops.
+pub const STANDBY_LOOP_COUNT: usize = 64;
 pub const TIMING: Timing = Timing::new(2_000_000, 200_000);
 const POLL_INTERVAL: Time = 50_000;
 const HOUR: Time = 3_600_000_000_000;
@@ -63,6 +64,9 @@ struct World {
     /// By sender and recipient.
     links: HashMap<(NodeId, NodeId), Link>,
     blocks: Vec<Vec<u8>>,
+    /// The messages and frames that replica 0 has stored, in either copy of its state.
+    stored_count: usize,
+    deferred_allocations: Vec<Box<dyn FnOnce() + Send>>,
 }
 
 struct TestHost<'a> {
@@ -70,6 +74,8 @@ struct TestHost<'a> {
     shard: &'a Shard,
     world: &'a mut World,
     faults: &'a Faults,
+    /// Runs once, while the worker holds a copy of the state and has stored a part of its input.
+    stall: Option<&'a mut dyn FnMut(&mut World)>,
 }
 
 impl Host for TestHost<'_> {
@@ -114,7 +120,15 @@ impl Host for TestHost<'_> {
         true
     }
 
+    fn defer_allocation(&mut self, allocate: Box<dyn FnOnce() + Send>) {
+        self.world.deferred_allocations.push(allocate);
+    }
+
     fn note_work(&mut self, work: Work) {
+        if let (0, Work::Messages(count)) = (self.node_id, work) {
+            self.world.stored_count += count;
+            self.stall.take().into_iter().for_each(|stall| stall(self.world));
+        }
         if self.node_id == ACTUATOR && matches!(work, Work::Messages(_)) {
             self.world.now += self.faults.actuator_delay;
         }
@@ -156,6 +170,8 @@ pub struct TestCluster {
     /// By node id.
     workers: [Vec<Box<dyn Worker>>; 6],
     world: World,
+    /// The part of `stored_count` of the second worker. Without a stall, that worker only replays visits.
+    pub replayed_count: usize,
 }
 
 fn create_secret_key(node_id: NodeId) -> SecretKey {
@@ -165,12 +181,16 @@ fn create_secret_key(node_id: NodeId) -> SecretKey {
 impl TestCluster {
     /// One shard of the largest size, so that every buffer is as full as it gets.
     pub fn new(sensor_delay_ns: Time) -> Self {
+        Self::with_loops(SHARD_SIZE_MAX, sensor_delay_ns)
+    }
+
+    pub fn with_loops(loop_count: usize, sensor_delay_ns: Time) -> Self {
         let mut registry = Registry::default();
         quorumloop_inverter::register_controllers(&mut registry);
         let registration = registry.get("inverter").unwrap().clone();
         let sources = vec![SENSORS; registration.program.get_description().sources.len()];
-        let shards = place_loops(LOOP_COUNT, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
-        assert_eq!((shards.len(), LOOP_COUNT), (1, SHARD_SIZE_MAX));
+        let shards = place_loops(loop_count, SHARD_SIZE_MAX, 1, &[0, 1, 2, 3], &sources, ACTUATOR);
+        assert_eq!(shards.len(), 1);
         let keys = (0..=ACTUATOR).map(|node_id| create_secret_key(node_id).derive_public_key()).collect();
         let timing = Timing { sensor_delay_ns, ..TIMING };
         let cluster = Cluster::new(
@@ -183,7 +203,13 @@ impl TestCluster {
             keys,
         );
         let world = World { now: HOUR, ..World::default() };
-        let mut nodes = Self { cluster: Arc::new(cluster.unwrap()), registration, workers: Default::default(), world };
+        let mut nodes = Self {
+            cluster: Arc::new(cluster.unwrap()),
+            registration,
+            workers: Default::default(),
+            world,
+            replayed_count: 0,
+        };
         (0..=ACTUATOR).for_each(|node_id| nodes.restart_node(node_id));
         nodes
     }
@@ -191,7 +217,7 @@ impl TestCluster {
     pub fn restart_node(&mut self, node_id: NodeId) {
         let node = Node::new(self.cluster.clone(), node_id, &create_secret_key(node_id), 2, self.world.now as u128);
         let (shard, world, faults) = (&self.cluster.shards[0], &mut self.world, &Faults::default());
-        let (node, host) = (node.unwrap(), &mut TestHost { node_id, shard, world, faults });
+        let (node, host) = (node.unwrap(), &mut TestHost { node_id, shard, world, faults, stall: None });
         let create_sensors = |loop_id| -> Box<dyn SensorDevice> {
             Box::new(PlantSensors(self.registration.create_plant(&PlantSettings {
                 loop_id,
@@ -206,6 +232,10 @@ impl TestCluster {
         };
     }
 
+    pub fn allocate_standbys(&mut self) {
+        self.world.deferred_allocations.drain(..).for_each(|allocate| allocate());
+    }
+
     /// Returns what the workers allocated.
     pub fn run_periods(&mut self, period_count: i64, faults: &Faults) -> AllocationInfo {
         measure(|| self.run_for(period_count * TIMING.period_ns, faults))
@@ -217,11 +247,49 @@ impl TestCluster {
             for (node_id, workers) in
                 (0..).zip(&mut self.workers).filter(|&(node_id, _)| faults.paused != Some(node_id))
             {
-                let host = &mut TestHost { node_id, shard: &self.cluster.shards[0], world: &mut self.world, faults };
-                let workers = workers.iter_mut().skip((faults.stalled_worker == Some(node_id)).into());
-                workers.for_each(|worker| while worker.poll(host) == Poll::Busy {});
+                let host = &mut TestHost {
+                    node_id,
+                    shard: &self.cluster.shards[0],
+                    world: &mut self.world,
+                    faults,
+                    stall: None,
+                };
+                for (index, worker) in
+                    workers.iter_mut().enumerate().skip((faults.stalled_worker == Some(node_id)).into())
+                {
+                    let stored_count = host.world.stored_count;
+                    while worker.poll(host) == Poll::Busy {}
+                    self.replayed_count += if index == 1 { host.world.stored_count - stored_count } else { 0 };
+                }
             }
         }
+    }
+
+    /// Stops the worker at `worker_index` of replica 0 inside its next visit or replay, for `period_count` periods.
+    pub fn stall_inside_lock(&mut self, worker_index: usize, period_count: i64, faults: &Faults) {
+        let (mut worker, cluster, mut has_stalled) =
+            (self.workers[0].remove(worker_index), self.cluster.clone(), false);
+        for _ in 0..TIMING.period_ns / POLL_INTERVAL {
+            self.run_for(POLL_INTERVAL, faults);
+            let (mut world, is_armed) = (std::mem::take(&mut self.world), !has_stalled);
+            let run_others: &mut dyn FnMut(&mut World) = &mut |world| {
+                std::mem::swap(world, &mut self.world);
+                self.run_for(period_count * TIMING.period_ns, faults);
+                std::mem::swap(world, &mut self.world);
+                has_stalled = true;
+            };
+            let stall = is_armed.then_some(run_others);
+            let host = &mut TestHost { node_id: 0, shard: &cluster.shards[0], world: &mut world, faults, stall };
+            while worker.poll(host) == Poll::Busy {}
+            self.world = world;
+        }
+        assert!(has_stalled, "worker_index={worker_index}");
+        self.workers[0].insert(worker_index, worker);
+    }
+
+    /// Removes the markers of lost blocks, and returns their number.
+    pub fn take_loss_count(&mut self) -> usize {
+        self.world.blocks.extract_if(.., |bytes| bytes.is_empty()).count()
     }
 
     pub fn get_blocks(&self) -> impl Iterator<Item = Block<'_>> {

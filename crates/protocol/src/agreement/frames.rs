@@ -35,7 +35,8 @@ impl RowHeader {
     }
 }
 
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct FrameStore {
     pub layout: FrameLayout,
     loop_count: usize,

@@ -138,7 +138,8 @@ impl Masks {
 }
 
 /// A `slot` argument is a member of a [`SlotSet`], and an `index` a member of a [`LoopSet`].
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Agreement {
     timing: Timing,
     replica_index: usize,

@@ -19,7 +19,8 @@ pub type VersionId = u8;
 
 /// The versions of one peer's status: the one that it has sent, and those that the other two have relayed. A third distinct one
 /// agrees with neither of the others, and only a faulty origin has three, so its bytes are never needed.
-#[derive(Clone, Default)]
+#[derive(educe::Educe, Default)]
+#[educe(Clone)]
 struct Versions {
     /// By sender. The sender of a status that was received directly is its origin.
     ids: [Option<VersionId>; REPLICA_COUNT],
@@ -38,7 +39,8 @@ impl Versions {
 }
 
 /// The masks are about the ballot that is due.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct StatusStore {
     replica_index: usize,
     period: Period,

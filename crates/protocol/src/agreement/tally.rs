@@ -36,7 +36,8 @@ impl Vote {
 }
 
 /// Holds each replica's first vote of its highest ballot.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Tally {
     pub present: ReplicaSlots,
     /// The votes for [`OBSERVED_ID`] in ballot 0, or as a `DECIDED`.

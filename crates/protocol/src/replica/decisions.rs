@@ -57,6 +57,7 @@ impl Replica {
         if !self.unexecuted_loops.contains(index) {
             self.executor.store_decision(index, &value);
         }
+        self.recovered_loops.set_member(index, milestones.needed_recovery);
         self.mispredicted_loops.set_member(index, self.agreement.was_observation_discarded(slot));
     }
 

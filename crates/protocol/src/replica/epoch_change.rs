@@ -152,7 +152,7 @@ impl Replica {
             return;
         }
         // A peer that has missed the last decision checkpoints the slot before it, and its offer needs a second voucher.
-        if let (Some(period), state) = &execution.previous {
+        if let (Some(period), state) = (&execution.previous_period, &execution.previous_state) {
             recovery.checkpoints.vouch_for_state(CheckpointId { slot: head.slot - 1, ..head }, *period, state);
         }
         if head > recovery.checkpoints.get_newest_id() && !has_forgotten_votes {

@@ -12,7 +12,8 @@ use arrayvec::ArrayVec;
 use quorumloop_wire::{Body, Message, ReplicaSet, Request, SlotId, SlotIndex, Time};
 
 /// One peer's requests.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Requests {
     /// By loop: the newest request, and the peer's open slot.
     requests: Box<[(SlotId, Request)]>,

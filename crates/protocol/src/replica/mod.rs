@@ -55,7 +55,8 @@ struct Progress {
 }
 
 /// What a loop needs for checkpoints, restarts and new epochs, and not in a usual period.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 struct Recovery {
     checkpoints: Checkpoints,
     epoch_change: EpochChange,
@@ -74,7 +75,10 @@ struct Recovery {
 /// for all pending input; then [`apply_rules`](Self::apply_rules), which is also due at
 /// [`get_wake_time`](Self::get_wake_time). After that, the caller takes the work that is too slow to do under a lock:
 /// steps to run, outputs and checkpoints to sign, certificates to verify and save, and requests to answer.
-#[derive(Clone)]
+///
+/// `clone_from` allocates nothing if both replicas were created with the same settings and loops.
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Replica {
     settings: Settings,
     replica_index: usize,
@@ -124,6 +128,8 @@ pub struct Replica {
     late_loops: LoopSet,
     /// See [`Self::set_speculation`].
     speculating_loops: LoopSet,
+    /// Their last slot needed a recovery ballot.
+    recovered_loops: LoopSet,
     /// Their last slot needed a recovery ballot, and decided another value than this replica observed.
     mispredicted_loops: LoopSet,
     /// The early vote of their open slot has been taken.
@@ -207,6 +213,7 @@ impl Replica {
             executable_loops: LoopSet::EMPTY,
             late_loops: LoopSet::EMPTY,
             speculating_loops: LoopSet::ALL,
+            recovered_loops: LoopSet::EMPTY,
             mispredicted_loops: LoopSet::EMPTY,
             early_voted_loops: LoopSet::EMPTY,
             rejoining_loops: LoopSet::EMPTY,
@@ -230,6 +237,11 @@ impl Replica {
     /// The loops that have not decided the current period.
     pub fn get_undecided_loops(&self) -> LoopSet {
         self.undecided_loops
+    }
+
+    /// True if the last slot of over half of the loops needed a recovery ballot.
+    pub fn are_most_loops_contested(&self) -> bool {
+        2 * self.recovered_loops.count_members() > self.loops.count_members()
     }
 
     /// True if neither the loop's open slot nor its last decided one is fenced.

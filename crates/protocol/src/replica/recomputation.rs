@@ -41,7 +41,8 @@ struct Run {
 }
 
 /// One loop's state of rule L.
-#[derive(Clone)]
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct Recomputation {
     /// The last decided slot, from which `run` and `verified_proposals` derive.
     head: CheckpointId,

@@ -83,7 +83,10 @@ impl Simulator {
             probe.deliveries.extend(effects.delivery);
         }
         effects.blocks.iter().try_for_each(|(shard, bytes)| {
-            let entry = Entry::Block { node, shard: *shard, bytes };
+            let entry = match bytes.is_empty() {
+                true => Entry::Lost { node, shard: *shard, block_count: 1 },
+                false => Entry::Block { node, shard: *shard, bytes },
+            };
             self.start_detector.observe_entry(&entry);
             sink(entry)
         })

@@ -18,6 +18,8 @@ use quorumloop_protocol::{Clock, FenceGuard, LoopSet, Priority, Replica, Timing}
 use quorumloop_wire::{LoopId, Period, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
+#[derive(educe::Educe)]
+#[educe(Clone)]
 pub struct ReplicaShard {
     pub replica: Replica,
     pub replica_index: usize,
@@ -133,6 +135,7 @@ impl ReplicaShard {
             false => Time::MIN,
         };
         backlog.busy_from.store(busy_from, Relaxed);
+        backlog.is_contested.store(self.replica.are_most_loops_contested(), Relaxed);
         let peer_times = lane.get_replica_links().flat_map(|(_, peer, link)| {
             let verify_at = self.is_certificate_due(peer).then_some(Time::MIN);
             verify_at.into_iter().chain(self.replica.has_request(peer).then(|| link.reply_budget.get_ready_time()))
