@@ -239,6 +239,10 @@ impl Host for FaultyHost<'_> {
         self.state.execute_steps(program, limits, steps, self.host);
     }
 
+    fn defer_allocation(&mut self, allocate: Box<dyn FnOnce() + Send>) {
+        self.host.defer_allocation(allocate);
+    }
+
     fn request_save(&mut self) {
         self.host.request_save();
     }
