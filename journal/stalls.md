@@ -79,9 +79,35 @@ that stole 0.1 to 14%. In the order of their stolen time, `machine/interference`
 - **The standby lacked a job's priority and readings,** which a review found and no test did. The header is now encoded without `..`.
 - **`loom` enabled colors in the log** of the test binaries, through a feature of `tracing-subscriber`. Any user's dependency could have done that.
 
+## Only idle time
+
+The replay at a lag of 32 visits took time that ballots needed. Now the leading copy *detaches* a standby that is 128 visits behind, with the same
+compare-and-swap that appends an entry, so a full log no longer stops the shard either. An idle worker later overwrites the standby under both locks.
+A copy that has diverged, and the standby of a new process, take the same path. A takeover replays before it reads any input.
+
+| Option | Result |
+|---|---|
+| A derived `clone` | Not built. It allocates on a worker, and loses the capacity of each vector |
+| `clone_from`, field by field | Kept. A test counts its allocations |
+| Replaying whenever a worker is idle | Not built. It would still double the work of contested periods, which have no time for a takeover |
+| No replay while most loops of the shard need ballots | Kept. Unlike a limit on time or bytes, a flood cannot trigger it |
+
+Three alternating runs of 1.5 s, or 10 s under interference. The host stole 0.1 to 3.6% in those of `8188885`, in descending order, and up to 0.5% in the others.
+
+| Case | `8188885` | Detaching |
+|---|---|---|
+| `divergent/200`: us per loop | 27.8, 25.9, 23.4 | 17.6, 16.8, 17.3 |
+| The same: missed ppm | 5,653, 53, 0 | 267, 27, 267 |
+| The same with 3 workers: us per loop; missed ppm | | 11.9, 11.0, 12.0; 0, with 100 to 180 us more at p50 |
+| `divergent/worst-liar`: missed ppm | 78,160, 49,853, 18,547 | 2,107, 3,253, 387 |
+| `machine/interference`: missed ppm | | 0, 134, 0, never 2 in a row |
+
+`frequent_stalls_leave_both_copies_of_the_state_identical` required a miss as evidence of its stalls, and has none now. It requires repeats and late
+periods instead, with the same limits on any miss. The `loom` model now includes detaching.
+
 ## What remains
 
 - A stall under the lock of an actuator node, in which the devices are called, still costs that shard's deadlines. One under the lock of a sensor
   node costs stale inputs.
-- A worker that holds either copy for more than about 20 periods fills the log, and the shard then waits for it.
+- While a standby is detached, a stall under the lock stops the shard. So does one during the overwrite.
 - A kill during a stall loses the records that waited.

@@ -69,3 +69,13 @@ What remains, from one profile on that machine: 3 to 5 ms to load the program an
 trial, 2 ms for keys and sockets, and 3 ms to read and verify the checkpoints. The engine verifies those a second time, in
 another 3 ms, and touches about 1.5 MB of buffers per worker. The daemon's `mlockall` faults in the program's code, in 3 to
 4 ms. Doing that later would also fault in the reserved heaps and the threads' stacks, so it stays.
+
+## The standby and the empty disk
+
+In a profile of a restart with 3 workers, the standbys and their logs took over 30 of the 54 ms before the workers started. They are now allocated afterwards.
+The first attempt gained nothing, with 24 to 27 periods against 20 to 25, because the host of the injected faults did not pass the new call on.
+
+A replica without a checkpoint file wrote an empty one, with two `fsync` calls, before its workers started. It no longer does.
+
+With one worker and 200 loops, a profile on a loaded machine shows what remains: 6 ms to load the program and parse its input, 3 for the trial, 6 for keys
+and the stored checkpoints, 13 for the shard's 2,800 page faults, and 8 for the second verification and the worker's buffers.
