@@ -46,4 +46,9 @@ took 26 and 27 us together, against 21 and 58 for the single one.
 
 - Steps in place, without any copy of the state. Repeated steps, aborted steps and discarded candidates all need the old state, so it would have to be recomputed from a snapshot and the log.
 - Hashing states and frames for the record after the vote is sent. That would shorten the p50 by at least the 10 us above, but not the work.
-- Saving a certificate decodes the loop's whole command history to read one period. Its copies take about 5 us per period.
+- Cheaper checkpoints. A profile with call graphs put all of their work at 9% of a replica's. One Merkle tree for equal statements, skipping the fourth signature and encoding
+  certificates on demand would each save about 1%, which no series here can resolve, and each needs a cache with its own lifetime.
+- Verifying a checkpoint signature only once a second replica states the same. That would halve what the benchmark's worst liar adds, but its flood is sized by cost, and
+  another kind of input would then be the worst. A flood is served in idle time, and that time counts as work.
+
+Saving a certificate decoded the loop's whole command history to read one period, which the profile put at 5 us per period. It now decodes one command. That gain was not measured.

@@ -31,6 +31,10 @@ impl CommandHistory {
         Self(split_records(state, fields).filter_map(decode_record).collect())
     }
 
+    pub(crate) fn decode_newest(state: &[u8], fields: &[CommandField]) -> Option<AcceptedCommand> {
+        split_records(state, fields).find_map(decode_record)
+    }
+
     /// Returns the command that was accepted last. It may have expired.
     pub fn find_newest(&self) -> Option<&AcceptedCommand> {
         self.0.first()

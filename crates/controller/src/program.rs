@@ -153,7 +153,7 @@ impl Program {
 
     /// Returns the last operator command that the loop with `state` accepted. It may have expired.
     pub fn find_accepted_command(&self, state: &[u8]) -> Option<AcceptedCommand> {
-        self.get_command_history(state).0.into_iter().next()
+        CommandHistory::decode_newest(&state[self.law.get_command_range()], &self.law.description.command_fields)
     }
 
     /// Returns the operator commands that `state` holds.
