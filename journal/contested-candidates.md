@@ -48,6 +48,19 @@ The decided value in these runs is a merge. No liar of the scenarios tells all p
 On real processes, with every time multiplied by 200 because the host was overloaded, 30 periods had a p50 of 305 ms and no miss, against 376 ms and 2 misses with
 sequential execution. That shows that the candidates run in parallel; it is no measurement at 2 ms.
 
+## A real controller
+
+`examples/long_horizon_mpc.rs` optimises 500 setpoints per step, in step processes as a user's controller does. Its step took 942 us. The scenario is the one above, on real
+processes at 2 ms, in three alternating runs of 1 s at `9bea76a`. The runs between them saw no stolen time.
+
+| Execution | Missed of 500 | p50, us |
+|---|---|---|
+| Eager | 72, 26, 35 | 1,874, 1,853, 1,845 |
+| Sequential | 496, 500, 500 | |
+
+So eager execution turns an outage into 5 to 14% of misses, where added CPU time on the worker misses nothing. The hand-overs to the step processes are the likely difference; I did not trace it.
+The first version planned only while the inverter ran, and the inconsistent source stopped it, so its steps were quick.
+
 ## Options
 
 - *Waiting for a second report, in the liar's status* (not built), would never run a forged frame. The step would start at 4Δ, which leaves it 1,000 us instead of 1,200.

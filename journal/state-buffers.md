@@ -42,6 +42,11 @@ took 26 and 27 us together, against 21 and 58 for the single one.
 
 **The targets remain missed:** the work is 2.0 times the floor's in both cases, against 1.5 and 1.75, and the p50 is 1.3 times, against 1.2.
 
+## The wait for a shared signature
+
+Most late hops are votes that spend about 150 us in the replica. I suspected the Δ/2 for which outputs wait for the remaining steps. In three alternating runs of `latency/200`, with nothing stolen,
+the delay bound was exceeded in 13, 15 and 12% of the loop periods. With a wait of 20 us it was 19, 15 and 12%, and without one 15, 11 and 7%. So the wait is not the cause, and it stays.
+
 ## Not built
 
 - Steps in place, without any copy of the state. Repeated steps, aborted steps and discarded candidates all need the old state, so it would have to be recomputed from a snapshot and the log.
