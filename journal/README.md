@@ -108,4 +108,5 @@ describes the code at the time of writing, and later entries replace some of the
 - [later-states](later-states.md): a new epoch from the state of a peer that is several slots ahead, and the actuator's longest interval between calls.
 - [hosting](hosting.md): workers, shards and waiting from the work and the cores, and the hops that exceeded the delay bound.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
+- [device-stalls](device-stalls.md): a lock for each loop in device nodes, its cost, and where the last hop takes its time.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.

@@ -36,6 +36,8 @@ struct SensorShard {
     /// The channels of all loops, in loop order.
     channels: Vec<f32>,
     sampled_period: Period,
+    /// Monotonic. The process before a restart may have sent other readings for any earlier tick, whatever the wall clock showed.
+    started_at: Time,
     feedback_kind: Kind,
 }
 
@@ -111,7 +113,7 @@ pub fn create_sensor_workers(
             applied: program.get_default_setpoints().repeat(shard.loops.len()),
             channels: vec![0.0; sampling_plan.channel_count * shard.loops.len()],
             sampling_plan,
-            // The process before a restart may have sent other readings for the current period.
+            started_at: wall.monotonic,
             sampled_period: timing.get_period(wall.now),
             feedback_kind: node.device_kind.get_feedback_kind(),
         };
@@ -223,7 +225,8 @@ impl Service for SensorService {
         let next_tick = timing.get_tick(period + 1) - clock.get_offset();
         lane.wake_at.store(next_tick.min(state.timeline.timeline.get_request_time()), Relaxed);
         // After a small backward clock step, replicas still hold the frames that were sent for these periods.
-        let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period);
+        let is_new_period = !(state.sampled_period - FRAME_PERIODS..=state.sampled_period).contains(&period)
+            && timing.get_tick(period) - clock.get_offset() > state.started_at;
         if is_new_period {
             state.sample_loops(node, period);
             host.note_work(Work::Messages(state.loops.len()));

@@ -1,0 +1,44 @@
+# A worker that stalls in a device node
+
+## Problem
+
+A stall under a shard's lock costs all of its loops their deadlines in an actuator node, and their inputs in a sensor node. The design had to remove that without raising the median latency.
+
+## A lock for each loop
+
+It is `327e3cf`, on the branch `device-loop-locks`. Visits overlap and are numbered. One that finds a later number in a loop takes a new
+number and clock reading. An actuator node records its visits in that order, which `loom` checks. A sensor node must record a frame before it sends it, so it gets a spare ring instead.
+Tallies that are private to a worker were not built: a worker that stalls with the votes of two replicas leaves no quorum.
+
+Four alternating runs of 2 s, with nothing stolen and no miss, in us:
+
+| Figure | One lock per shard | One per loop |
+|---|---|---|
+| `latency/200`: p50 | 366, 325, 336, 342 | 370, 364, 346, 373 |
+| Its last stage | 113, 98, 106, 107 | 122, 114, 113, 127 |
+| Its actuator node's work per period | 347, 342, 395, 352 | 423, 383, 421, 437 |
+| Its percent of periods over the delay bound | 11.2, 5.7, 13.1, 8.6 | 26.9, 11.5, 13.2, 18.9 |
+| `work/even`: p50 | 492, 504, 485, 505 | 546, 496, 499, 521 |
+
+In virtual time, with 4 workers per node and those of the device nodes stalled for 4% of 1.5 s, the misses fell from 50 of 150,000 to 0. Neither design had a stale input there. The
+simulation test in which all workers stall for 20% of the time missed nothing with it. It was not measured under interference on real processes.
+
+It was not merged because it is slower and adds code. The cost was not profiled; each atomic exchange may wait for the stores before it, which miss the cache.
+
+## Two frames for one period
+
+An audit run of that design found a sensor node sending two frames for one period, in a phase that steps its clock and restarts it. The cause was inferred from the code, which both designs
+share: a new process skipped the current period of its wall clock, then learnt the timeline and sampled the true current period. It now samples no period whose tick precedes its start on the
+monotonic clock. No test reproduces the fault yet.
+
+## The last hop
+
+Three default runs with one lock per shard and temporary timestamps exceeded the delay bound in 17.5, 13.6 and 14.4% of the loop periods. In the late votes of correct replicas, the medians were:
+
+| Part | us |
+|---|---|
+| In the replica, from the oldest ready output to the sealed datagram | 109 to 161 |
+| From there to the actuator node's poll, which includes the send and the batches of other replicas | 42 to 97 |
+| In the actuator node | About 10 |
+
+Ten microseconds include no verification, so the typical late vote is the third one, which no loop needs. Most of the hop is the slowest replica's own work.
