@@ -101,6 +101,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [audit-timeline](audit-timeline.md): an independent audit of the replicas' timeline on daemons, and of the tests that changed with it.
 - [audit-operations](audit-operations.md): an independent audit of failing steps, trips, the gateway and the changed tests.
 - [audit-data-path](audit-data-path.md): an independent audit of standby copies, references, rule L and the own cryptography, and of the changed tests.
+- [audit-stalls](audit-stalls.md): an independent audit with stalled workers in every node, and on separate machines.
 - [design-review](design-review.md): a review of the layering and the vocabulary.
 - [structure](structure.md): no import cycles in the tools, a build without fault injection, and a test suite that uses every core.
 - [second-review](second-review.md): a review of the protocol and test changes after 0.1.0.
