@@ -33,6 +33,7 @@ It fails on each of three planted faults: a quorum of one vote (9,786 violations
 | `5bcb0e4` | 575 | Many | 300,902 | 26,157 | 700 | 90,152 | 5,242 of 163,603 | 767, 334 |
 | `3119c71` | 330 | Many | 305,971 | 23,895 | 569 | 126,509 | 9,088 of 160,862 | 1,535, 2,649 |
 | `3119c71` | 21 | 0 | 362,895 | 32,383 | 847 | 81,602 | 25 of 189,182 | 5, 93 |
+| `e584962` | 11 | 0 | 365,143 | 30,795 | 885 | 83,658 | 48 of 200,251 | 5, 85 |
 
 The two failed runs overlapped by mistake. With 18 deployments at real-time priority, processes stopped for up to 8 s and steps timed out, which restarts a loop on that replica. That accounts for the
 missing signals and most slow rejoins, and probably for the lost steps. No confirmed command was lost, and nothing was applied late, twice or without a quorum. Findings 2 and 3 come from these runs.
@@ -41,11 +42,12 @@ missing signals and most slow rejoins, and probably for the lost steps. No confi
 
 | | Finding | Outcome |
 |---|---|---|
-| 1 | Since `7997603`, an inconsistent source beside short stalls in all replicas costs 36% of the deadlines, against 9.3% and 9.9% before. While most loops are contested, a standby is neither updated nor attached again | Open |
-| 2 | Steps of one loop timed out on two replicas while workers stalled. The loop raised its alarm, but did not resume in the remaining 2,649 periods, with four correct replicas. `docs/controllers.md` promises 250. A second loop did the same beside a liar | Open, and not reproduced. It may be the unverifiable commit of `docs/promises.md`, but there is no faulty replica to restart |
+| 1 | Since the standby can be detached (`7997603`), an inconsistent source beside continual stalls of 2 workers in every replica costs 36% and 33% of the deadlines, against 9.3% and 9.9% before | Open. The guess that the condition `is_contested` causes it was mostly wrong: one run without it missed 28% |
+| 2 | Steps of one loop timed out on two replicas while workers stalled. The loop raised its alarm, but did not resume in the remaining 2,649 periods, with four correct replicas. `docs/controllers.md` promises 250. A second loop did the same beside a liar | Open. The one attempt to reproduce it caused no timeout. It may be the unverifiable commit of `docs/promises.md`, but there is no faulty replica to restart |
 | 3 | One loop began a new epoch from a state with the liar's mark, and applied it from then on. The harness had corrupted a second replica while the stall kept the first from repairing itself | Consistent with two liars, which the promises exclude. Messages between replicas were not captured, so that is not proven |
+| 4 | A run on another branch caught a restarted sensor node sending two frames for one period | `e584962` removes the [inferred cause](device-stalls.md). It has no test |
 
-Reading the detached standby, the locks per loop in device nodes, the continued ballots, the verifier's carries and the fix of rule L gave no safety fault.
+Reading the detached standby, the locks per loop in device nodes, the continued ballots, the verifier's carries and the fix of rule L gave no safety fault. All but the first were read on their branches, and are in none of these runs.
 
 ## Separate machines
 
