@@ -110,4 +110,6 @@ describes the code at the time of writing, and later entries replace some of the
 - [hosting](hosting.md): workers, shards and waiting from the work and the cores, and the hops that exceeded the delay bound.
 - [stalls](stalls.md): a standby copy of each shard, so that a worker may stall inside the lock.
 - [device-stalls](device-stalls.md): a lock for each loop in device nodes, its cost, and where the last hop takes its time.
+- [durability](durability.md): checks that a new epoch keeps confirmed commands, and the fault in rule L that they led to.
+- [fuzzing](fuzzing.md): which decoders the fuzz targets reach, and the test of the portable code.
 - [model](model.md): the TLA+ model of the safety rules, and what TLC has checked.

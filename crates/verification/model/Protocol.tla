@@ -24,21 +24,24 @@ Symmetry == Permutations(Replicas) \cup Permutations(Frames)
 
 VARIABLES
     log,        \* By replica: its decided values.
+    certified,  \* By replica: the state on its disk, as of its last restart or RESET.
     fence,      \* By replica: a restart has made it forget its votes up to this slot.
     prepares,   \* Votes. An observation is a prepare in ballot 0.
     commits,
     statuses,
     decisions,  \* The pairs of a slot and a value that some replica has decided.
     resets      \* By replica: every state that it could sign when it signed a RESET.
-variables == <<log, fence, prepares, commits, statuses, decisions, resets>>
+variables == <<log, certified, fence, prepares, commits, statuses, decisions, resets>>
 
 Init ==
     /\ log = [r \in Replicas |-> <<>>]
+    /\ certified = log
     /\ fence = [r \in Replicas |-> 0]
     /\ resets = [r \in Replicas |-> {}]
     /\ prepares = {} /\ commits = {} /\ statuses = {} /\ decisions = {}
 
 Max(numbers) == CHOOSE x \in numbers : \A y \in numbers : x >= y
+Prefixes(state) == {SubSeq(state, 1, length) : length \in 0..Len(state)}
 Vote(r, s, b, v) == [replica |-> r, slot |-> s, ballot |-> b, value |-> v]
 Sent(messages, r, s) == {m \in messages : m.replica = r /\ m.slot = s}
 Remembered(messages, r, s) == IF fence[r] < s THEN Sent(messages, r, s) ELSE {}
@@ -70,7 +73,7 @@ Prepare(r, s, v) ==
     /\ ~HasVoted(prepares, r, s, Ballot(r, s))
     /\ IF Ballot(r, s) = 0 THEN v \in Frames \/ <<s, v>> \in decisions ELSE IsChoice(s, Ballot(r, s), v)
     /\ prepares' = prepares \cup {Vote(r, s, Ballot(r, s), v)}
-    /\ UNCHANGED <<log, fence, commits, statuses, decisions, resets>>
+    /\ UNCHANGED <<log, certified, fence, commits, statuses, decisions, resets>>
 
 \* Rule S.
 SendStatus(r, s, b) ==
@@ -78,14 +81,14 @@ SendStatus(r, s, b) ==
     /\ statuses' = statuses \cup {[replica |-> r, slot |-> s, ballot |-> b,
                                    prepares |-> Remembered(prepares, r, s),
                                    commit |-> Last(Remembered(commits, r, s))]}
-    /\ UNCHANGED <<log, fence, prepares, commits, decisions, resets>>
+    /\ UNCHANGED <<log, certified, fence, prepares, commits, decisions, resets>>
 
 \* Rule C.
 Commit(r, s, v) ==
     /\ ~HasVoted(commits, r, s, Ballot(r, s))
     /\ HasQuorum(prepares, s, Ballot(r, s), v)
     /\ commits' = commits \cup {Vote(r, s, Ballot(r, s), v)}
-    /\ UNCHANGED <<log, fence, prepares, statuses, decisions, resets>>
+    /\ UNCHANGED <<log, certified, fence, prepares, statuses, decisions, resets>>
 
 \* Rule D. It also stands for the installation of a certificate.
 IsDecidable(s, v) == <<s, v>> \in decisions \/ \E b \in Ballots : HasQuorum(commits, s, b, v)
@@ -93,12 +96,14 @@ Decide(r, v) ==
     /\ IsDecidable(OpenSlot(r), v)
     /\ log' = [log EXCEPT ![r] = Append(@, v)]
     /\ decisions' = decisions \cup {<<OpenSlot(r), v>>}
-    /\ UNCHANGED <<fence, prepares, commits, statuses, resets>>
+    /\ UNCHANGED <<certified, fence, prepares, commits, statuses, resets>>
 
 \* The clock puts the fence above every slot that has opened. A replica may restart repeatedly.
+\* Its disk may hold any decided state, except one that it learned after it signed a RESET.
 Restart(r) ==
     /\ Cardinality(Restarted \cup {r}) <= RestartCountMax
-    /\ log' = [log EXCEPT ![r] = <<>>]
+    /\ \E state \in Prefixes(IF resets[r] = {} THEN log[r] ELSE certified[r]) :
+        log' = [log EXCEPT ![r] = state] /\ certified' = [certified EXCEPT ![r] = state]
     /\ fence' = [fence EXCEPT ![r] = 1 + Max({0} \cup {d[1] : d \in decisions})]
     /\ UNCHANGED <<prepares, commits, statuses, decisions, resets>>
 
@@ -129,10 +134,22 @@ LaterStates(r) ==
 
 Proposals(r) == CarriedStates(r) \cup LaterStates(r)
 
-\* A replica that has forgotten its votes also signs what 2 peers propose.
+\* True if r can propose state with a base of at least s. Rule L needs a voucher and the proposing peer for it, and one can be the liar.
+HasBase(r, state, s) ==
+    LET IsVouched == \A i \in 1..s : <<i, state[i]>> \in decisions
+        IsClaimed(p) == state \in CarriedStates(p) /\ Len(log[p]) > Len(log[r]) /\ s <= Len(log[p])
+    IN  \/ s <= Len(log[r])
+        \/ state \in LaterStates(r) /\ s <= Len(state) /\ (IsVouched \/ \E p \in Replicas : IsClaimed(p))
+
+\* A replica that has forgotten its votes also signs what 2 peers propose, if their bases reach its certificate.
+FollowedStates(r) ==
+    UNION {{state \in Proposals(p) : state = certified[r] \/ HasBase(p, state, Len(certified[r]))} : p \in Replicas}
+
 SignReset(r) ==
     /\ resets[r] = {}
-    /\ resets' = [resets EXCEPT ![r] = UNION {Proposals(p) : p \in IF fence[r] >= OpenSlot(r) THEN Replicas ELSE {r}}]
+    /\ IF fence[r] >= OpenSlot(r)
+       THEN resets' = [resets EXCEPT ![r] = FollowedStates(r)] /\ UNCHANGED certified
+       ELSE resets' = [resets EXCEPT ![r] = Proposals(r)] /\ certified' = [certified EXCEPT ![r] = log[r]]
     /\ UNCHANGED <<log, fence, prepares, commits, statuses, decisions>>
 
 Next == \E r \in Replicas :
@@ -158,4 +175,7 @@ NoForgedValue ==
 \* The liar is the only fault. It can act as a restarted replica does, so this covers one restart without a liar too.
 NoLostSlot ==
     Restarted = {} => \A state \in NewEpochs, s \in Slots, v \in Values : IsDecidable(s, v) => s <= Len(state) /\ state[s] = v
+
+\* A command is confirmed once 2 correct replicas have saved it, and one of them signs any new epoch.
+NoLostCertificate == \A r \in Replicas : \A state \in NewEpochs \cap resets[r] : certified[r] \in Prefixes(state)
 ==============================================================================

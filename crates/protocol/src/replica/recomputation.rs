@@ -29,9 +29,10 @@ enum Stage {
 #[derive(Clone, Copy)]
 struct Run {
     peer: usize,
-    /// The peer's state. Its base is the last slot of this run whose checkpoint another peer reports, and at first the last decided
-    /// one. A restarted replica keeps its certified slots by comparing bases, so the peer's own claim must not be repeated.
+    /// The peer's state. Its base is the last slot of this run that both `claimed_base` and another peer's checkpoint reach, and at
+    /// first the last decided one. A restarted replica keeps its certified slots by comparing bases, and either peer may lie.
     proposal: EpochProposal,
+    claimed_base: CheckpointId,
     /// Replaces the peer's tags up to its period. A peer that has installed a certificate does not know that slot's value.
     first_tag: Option<ValueTag>,
     /// The slot and the value of the last step that was claimed. At first the last decided slot, and only its period.
@@ -144,7 +145,7 @@ impl Replica {
             };
             let is_pending = |peer: usize| proposals[peer].is_some() && find_verified(peer).is_none_or(is_base_too_old);
             let pending = ReplicaSet::from_predicate(is_pending);
-            self.start_run(index, pending, |peer| Some(proposals[peer]?.state_digest));
+            self.start_run(index, pending, &proposals);
         }
         accepted
     }
@@ -169,7 +170,7 @@ impl Replica {
     }
 
     /// Takes turns among `peers`, each with its own tags and with this replica's commit as the first value.
-    fn start_run(&mut self, index: usize, peers: ReplicaSet, find_digest: impl Fn(usize) -> Option<Digest>) {
+    fn start_run(&mut self, index: usize, peers: ReplicaSet, proposals: &[Option<EpochProposal>; REPLICA_COUNT]) {
         let commit = self.agreement.find_own_commit(self.agreement.get_open_slot(index));
         let first_tags = [None].into_iter().chain(commit.map(|commit| Some(ValueTag::from_value(&commit))));
         let tries: ArrayVec<_, { 2 * REPLICA_COUNT }> =
@@ -177,9 +178,10 @@ impl Replica {
         let (execution, recomputation) = (&self.executor.loops[index], &mut self.recoveries[index].recomputation);
         let Some(&(peer, first_tag)) = tries.get(recomputation.run_count % tries.len().max(1)) else { return };
         let (position, value) = (execution.position, Value::create_empty(execution.period));
-        recomputation.run = find_digest(peer).map(|state_digest| Run {
+        recomputation.run = proposals[peer].map(|proposal| Run {
             peer,
-            proposal: EpochProposal { base: position, state_digest },
+            proposal: EpochProposal { base: position, ..proposal },
+            claimed_base: proposal.base,
             first_tag,
             position,
             value,
@@ -238,7 +240,7 @@ impl Replica {
         let state_digest = Digest::compute(&[&recomputation.result.state]);
         let checkpoint = Checkpoint { loop_id: job.loop_id, id: run.position, period: run.value.period, state_digest };
         if !recovery.epoch_change.reports.find_vouchers(&checkpoint).remove_replica(run.peer).is_empty() {
-            run.proposal.base = run.position;
+            run.proposal.base = run.position.min(run.claimed_base);
         }
         let is_matched = state_digest == run.proposal.state_digest;
         recomputation.run =

@@ -7,11 +7,12 @@ use quorumloop_wire::{Body, Checkpoint, EpochProposal, Period, Report, SlotIndex
 use std::ops::Range;
 
 const LEAD: SlotIndex = 10;
+const FALSE_BASE: SlotIndex = 1000;
 const FIRST_PERIODS: Range<Period> = EPOCH + 1..EPOCH + STALL_PERIODS + 16;
 
-/// Replica 1 proposes the true state of slot [`LEAD`] with a false base. Replica 2 has restarted with `certified`. Returns the
+/// Replica 1 proposes the true state of slot [`LEAD`] with the base `claimed`. Replica 2 has restarted with `certified`. Returns the
 /// base slot of the replica's last proposal of that state.
-fn find_proposed_base(node: &mut Node, periods: Range<Period>, certified: Checkpoint) -> SlotIndex {
+fn find_proposed_base(node: &mut Node, periods: Range<Period>, certified: Checkpoint, claimed: SlotIndex) -> SlotIndex {
     let (status, mut tags, mut checkpoints) = (encode_status(Default::default()), Vec::new(), Vec::new());
     (1..=LEAD).for_each(|slot| ValueTag::from_value(&create_value(EPOCH + slot, b"true")).encode(&mut tags));
     let mut leader_checkpoints = Vec::new();
@@ -30,7 +31,7 @@ fn find_proposed_base(node: &mut Node, periods: Range<Period>, certified: Checkp
             tags: &[],
             period,
         };
-        let proposal = Some(EpochProposal { base: create_checkpoint(1000).id, state_digest });
+        let proposal = Some(EpochProposal { base: create_checkpoint(claimed).id, state_digest });
         let (status, checkpoints) = (Status::from_bytes(&status), &leader_checkpoints[..]);
         let leader = Report { status, proposal, checkpoints, tags: &tags, ..restarted };
         node.receive_named_message(&[1], get_slot_id(LEAD + 1), Body::Report(leader));
@@ -50,7 +51,7 @@ fn the_base_is_the_last_computed_slot_that_another_peer_vouches_for() {
     for (certified, expected_slot) in
         [(create_checkpoint(0), 0), (create_checkpoint(6), 6), (other_state, 0), (create_checkpoint(LEAD + 1), 0)]
     {
-        let base_slot = find_proposed_base(&mut Node::start_voting(0), FIRST_PERIODS, certified);
+        let base_slot = find_proposed_base(&mut Node::start_voting(0), FIRST_PERIODS, certified, FALSE_BASE);
         assert_eq!(base_slot, expected_slot, "certified={certified:?}");
     }
 }
@@ -58,6 +59,16 @@ fn the_base_is_the_last_computed_slot_that_another_peer_vouches_for() {
 #[test]
 fn the_base_rises_when_a_peer_reports_a_checkpoint_after_the_state_was_verified() {
     let node = &mut Node::start_voting(0);
-    assert_eq!(find_proposed_base(node, FIRST_PERIODS, create_checkpoint(0)), 0);
-    assert_eq!(find_proposed_base(node, FIRST_PERIODS.end..FIRST_PERIODS.end + 16, create_checkpoint(6)), 6);
+    assert_eq!(find_proposed_base(node, FIRST_PERIODS, create_checkpoint(0), FALSE_BASE), 0);
+    assert_eq!(
+        find_proposed_base(node, FIRST_PERIODS.end..FIRST_PERIODS.end + 16, create_checkpoint(6), FALSE_BASE),
+        6
+    );
+}
+
+/// The proposing peer is correct, and rule N has carried a liar's value into its last slot. The liar vouches for the result.
+#[test]
+fn the_base_is_at_most_that_of_the_proposing_peer() {
+    let node = &mut Node::start_voting(0);
+    assert_eq!(find_proposed_base(node, FIRST_PERIODS, create_checkpoint(LEAD), LEAD - 1), LEAD - 1);
 }

@@ -112,7 +112,12 @@ impl<'a> ControlLoop<'a> {
     pub fn check_packet(&mut self, packet: &Packet, clock_error: Time) -> Result<(), Violation> {
         let (sender, node_fault) = (packet.sender, self.schedule.scenario.node_fault);
         match packet.class {
-            Some(Class::Signature) => self.safety.record_signature(sender, packet.decode_checkpoint()),
+            Some(Class::Signature) => self.safety.check_signature(sender, packet.decode_checkpoint())?,
+            Some(Class::Fetch) => {
+                if let Body::Report(report) = packet.decode_message().body {
+                    self.safety.durability.record_certificate(sender, report.certified);
+                }
+            }
             Some(Class::Observation | Class::Prepare | Class::Commit) => {
                 let message = packet.expand_message();
                 self.safety.epochs.record_message(sender, &message);

@@ -43,10 +43,10 @@ impl<'a> EpochChecker<'a> {
         }
     }
 
-    /// Returns the state that has `digest`, if a correct replica has computed it.
-    pub fn find_state(&self, digest: Digest) -> Option<Vec<u8>> {
-        let mut states = self.states.keys().map(|&hash| create_state(hash, self.schedule.settings.state_size));
-        states.find(|state| Digest::compute(&[state]) == digest)
+    /// Returns the hash and the slot of the state that has `digest`, if a correct replica has computed it.
+    pub fn find_state(&self, digest: Digest) -> Option<(u64, CheckpointId)> {
+        let mut states = self.states.iter().map(|(&hash, &position)| (hash, position));
+        states.find(|&(hash, _)| Digest::compute(&[&create_state(hash, self.schedule.settings.state_size)]) == digest)
     }
 
     pub fn record_restart(&mut self, replica: usize) {

@@ -5,6 +5,7 @@
 mod adversary;
 mod clocks;
 mod control_loop;
+mod durability;
 mod early_votes;
 mod epochs;
 mod liveness;

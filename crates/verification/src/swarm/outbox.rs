@@ -1,5 +1,6 @@
 //! Collects what one replica sends, executes and reports in the simulated loops.
 
+use super::durability::StateEvent;
 use super::packet::{Packet, open_certificate};
 use super::schedule::{FIRST_LOOP_ID, Schedule};
 use super::step::read_state_hash;
@@ -85,8 +86,9 @@ pub struct Outbox {
     schedule_indexes: Vec<Option<usize>>,
     /// By schedule.
     pub loops: Vec<LoopState>,
-    /// With the index of the schedule.
+    /// Each effect and event has the index of its schedule.
     pub effects: Vec<(usize, Effect)>,
+    pub state_events: Vec<(usize, StateEvent)>,
     /// Each job finishes after its delay.
     pub started_jobs: Vec<(Time, Job)>,
 }
@@ -96,7 +98,8 @@ impl Outbox {
         let mut schedule_indexes = vec![None; schedules[0].loop_count];
         (0..schedules.len()).for_each(|index| schedule_indexes[schedules[index].loop_index] = Some(index));
         let loops = vec![LoopState::default(); schedules.len()];
-        Self { replica_index, schedule_indexes, loops, effects: Vec::new(), started_jobs: Vec::new() }
+        let (effects, state_events, started_jobs) = Default::default();
+        Self { replica_index, schedule_indexes, loops, effects, state_events, started_jobs }
     }
 
     fn find_schedule_index(&self, loop_id: LoopId) -> Option<usize> {

@@ -1,14 +1,17 @@
 //! Drives one production [`Replica`] as the engine does: rules run only on input or at the wake time, and steps,
 //! verifications and replies are jobs that finish later.
 
+use super::durability::StateEvent;
 use super::outbox::{Effect, Job, Outbox};
 use super::packet::{PROOF, Packet, decode_group, encode_certificate, open_certificate};
 use super::schedule::{CLOCK_STEP_MAX, FIRST_LOOP_ID, HOP, MONOTONIC_ORIGIN, Schedule};
-use super::step::{create_state, execute_step, get_first_checkpoint};
+use super::step::{create_state, execute_step, get_first_checkpoint, read_state_hash};
 use crate::proposal::Proposal;
 use crate::random::Random;
 use quorumloop_protocol::{Clock, LoopSet, Priority, Replica, SHARD_SIZE_MAX, StepFailure, StepJob};
-use quorumloop_wire::{Body, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value};
+use quorumloop_wire::{
+    Body, CheckpointId, GroupWriter, Kind, LoopId, Message, REPLICA_COUNT, ReplicaSet, SlotId, Time, Value,
+};
 use std::collections::VecDeque;
 
 /// Packets per simulated loop.
@@ -91,18 +94,21 @@ impl<'a> Process<'a> {
         let Schedule { ref settings, loop_count, checkpoint_phase, .. } = schedules[0];
         let loop_ids = FIRST_LOOP_ID..FIRST_LOOP_ID + loop_count as LoopId;
         let mut replica = Replica::new(settings, loop_ids, index, checkpoint_phase, |_, state| state.fill(0), clock);
-        for (schedule, versions) in schedules.iter().zip(&disk) {
-            replica.set_speculation(schedule.loop_index, random.draw_chance(70));
+        let mut outbox = Outbox::new(schedules, index);
+        for (schedule_index, versions) in disk.iter().enumerate() {
+            replica.set_speculation(schedules[schedule_index].loop_index, random.draw_chance(70));
+            let mut loaded_id = CheckpointId::default();
             if let Some(version) = select_version(versions.len()) {
-                replica
-                    .store_certificate(None, open_certificate(&versions[version]))
-                    .expect("a saved certificate is valid");
+                let certificate = open_certificate(&versions[version]);
+                loaded_id = certificate.checkpoint.id;
+                replica.store_certificate(None, certificate).expect("a saved certificate is valid");
             }
+            outbox.state_events.push((schedule_index, StateEvent::Loaded(loaded_id)));
         }
         Self {
             schedules,
             replica,
-            outbox: Outbox::new(schedules, index),
+            outbox,
             wake_at: Time::MIN,
             paused_until: Time::MIN,
             packets: VecDeque::new(),
@@ -182,7 +188,8 @@ impl<'a> Process<'a> {
             Job::Step(mut job) => {
                 let index = self.outbox.get_schedule_index(job.loop_id);
                 let state = &self.outbox.loops[index];
-                execute_step(&mut job, state.corrupts_steps, &self.schedules[index]);
+                let event = execute_step(&mut job, state.corrupts_steps, &self.schedules[index]);
+                self.outbox.state_events.push((index, event));
                 job.failure = state.fails_steps.then_some(StepFailure::Timeout).or(job.failure);
                 self.replica.complete_step(&mut job);
             }
@@ -272,6 +279,12 @@ impl<'a> Process<'a> {
         replica.save_certificates(|loop_index, certificate| {
             let (index, is_disk_ready) =
                 (outbox.get_schedule_index(FIRST_LOOP_ID + loop_index as LoopId), random.draw_chance(30));
+            // A file that was missing at one start can be back at the next, but it has not protected its steps in between.
+            if is_disk_ready && !disk[index].iter().any(|version| version == certificate) {
+                let opened = open_certificate(certificate);
+                let event = StateEvent::Saved { id: opened.checkpoint.id, state: read_state_hash(opened.state) };
+                outbox.state_events.push((index, event));
+            }
             disk[index].extend(is_disk_ready.then(|| certificate.to_vec()));
             is_disk_ready
         });

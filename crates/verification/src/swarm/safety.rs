@@ -1,5 +1,6 @@
 //! The properties that hold in every schedule, checked on what replicas send, execute and sign.
 
+use super::durability::DurabilityChecker;
 use super::epochs::EpochChecker;
 use super::outbox::Executed;
 use super::packet::Packet;
@@ -17,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 pub struct SafetyChecker<'a> {
     schedule: &'a Schedule<'a>,
+    pub durability: DurabilityChecker,
     pub epochs: EpochChecker<'a>,
     /// The replicas that are or have been Byzantine.
     pub liars: ReplicaSet,
@@ -46,6 +48,7 @@ impl<'a> SafetyChecker<'a> {
         let checkpoint = get_first_checkpoint(schedule);
         Self {
             schedule,
+            durability: DurabilityChecker::default(),
             epochs: EpochChecker::new(schedule, checkpoint.id),
             liars: schedule.find_byzantine_replica().into_iter().collect(),
             corrupted: ReplicaSet::EMPTY,
@@ -68,8 +71,15 @@ impl<'a> SafetyChecker<'a> {
         self.schedule.scenario
     }
 
-    pub fn record_signature(&mut self, signer: usize, checkpoint: Checkpoint) {
+    pub fn check_signature(&mut self, signer: usize, checkpoint: Checkpoint) -> Result<(), Violation> {
         self.signatures.insert((signer, checkpoint));
+        // A state that no replica has computed is a violation when it is installed.
+        if checkpoint.is_reset()
+            && let Some(state) = self.epochs.find_state(checkpoint.state_digest)
+        {
+            self.durability.check_reset(signer, checkpoint, state, self.liars)?;
+        }
+        Ok(())
     }
 
     /// A Byzantine replica can sign anything, but only in its own name.

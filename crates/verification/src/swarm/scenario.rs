@@ -121,6 +121,8 @@ pub struct Scenario {
     pub has_false_reports: bool,
     /// Most of those reports claim that it has decided the recipient's open slot, with a value of its choice.
     pub has_false_lead: bool,
+    /// One survivor pauses during the onset. All replicas get the claim about its open slot, with a base far ahead.
+    pub has_false_base: bool,
     /// Steps take up to 3 periods while the faults last, so execution lags behind agreement.
     pub has_slow_steps: bool,
     /// The shard has 16 to 70 simulated loops, which compete for the buffers that they share.
@@ -223,6 +225,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
         ("restart-byzantine-consistent", Byzantine, Net::None, Node::Restarts(1, 1), 40, 0, Recovers(150)),
         ("restart-byzantine-two", Byzantine, Net::None, Node::Restarts(2, 2), 40, 0, Recovers(250)),
         ("restart-byzantine-all", Byzantine, Net::None, Node::Restarts(3, 3), 40, 0, Recovers(250)),
+        ("leader-false-base", Byzantine, Net::MutedSurvivor, Node::Restarts(1, 1), 60, 150, Recovers(250)),
         ("restart-down-consistent", Crash(100), Net::None, Node::Restarts(1, 1), 30, 0, Recovers(150)),
         ("moving-consistent", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
         ("moving", Byzantine, Net::None, Node::MovingLiar(10), 40, 0, Masked),
@@ -308,6 +311,7 @@ pub fn get_scenarios() -> Vec<Scenario> {
             has_late_commits: name.ends_with("-late-commits"),
             has_false_reports: permanent_fault == Byzantine && (name.contains("false-restart-") || node_fault.loses_votes()),
             has_false_lead: name.starts_with("leader-"),
+            has_false_base: name.contains("false-base"),
             has_slow_steps: name == "slow-steps",
             has_wide_shard: name.starts_with("wide-"),
             has_sensor_delay: name.starts_with("delayed-"),

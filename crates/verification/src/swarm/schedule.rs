@@ -258,6 +258,10 @@ impl<'a> Schedule<'a> {
                 self.faults.extend(times.map(|time| (time, Fault::RestartActuator)));
             }
         }
+        if self.scenario.has_false_base {
+            let pause = Fault::Pause { replica: self.get_survivors()[1], until: self.onset_ends_at };
+            self.faults.push((self.draw_onset_time(random), pause));
+        }
         if self.scenario.network_fault == NetworkFault::Asynchrony {
             self.draw_short_pauses(random);
         }

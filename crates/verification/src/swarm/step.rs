@@ -1,5 +1,6 @@
 //! The simulated controller: a hash chain over its inputs.
 
+use super::durability::StateEvent;
 use super::scenario::NodeFault;
 use super::schedule::Schedule;
 use quorumloop_protocol::{StepFailure, StepJob};
@@ -32,15 +33,17 @@ pub fn compute_state_hash(
     input.frames.iter().fold(hash, |hash, frame| xxh3_64_with_seed(frame, hash))
 }
 
-pub fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) {
+pub fn execute_step(job: &mut StepJob, is_corrupt: bool, schedule: &Schedule) -> StateEvent {
     let StepJob { loop_id, previous_period, is_state_lost, .. } = *job;
     let (input, state, setpoints) = job.get_arguments();
     let hash = compute_state_hash(state, &input, loop_id, previous_period, is_state_lost) ^ u64::from(is_corrupt);
+    let previous_state = read_state_hash(state);
     state.as_chunks_mut().0.fill(hash.to_le_bytes());
     setpoints.copy_from_slice(&compute_setpoints(hash));
     let may_fail = schedule.scenario.node_fault == NodeFault::FailingInputs
         && schedule.settings.timing.get_tick(input.period) < schedule.faults_end_at;
     job.failure = (may_fail && hash.is_multiple_of(3)).then_some(StepFailure::Panic);
+    StateEvent::Computed { previous_state, state: hash }
 }
 
 /// The `RESET` with which the loop's first epoch began.

@@ -63,7 +63,9 @@ impl Adversary<'_> {
 
     /// Proposes the true result of a slot that nobody has decided. Replicas with the same open slot get the same one.
     fn claim_lead(&mut self, view: &SystemView, recipient: usize, report: Report) {
-        let (Some(replica), (head, previous_period)) = (view.replicas[recipient], view.get_head(recipient)) else {
+        let has_false_base = self.schedule.scenario.has_false_base;
+        let target = if has_false_base { self.schedule.get_survivors()[1] } else { recipient };
+        let (Some(replica), (head, previous_period)) = (view.replicas[target], view.get_head(target)) else {
             return;
         };
         let random = &mut Random::new(self.schedule.seed ^ previous_period as u64);
@@ -74,10 +76,11 @@ impl Adversary<'_> {
         let state_hash = compute_state_hash(state, &proposal.to_input(), loop_id, previous_period, head.slot == 0);
         let state_digest = Digest::compute(&[&create_state(state_hash, state.len())]);
         ValueTag::from_value(&proposal.to_value()).encode(&mut tags);
+        let base = CheckpointId { slot: if has_false_base { NUMBER_MAX } else { head.slot + 1 }, ..head };
         let body = Body::Report(Report {
             status: random.draw_item(&[Status::UNKNOWN, report.status]),
             is_voting: false,
-            proposal: Some(EpochProposal { base: CheckpointId { slot: head.slot + 1, ..head }, state_digest }),
+            proposal: Some(EpochProposal { base, state_digest }),
             tags: &tags,
             ..report
         });
@@ -114,8 +117,9 @@ impl Adversary<'_> {
         let signers = *signers;
         if signers.has_quorum()
             && self.random.draw_chance(self.epoch_attack.certificate_percent)
-            && let Some(state) = view.history.epochs.find_state(reset.state_digest)
+            && let Some((state_hash, _)) = view.history.epochs.find_state(reset.state_digest)
         {
+            let state = create_state(state_hash, self.schedule.settings.state_size);
             let delay = self.random.draw_number(1..=3 * RESET_PERIODS * self.schedule.get_period_ns());
             let recipient = self.random.draw_item(&self.peers);
             self.send_forgery(view, view.now + delay, recipient, view.get_open_slot(recipient), |forger| {

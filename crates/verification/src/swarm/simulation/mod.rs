@@ -238,6 +238,7 @@ impl<'a> Simulation<'a> {
         check_property!(process.get_due_time() > now, "future wake time", "replica={replica}, clock={clock:?}");
         let (effects, jobs) =
             (std::mem::take(&mut process.outbox.effects), std::mem::take(&mut process.outbox.started_jobs));
+        let state_events = std::mem::take(&mut process.outbox.state_events);
         self.visit_loops(|this, index| {
             let process = this.processes[replica].as_ref().expect("the replica runs");
             this.loops[index].check_replica(replica, &process.replica)
@@ -247,6 +248,11 @@ impl<'a> Simulation<'a> {
         for (index, effect) in effects {
             self.apply_effect(index, replica, effect, &mut send_count)
                 .map_err(|violation| self.attribute_violation(index, violation))?;
+        }
+        for (index, event) in state_events {
+            let safety = &mut self.loops[index].safety;
+            let result = safety.durability.check_event(replica, event, safety.liars);
+            result.map_err(|violation| self.attribute_violation(index, violation))?;
         }
         jobs.into_iter().for_each(|(delay, job)| self.push_event(now + delay, Event::Completion(replica, job)));
         (0..self.loops.len())
