@@ -7,8 +7,8 @@ const TIME_NAMES: &str =
     "t time timestamp datetime dtm seconds utc timeofday localtime unixtime elapsedtime relativetime";
 const FREQUENCY_NAMES: &str = "f hz freq frequency gridfrequency systemfrequency linefrequency mainsfrequency";
 const VOLTAGE_NAMES: &str = "v u vpu upu vrms urms volt volts voltage gridvoltage acvoltage linevoltage mainsvoltage";
-/// `*` stands for the label of a phase.
-const PHASE_VOLTAGE_NAMES: &str = "v* u* voltage* *voltage phase*voltage voltagephase* phasevoltage* gridvoltage*";
+/// What precedes the label of a phase in a name that ends with it.
+const PHASE_PREFIXES: [&str; 6] = ["v", "u", "voltage", "voltagephase", "phasevoltage", "gridvoltage"];
 const VOLTAGE_UNITS: &str = "v kv mv volt volts kilovolt kilovolts pu perunit percent pct rms vrms kvrms rmsv rmskv";
 const LINE_TO_NEUTRAL_LABELS: [[&str; 3]; 7] = [
     ["a", "b", "c"],
@@ -66,7 +66,10 @@ pub fn is_voltage(label: &str) -> bool {
 }
 
 pub fn is_phase_voltage(label: &str, phase: &str) -> bool {
-    let is_name = |name: &str| PHASE_VOLTAGE_NAMES.split(' ').any(|pattern| pattern.replace('*', phase) == name);
+    let is_name = |name: &str| match name.strip_suffix("voltage") {
+        Some(start) => matches!(start.strip_suffix(phase), Some("" | "phase")),
+        None => name.strip_suffix(phase).is_some_and(|prefix| PHASE_PREFIXES.contains(&prefix)),
+    };
     match_label(label, is_name, |unit| is_listed(VOLTAGE_UNITS, unit))
 }
 

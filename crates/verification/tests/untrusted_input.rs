@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorumloop_verification::fuzzing::{ReplicaFuzzer, exercise_decoders};
+use quorumloop_verification::fuzzing::{ReplicaFuzzer, exercise_file_decoders, exercise_wire_decoders};
 
 /// Mostly small bytes, which pass the checks on types, sizes and the high bits of numbers.
 fn generate_bytes(size_max: usize) -> impl Strategy<Value = Vec<u8>> {
@@ -14,7 +14,8 @@ proptest! {
 
     #[test]
     fn decoders_accept_or_reject_any_bytes(bytes in generate_bytes(200)) {
-        exercise_decoders(&bytes);
+        exercise_wire_decoders(&bytes);
+        exercise_file_decoders(&bytes);
     }
 }
 

@@ -8,7 +8,7 @@ mod decoder;
 mod encoder;
 mod model;
 
-pub(crate) use decoder::Decompressor;
+pub use decoder::Decompressor;
 pub use encoder::Compressor;
 
 /// The most bytes of entries in a chunk. A writer ends one after 1 MiB, and the largest block has under 10 MiB.
@@ -28,7 +28,7 @@ enum Column {
     Literals,
 }
 
-const COLUMN_COUNT: usize = Column::Literals as usize + 1;
+pub const COLUMN_COUNT: usize = Column::Literals as usize + 1;
 
 /// Moves the next bytes of an entry to the columns, or from them. An entry is followed by zeros without end.
 trait Coder {

@@ -1,15 +1,15 @@
-//! Interprets arbitrary bytes as untrusted input. The property tests and the targets in `fuzz/` share this.
+//! Arbitrary messages, clock readings and jobs at one replica.
 
+use super::wire::decode_messages;
 use crate::proposal::{FORGED, FRAME_SIZE, Proposal, SOURCE_COUNT, get_readings};
-use quorumloop_engine::Block;
 use quorumloop_protocol::{
     Clock, Effects, Event, Execution, ExecutionMode, FrameLayout, LoopSet, OpenedCertificate, Priority, Replica,
     Settings, StepFailure, StepJob, Timing,
 };
 use quorumloop_wire::{
     Body, Certificate, Checkpoint, CheckpointId, CheckpointPart, Digest, EpochProposal, GroupWriter, History, LoopId,
-    MerkleTree, Message, MessageGroup, NUMBER_MAX, OutputStatement, PAYLOAD_SIZE_MAX, Proof, REPLICA_COUNT, Reader,
-    ReplicaSet, Report, Request, STATUS_SIZE_MAX, Sample, SignedBatch, SlotId, Status, ValueTag, parse_datagram,
+    Message, MessageGroup, NUMBER_MAX, PAYLOAD_SIZE_MAX, REPLICA_COUNT, Reader, ReplicaSet, Report, Request,
+    STATUS_SIZE_MAX, Sample, SlotId, Status, ValueTag,
 };
 use std::ops::Range;
 
@@ -19,48 +19,6 @@ const LOOP_COUNT: usize = (LOOP_IDS.end - LOOP_IDS.start) as usize;
 const TIMING: Timing = Timing::new(2_000_000, 250_000);
 const STATE: [u8; 8] = [0; _];
 const PROOF: [u8; 66] = [0; _];
-
-fn decode_messages(payload: &[u8]) -> impl Iterator<Item = Message<'_>> {
-    MessageGroup::decode_all(payload).flat_map(MessageGroup::get_messages)
-}
-
-/// Runs every decoder on `bytes`. Panics if one does, or if what it accepts does not encode to an equal value.
-pub fn exercise_decoders(bytes: &[u8]) {
-    let (mut encoded, tree) = (Vec::new(), &mut MerkleTree::default());
-    for message in decode_messages(bytes) {
-        encoded.clear();
-        message.encode(&mut encoded);
-        assert!(decode_messages(&encoded).eq([message]));
-    }
-    if let Ok(sample) = Sample::decode(&mut Reader::new(bytes)) {
-        encoded.clear();
-        sample.encode(&mut encoded);
-        assert!(bytes.starts_with(&encoded));
-    }
-    if let Ok(checkpoint) = Checkpoint::parse(bytes) {
-        encoded.clear();
-        checkpoint.encode(&mut encoded);
-        assert_eq!(encoded, bytes);
-    }
-    if let Ok(batch) = SignedBatch::parse(bytes)
-        && let Ok(root) = batch.compute_root(tree)
-    {
-        let single_root = batch.select_range(0..1, tree, |single| single.compute_root(&mut MerkleTree::default()));
-        assert_eq!(single_root, Ok(root));
-    }
-    if let Ok(certificate) = Certificate::parse(bytes) {
-        assert!(certificate.get_signers().len() >= 2);
-    }
-    if let Some(history) = Status::from_bytes(bytes).decode_history() {
-        encoded.clear();
-        history.encode(&mut encoded);
-        let decoded = Status::from_bytes(&encoded).decode_history().expect("an encoded history decodes");
-        assert!(encoded.len() <= STATUS_SIZE_MAX && (decoded == history || bytes.len() > STATUS_SIZE_MAX));
-    }
-    _ = Proof::parse(bytes).map(|proof| proof.compute_root([bytes].into_iter(), tree));
-    _ = (OutputStatement::parse(bytes), parse_datagram(bytes));
-    assert!(Block::parse(bytes).into_iter().flatten().count() <= bytes.len());
-}
 
 /// Yields choices from arbitrary bytes, and zeros once they run out.
 struct Script<'a>(Reader<'a>);
