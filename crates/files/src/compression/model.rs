@@ -78,7 +78,9 @@ impl LoopModel {
         for (source, frame) in self.frames.iter().enumerate().filter(|(_, frame)| frame.period == period) {
             words[2 + source] = hash_frame(period as Period, source, &frame.readings).to_le_bytes();
         }
-        if !coder.transfer_match(words.get(..2 + frame_count).unwrap_or_default().as_flattened()) {
+        let prediction = words.get(..2 + frame_count).unwrap_or_default().as_flattened();
+        // With too many frames there is no prediction. A corrupt chunk can still claim a match, which would shorten the row.
+        if !coder.transfer_match(prediction) || prediction.is_empty() {
             transfer_update::<8>(coder, Column::Structure, &mut self.epoch);
             transfer_update::<8>(coder, Column::Structure, &mut self.slot);
             (0..frame_count).for_each(|source| self.transfer_frame_name(coder, period, source, hash_frame));
