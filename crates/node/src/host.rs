@@ -11,12 +11,15 @@ use spin::mutex::SpinMutex;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 /// Two readings further apart than this were interrupted, and say nothing about the offset between the clocks.
 const CLOCK_PAIR_TOLERANCE: Time = 2_000;
 /// In between, one reading of the monotonic clock gives both times.
 const STEP_CHECK_INTERVAL: Time = 10_000;
+/// About a microsecond, which leaves the core to its other hardware thread.
+const SPIN_PAUSE_COUNT: usize = 50;
 
 /// The engine's monotonic clock. Unlike `CLOCK_MONOTONIC`, it counts the time during which the host was suspended.
 const ELAPSED_CLOCK: ClockId = ClockId::Boottime;
@@ -51,6 +54,8 @@ struct Resources {
     rings: RecordRings,
     store: CheckpointStore,
     sleepers: Vec<CachePadded<Sleeper>>,
+    /// The calls of [`Host::wake_workers`], which end [`SystemHost::spin_if_spare`].
+    wake_count: CachePadded<AtomicU32>,
     /// By worker; empty unless the node is a replica.
     step_runners: Vec<StepRunner>,
     deferred_allocation: SpinMutex<Option<Box<dyn FnOnce() + Send>>>,
@@ -66,6 +71,9 @@ pub struct SystemHost {
     polled_links: Vec<LinkSet>,
     /// The worker's last poll was idle, but left the datagrams of those links unread.
     pub(crate) is_throttled: bool,
+    /// The worker has polled a lane since the last [`Self::spin_if_spare`].
+    has_polled: bool,
+    last_wake_count: u32,
 }
 
 impl SystemHost {
@@ -91,8 +99,17 @@ impl SystemHost {
             sleepers,
             step_runners,
             deferred_allocation: None.into(),
+            wake_count: Default::default(),
         });
-        Ok(Self { resources, worker_index: 0, clock: read_system_clock(), polled_links, is_throttled: false })
+        Ok(Self {
+            resources,
+            worker_index: 0,
+            clock: read_system_clock(),
+            polled_links,
+            is_throttled: false,
+            has_polled: false,
+            last_wake_count: 0,
+        })
     }
 
     pub(crate) fn clone_for_worker(&self, worker_index: usize) -> Self {
@@ -123,6 +140,24 @@ impl SystemHost {
     pub(crate) fn continue_initialization(&self, time_slice: Time) -> bool {
         let runner = self.resources.step_runners.get(self.worker_index);
         runner.is_some_and(|runner| runner.continue_initialization(time_slice))
+    }
+
+    /// Returns the index and the shard of this worker's first usual lane.
+    pub(crate) fn find_first_lane(&self) -> Option<(usize, &Shard)> {
+        let node = self.get_node();
+        node.get_shards().enumerate().find(|&(index, _)| node.get_usual_worker(index) == self.worker_index)
+    }
+
+    /// If the worker serves no lane, waits until the monotonic time `until` or a wake-up. Each of its polls would take cache
+    /// lines from the workers that serve one.
+    pub(crate) fn spin_if_spare(&mut self, until: Time) {
+        let wake_count = &self.resources.wake_count;
+        if !std::mem::take(&mut self.has_polled) && !self.is_throttled {
+            while wake_count.load(Relaxed) == self.last_wake_count && read_time(ELAPSED_CLOCK) < until {
+                (0..SPIN_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
+            }
+        }
+        self.last_wake_count = wake_count.load(SeqCst);
     }
 
     fn get_sleeper(&self) -> &Sleeper {
@@ -198,7 +233,7 @@ impl Host for SystemHost {
     fn poll_links(&mut self, shard: ShardId) -> LinkSet {
         let network = &self.resources.network;
         let links = network.poll_links(shard);
-        self.polled_links[network.get_lane_index(shard)] = links;
+        (self.polled_links[network.get_lane_index(shard)], self.has_polled) = (links, true);
         links
     }
 
@@ -236,6 +271,7 @@ impl Host for SystemHost {
     }
 
     fn wake_workers(&mut self) {
+        self.resources.wake_count.fetch_add(1, SeqCst);
         for sleeper in self.resources.sleepers.iter().filter(|sleeper| sleeper.is_sleeping.load(SeqCst)) {
             // The only failure is a counter that is already full.
             _ = rustix::io::write(&sleeper.wake_event, &1_u64.to_ne_bytes());

@@ -15,6 +15,7 @@ mod storage;
 mod stored_state;
 #[allow(unsafe_code)]
 mod system;
+mod warm_up;
 
 pub use disk_space::DiskSpace;
 pub use host::{SystemHost, read_system_clock};

@@ -4,16 +4,17 @@
 //! connected to one peer, so the kernel sorts the datagrams and drops those of strangers.
 
 use crate::system::udp;
+use arrayvec::ArrayVec;
 use quorumloop_engine::{LinkSet, Node, Reception};
 use quorumloop_wire::{DATAGRAM_SIZE_MAX, NodeId, ShardId};
-use rustix::event::{Timespec, epoll};
+use rustix::event::{PollFd, PollFlags, Timespec, epoll};
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 /// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
 pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
@@ -21,6 +22,8 @@ pub const SOCKET_BUFFER_SIZE: usize = 1 << 20;
 pub const SEGMENT_COUNT_MAX: usize = 44;
 /// After its route has refused segmentation, a link does this many sends without it, and then tries again.
 pub const SEGMENTATION_RETRY_SEND_COUNT: u32 = 1000;
+/// Up to this many sockets, `poll` takes under a microsecond.
+const DIRECT_POLL_LINK_COUNT_MAX: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
@@ -45,6 +48,8 @@ struct Link {
 struct Lane {
     links: Vec<Link>,
     epoll: OwnedFd,
+    /// See [`Network::enable_direct_polling`].
+    is_polled_directly: AtomicBool,
 }
 
 pub struct Network {
@@ -67,7 +72,7 @@ impl Link {
         }
         // Both offloads only save system calls, so a kernel without them still works.
         _ = udp::enable_coalescing(socket.as_fd());
-        let can_segment = udp::set_segment_size(socket.as_fd(), DATAGRAM_SIZE_MAX).is_ok();
+        let can_segment = udp::supports_segmentation(socket.as_fd());
         Ok(Self {
             peer,
             port_offset,
@@ -78,10 +83,11 @@ impl Link {
         })
     }
 
-    fn send_bytes(&self, bytes: &[u8], is_segmented: bool) -> io::Result<usize> {
-        let send = || match is_segmented || !self.can_segment {
-            true => self.socket.send(bytes),
-            false => udp::send_unsegmented(self.socket.as_fd(), bytes),
+    /// A single datagram is cheaper without segmentation, which puts it into a page that the receiver shares.
+    fn send_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        let send = || match bytes.len() {
+            ..=DATAGRAM_SIZE_MAX => self.socket.send(bytes),
+            _ => udp::send_segments(self.socket.as_fd(), bytes, DATAGRAM_SIZE_MAX as u16),
         };
         // A pending error is about an earlier datagram, sent while the peer was down.
         send().or_else(|error| if error.kind() == io::ErrorKind::ConnectionRefused { send() } else { Err(error) })
@@ -97,16 +103,16 @@ impl Link {
     }
 
     fn send_separately(&self, datagrams: &[u8]) -> u64 {
-        datagrams.chunks(DATAGRAM_SIZE_MAX).filter(|datagram| self.send_bytes(datagram, false).is_err()).count() as u64
+        datagrams.chunks(DATAGRAM_SIZE_MAX).filter(|datagram| self.send_bytes(datagram).is_err()).count() as u64
     }
 
     fn send_segments(&self, datagrams: &[u8]) -> u64 {
-        let Err(error) = self.send_bytes(datagrams, true) else { return 0 };
+        let Err(error) = self.send_bytes(datagrams) else { return 0 };
         // These errors can mean that the route's device cannot segment, or that its MTU is too small for that. They
         // have other causes too, such as a blackhole route, but then a single datagram fails as well.
         let (first, others) = datagrams.split_at(datagrams.len().min(DATAGRAM_SIZE_MAX));
         if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::INVAL | Errno::MSGSIZE))
-            && self.send_bytes(first, false).is_ok()
+            && self.send_bytes(first).is_ok()
         {
             self.unsegmented_send_count.store(SEGMENTATION_RETRY_SEND_COUNT, Relaxed);
             return 1 + self.send_separately(others);
@@ -119,7 +125,8 @@ impl Lane {
     fn open(local: SocketAddr, remotes: Vec<(NodeId, u16, SocketAddr)>) -> io::Result<Self> {
         // The links share the port with each other, but must not share it with another process.
         drop(UdpSocket::bind(local)?);
-        let mut lane = Self { links: Vec::new(), epoll: epoll::create(epoll::CreateFlags::CLOEXEC)? };
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let mut lane = Self { links: Vec::new(), epoll, is_polled_directly: false.into() };
         for (peer, port_offset, remote) in remotes {
             let link = Link::open(peer, port_offset, local, remote)?;
             epoll::add(
@@ -176,6 +183,16 @@ impl Network {
         Ok(())
     }
 
+    /// Replaces `epoll` by `poll` in the lanes with few links, whose descriptors then never become readable. That spares each
+    /// datagram a callback which contends with the polling worker; see `journal/critical-path.md`.
+    pub(crate) fn enable_direct_polling(&self) {
+        for lane in self.lanes.iter().filter(|lane| lane.links.len() <= DIRECT_POLL_LINK_COUNT_MAX) {
+            lane.is_polled_directly.store(true, Relaxed);
+            // A socket that stays registered is only slower.
+            lane.links.iter().for_each(|link| _ = epoll::delete(&lane.epoll, &link.socket));
+        }
+    }
+
     /// Sends that failed, mostly because a peer was unreachable or its buffer full.
     pub fn get_send_error_count(&self) -> u64 {
         self.send_error_count.load(Relaxed)
@@ -215,9 +232,16 @@ impl Network {
 
     #[inline]
     pub fn poll_links(&self, shard: ShardId) -> LinkSet {
+        let (lane, timeout) = (&self.lanes[self.get_lane_index(shard)], Some(&Timespec::default()));
+        if lane.is_polled_directly.load(Relaxed) {
+            let mut sockets: ArrayVec<_, DIRECT_POLL_LINK_COUNT_MAX> =
+                lane.links.iter().map(|link| PollFd::new(&link.socket, PollFlags::IN)).collect();
+            // After a failure no socket has an event.
+            _ = rustix::event::poll(&mut sockets, timeout);
+            return sockets.iter().rfold(0, |links, socket| links << 1 | LinkSet::from(!socket.revents().is_empty()));
+        }
         let mut events = [MaybeUninit::uninit(); LinkSet::BITS as usize];
-        let result =
-            epoll::wait(&self.lanes[self.get_lane_index(shard)].epoll, &mut events, Some(&Timespec::default()));
+        let result = epoll::wait(&lane.epoll, &mut events, timeout);
         result.map_or(0, |(events, _)| events.iter().map(|event| 1 << event.data.u64()).sum())
     }
 

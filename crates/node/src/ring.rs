@@ -16,6 +16,7 @@ const WRITTEN: usize = 0;
 const LOST: usize = 1;
 const READ: usize = 16;
 const HEADER_WORD_COUNT: usize = 32;
+const CACHE_LINE_WORD_COUNT: usize = 8;
 /// The reader may stall this long before blocks are lost.
 const SLACK_PERIODS: usize = 512;
 /// Attempts to take a lane's writer lock. The engine already serializes nearly all writes of a lane.
@@ -101,6 +102,17 @@ impl RecordRings {
             position += chunks.len() as u64;
         }
         header[WRITTEN].store(position, Release);
+    }
+
+    /// Takes exclusive ownership of the cache lines that the lane's next period will write. Changes no word.
+    pub(crate) fn prefetch_period(&self, lane_index: usize) {
+        let (header, data) = self.get_ring(lane_index);
+        for words in get_segments(data, header[WRITTEN].load(Relaxed), data.len() / SLACK_PERIODS) {
+            words
+                .iter()
+                .step_by(CACHE_LINE_WORD_COUNT)
+                .for_each(|word| _ = word.compare_exchange(0, 0, Relaxed, Relaxed));
+        }
     }
 
     /// Moves the lane's next block into `block`. Only one thread may read.

@@ -4,6 +4,7 @@ use crate::duty_limit::DutyLimit;
 use crate::host::create_sleep;
 use crate::saving::{DiskThread, WriteRequest, save_certificates};
 use crate::system::scheduler::{has_real_time_policy, pin_thread, set_fifo_policy, set_normal_policy};
+use crate::warm_up::WarmUp;
 use crate::{CheckpointFile, SystemHost};
 use quorumloop_engine::{Host, Poll, Worker};
 use quorumloop_wire::Time;
@@ -18,8 +19,6 @@ use std::thread::{Builder, JoinHandle};
 
 /// In [`Polling::Hybrid`], how long before the tick a worker wakes.
 const WAKE_MARGIN: Time = 150_000;
-/// About a microsecond between polls, which leaves the core to its other hardware thread.
-const IDLE_PAUSE_COUNT: usize = 50;
 /// Polls in a row of one worker, before the next of its thread has a turn.
 const TURN_POLL_COUNT: usize = 4;
 /// Bounds the time to notice a stop request, or a step that has timed out.
@@ -109,7 +108,12 @@ impl Runtime {
         let (host, stride) = (nodes[0].0.clone(), thread_count.div_ceil(nodes.len()));
         let mut runtime = Self { host, is_stopping: Arc::default(), threads: Vec::new(), policy: String::new() };
         let mut shares: Vec<(Vec<_>, Vec<_>)> = (0..thread_count).map(|_| Default::default()).collect();
+        let node_count = nodes.len();
         for (node_index, (host, workers)) in nodes.into_iter().enumerate() {
+            let lane_count = host.get_node().get_shards().count();
+            if scheduling.polling == Polling::Busy && node_count * lane_count <= thread_count {
+                host.get_network().enable_direct_polling();
+            }
             for (index, worker) in workers.into_iter().enumerate() {
                 shares[(node_index * stride + index) % thread_count].extend([(worker, host.clone_for_worker(index))]);
             }
@@ -194,7 +198,7 @@ fn run_workers(
     let mut sleep = create_sleep(&sleeping_hosts);
     let mut duty_limit =
         has_real_time_policy().then(|| DutyLimit::new(timing.period_ns, hosts[0].read_clock().monotonic));
-    let mut initialization_at = Time::MIN;
+    let (mut initialization_at, mut warm_up) = (Time::MIN, (polling == Polling::Busy).then(WarmUp::new));
     while !is_stopping.load(Relaxed) {
         let (mut wake_at, mut is_busy) = (Time::MAX, false);
         for (worker, host) in workers.iter_mut().zip(&mut hosts) {
@@ -224,8 +228,11 @@ fn run_workers(
                 clock.monotonic + if slice_count > 0 { 4 * slice_count * time_slice } else { SLEEP_DURATION_MAX };
             continue;
         }
-        if polling == Polling::Busy {
-            (0..IDLE_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
+        if let Some(warm_up) = &mut warm_up {
+            warm_up.prepare_period(&hosts[0], clock.monotonic);
+            if let [host] = &mut hosts[..] {
+                host.spin_if_spare(wake_at.min(clock.monotonic + timing.delay_bound_ns / 10));
+            }
             continue;
         }
         let mut duration = wake_at.min(initialization_at).saturating_sub(clock.monotonic);

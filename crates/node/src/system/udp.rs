@@ -11,9 +11,9 @@ fn set_udp_option(socket: BorrowedFd, name: libc::c_int, value: libc::c_int) -> 
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Makes the kernel split each send into datagrams of `size` bytes.
-pub fn set_segment_size(socket: BorrowedFd, size: usize) -> io::Result<()> {
-    set_udp_option(socket, libc::UDP_SEGMENT, size as libc::c_int)
+/// A kernel without segmentation would ignore the request of [`send_segments`], and send one large datagram.
+pub fn supports_segmentation(socket: BorrowedFd) -> bool {
+    set_udp_option(socket, libc::UDP_SEGMENT, 0).is_ok()
 }
 
 /// Lets the kernel deliver consecutive datagrams of equal size together.
@@ -21,32 +21,33 @@ pub fn enable_coalescing(socket: BorrowedFd) -> io::Result<()> {
     set_udp_option(socket, libc::UDP_GRO, 1)
 }
 
-/// Sends one datagram without segmentation. The socket's segment size stays, because other threads may rely on it.
-pub fn send_unsegmented(socket: BorrowedFd, datagram: &[u8]) -> io::Result<usize> {
-    let mut vector = libc::iovec { iov_base: datagram.as_ptr().cast_mut().cast(), iov_len: datagram.len() };
-    // SAFETY: both are plain data, for which zero is valid. The segment size is then 0 too.
-    let (mut message, mut control): (libc::msghdr, SegmentControl) = unsafe { std::mem::zeroed() };
+/// Makes the kernel split `datagrams` every `segment_size` bytes.
+pub fn send_segments(socket: BorrowedFd, datagrams: &[u8], segment_size: u16) -> io::Result<usize> {
+    let mut vector = libc::iovec { iov_base: datagrams.as_ptr().cast_mut().cast(), iov_len: datagrams.len() };
+    // SAFETY: both are plain data, for which zero is valid.
+    let (mut message, mut control): (libc::msghdr, SegmentControl<u16>) = unsafe { std::mem::zeroed() };
     (control.header.cmsg_level, control.header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
     control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+    control.segment_size = segment_size;
     (message.msg_iov, message.msg_iovlen) = (&raw mut vector, 1);
     (message.msg_control, message.msg_controllen) = ((&raw mut control).cast(), size_of_val(&control) as _);
-    // SAFETY: `message` points to `datagram` and `control`, which outlive the call and which the kernel only reads.
+    // SAFETY: `message` points to `datagrams` and `control`, which outlive the call and which the kernel only reads.
     let result = unsafe { libc::sendmsg(socket.as_raw_fd(), &message, 0) };
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
 /// Room for one control message: the segment size of a send or a reception.
 #[repr(C)]
-struct SegmentControl {
+struct SegmentControl<Size> {
     header: libc::cmsghdr,
-    segment_size: libc::c_int,
+    segment_size: Size,
 }
 
 #[inline]
 pub fn receive_segments(socket: BorrowedFd, buffer: &mut [u8]) -> io::Result<Reception> {
     let mut vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
     // SAFETY: both are plain data, for which zero is valid.
-    let (mut message, mut control): (libc::msghdr, SegmentControl) = unsafe { std::mem::zeroed() };
+    let (mut message, mut control): (libc::msghdr, SegmentControl<libc::c_int>) = unsafe { std::mem::zeroed() };
     (message.msg_iov, message.msg_iovlen) = (&raw mut vector, 1);
     (message.msg_control, message.msg_controllen) = ((&raw mut control).cast(), size_of_val(&control) as _);
     // SAFETY: `message` points to `buffer` and `control`, which outlive the call and have the stated sizes.
