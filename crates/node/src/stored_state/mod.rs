@@ -234,8 +234,7 @@ pub fn load_stored_state(
     stored.loss = loss.or((loader.invalid_count > 0).then_some(StateLoss::Invalid(loader.invalid_count)));
     stored.file.layouts = layouts;
     log_renumbered_sites(&file.layouts[0], &current);
-    // Without a file there is nothing to replace, and the rejoin need not wait for the disk.
-    if stored.file != file || !matches!(stored.loss, None | Some(StateLoss::Missing)) {
+    if stored.file != file || stored.loss.is_some() {
         let result = replace_file(path, &stored.file.encode(&node.cluster.id))
             .and_then(|()| imports.iter().try_for_each(|(path, _)| std::fs::remove_file(path)));
         // The storage thread raises the alarm if the disk stays unusable.
