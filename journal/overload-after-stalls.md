@@ -31,3 +31,12 @@ The chain ends only if the workers have room for it.
 | Back off the ballots of old slots | Not built, because old slots are not the cause |
 | Once a slot has missed its deadline, send a differing peer its readings and whole votes only on request | Not built. It costs no promised deadline, but changes when a lagging replica catches up, and needs the swarm's liveness scenarios. It is the next step |
 | Size for it | `docs/performance.md` gives the load at which ballots in all loops still fit |
+
+## Ballots that outlast the tick
+
+Traces of real runs showed that a ballot takes longer than the rest of its period, and that each tick restarts it with larger statuses. Commit `86e2627` lets an advancing ballot
+continue past the tick, and sends readings only on request; its version of this page has the details. In three alternating runs with at most 1.6% stolen, an earlier state of it took `loops/2000` from 17,234 to 25,055 ppm down to
+4,225 to 7,885, and `loops/1000` from 72 to 4,196 to 200 to 800. Inconsistent sources gained nothing.
+
+**It is not in the product,** because the swarm's `delayed-async` misses 12 periods with the seeds 2923 and 3393, which is over its limit. That is 2 of 2,500 schedules, against none of 6,000 before.
+Both pass without the continuation. Finding the cause is the next step.

@@ -452,3 +452,36 @@ the injected liar changed. The manual gives the first series as the quiet host, 
 
 The standby copy has two costs that these runs show. A rejoin is slower, and creating the copy and its log in parallel, in `307b454`, has not been shown to help. And with all sources
 inconsistent on a busy host, the replays take time that the ballots need, so this version misses more than 0.2.0. It should stop replaying when its workers are not idle.
+
+## With the detached standby and shorter system calls
+
+Three alternating rounds of 1 to 10 s per case, at `6a5e16a`. At most 2% was stolen, and in most runs nothing. Older versions ran their quiet liar. No run had a violation.
+The only later change of the product writes the checkpoint file at a first start again, so a rejoin without a disk may be slower than here.
+
+| Figure | `6a5e16a` | Compared with |
+|---|---|---|
+| `work/even`: work, us | 571, 445, 426 | The floor: 226 to 246. 0.2.0: 1,062, 1,284, 1,028 |
+| `work/even`: p50 | 467, 504, 445 | The floor: 381 to 424. 0.2.0: 620, 762, 604 |
+| `work/uneven`; `work/worst-liar`: work | 460, 467, 438; 584, 655, 549 | |
+| `work/stall` | No miss, and no ballot whose cost could be measured | |
+| `divergent/200`: work; on 2 workers | 3,499, 3,260, 3,303; 2,387, 1,894, 1,933 | 0.2.0: 2,714, 2,798, 2,556 |
+| The same: ppm | 766, 0, 266; 16,870, 0, 4,270 | 0.2.0: 166, 0, 0 |
+| `divergent/400`; `divergent/worst-liar`: ppm | 2,443, 516, 1,236; 9,755, 2,065, 4,070 | |
+| `loops/1000`; `loops/2000`: ppm | 5,125, 864, 5; 235,329, 128,034, 1,812 | Stolen: 1.3, 0.2, 0%; 2, 0.2, 0% |
+| `run`: percent over the delay bound; rejoin; MB | 12.7, 15.3, 4.6; 10, 11, 10; 87 | |
+| `fleet/restart`: periods to rejoin | 18, 13, 14 | 0.2.0: 16, 13, 13 |
+| One loop: p50 | 157, 151, 130 | `8188885`: 175, 167, 156. 0.1.0: 170, 189, 201 |
+| One loop: p99 | 202, 215, 197 | `8188885`: 220, 233, 218. 0.1.0: 236, 285, 289 |
+| `latency/200`: p50 | 322, 331, 332 | `8188885`: 346, 330, 351. 0.1.0: 448, 415, 473 |
+| `latency/200`: p99 | 395, 445, 507 | `8188885`: 430, 443, 524. 0.1.0: 546, 706, 754 |
+| Interference at 1%: ppm | 111, 0, 111, never 2 in a row | 0.1.0: 7,170, 4,333, 2,666 |
+| `machine/4-cores`; `machine/2-cores`: ppm | 2,420, 53,686, 0; 773, 0, 0 | The second run on 4 cores had 2,113 ppm of stale inputs |
+| `default/4-cores`: ppm; rejoin | 2,322, 5,441, 15,746; 19, 35, 17 | Up to 2,408 ppm of stale inputs |
+| `default/2-cores`: ppm | 2,200, 2,200, 2,000 | |
+| `devices/64`; `network/offload`: ppm | 375, 1,885, 10; 0, 0, 0 | |
+| `contested-step/eager`: ppm | 1,333, 1,333, 2,666 | `sequential`: at least 998,000 |
+
+The runs on 4 cores, with 2,000 loops, with 64 devices and with a contested step are worse than in the quiet series above. That was another host, and `8188885` did not run those cases here,
+so a regression is not excluded.
+
+Skipping the checkpoint file at a first start was wrong: the file stores the layout, so other loop numbers went unnoticed. The deployment test that checks this hung instead of failing.
