@@ -44,7 +44,7 @@ describes the code at the time of writing, and later entries replace some of the
 - [references](references.md): recovery ballots name the recipient's observation, and requests that a stall has outdated get no reply.
 - [lockstep](lockstep.md): one digest per loop rather than per range, votes as bits, and what made a stall feed itself.
 - [frames-on-demand](frames-on-demand.md): a loop in lockstep has no value and one hash, and a worker has one shard.
-- [overload-after-stalls](overload-after-stalls.md): why a replica at half its capacity needs many periods to recover.
+- [overload-after-stalls](overload-after-stalls.md): ballots that outlast the tick, and readings on request.
 - [signatures](signatures.md): the choice of signature, MAC and digest, and verification with tables.
 - [hashing](hashing.md): how short messages are hashed and authenticated.
 - [system-calls](system-calls.md): what a send and a receive cost.

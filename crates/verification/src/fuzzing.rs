@@ -245,6 +245,7 @@ impl ReplicaFuzzer {
             Body::DecidedObserved,
             Body::Logged(input),
             Body::Contested,
+            Body::Missing,
             Body::Status(ballot, status),
             Body::Relay(ballot, copies),
             Body::Fetch(Request { missing_value, ..Request::default() }),

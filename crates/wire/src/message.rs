@@ -43,6 +43,8 @@ pub enum Body<'a> {
     /// `DECIDED` with the readings, in reply to a `FETCH`.
     Logged(Input<'a>),
     Contested,
+    /// The sender lacks a frame of the recipient's observation. This is no vote.
+    Missing,
     Status(Ballot, Status<'a>),
     /// What the sender received from the two replicas that [`get_relayed_origins`] returns.
     Relay(Ballot, [Option<Status<'a>>; 2]),
@@ -103,10 +105,11 @@ pub enum MessageType {
     Observed,
     PrepareShared,
     CommitShared,
+    Missing,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Prepare,
         Self::Commit,
         Self::CommitObserved,
@@ -123,6 +126,7 @@ impl MessageType {
         Self::Observed,
         Self::PrepareShared,
         Self::CommitShared,
+        Self::Missing,
     ];
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -153,6 +157,7 @@ impl<'a> Body<'a> {
             Self::DecidedObserved => MessageType::DecidedObserved,
             Self::Logged(_) => MessageType::Logged,
             Self::Contested => MessageType::Contested,
+            Self::Missing => MessageType::Missing,
             Self::Status(..) => MessageType::Status,
             Self::Relay(..) => MessageType::Relay,
             Self::Readings(_) => MessageType::Readings,
@@ -197,7 +202,7 @@ impl<'a> Body<'a> {
                 output.push(*sources);
                 output.extend_from_slice(&digest.0);
             }
-            Self::CommitObserved | Self::DecidedObserved | Self::Contested => {}
+            Self::CommitObserved | Self::DecidedObserved | Self::Contested | Self::Missing => {}
             Self::PrepareShared(_) | Self::CommitShared(_) => {}
             Self::Logged(input) | Self::Readings(input) => input.encode(output),
             Self::Status(_, status) => Status::encode(Some(*status), output),
@@ -240,6 +245,7 @@ impl<'a> Body<'a> {
             MessageType::DecidedObserved => Self::DecidedObserved,
             MessageType::Logged => Self::Logged(Input::decode(reader)?),
             MessageType::Contested => Self::Contested,
+            MessageType::Missing => Self::Missing,
             MessageType::Status => Self::Status(ballot, Status::decode(reader)?.unwrap_or(Status::UNKNOWN)),
             MessageType::Relay => Self::Relay(ballot, [Status::decode(reader)?, Status::decode(reader)?]),
             MessageType::Readings => Self::Readings(Input::decode(reader)?),

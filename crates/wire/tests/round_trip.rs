@@ -72,7 +72,8 @@ proptest! {
         let [observations, statuses, relays] = [0, 2, 4].map(|shift| ReplicaSet::from_bits((loop_id >> shift) as u8));
         let stored_votes = StoredVotes { observations, statuses, relays };
         let bodies = [
-            Body::Logged(input), Body::Readings(input), Body::Contested, Body::CommitObserved, Body::DecidedObserved,
+            Body::Logged(input), Body::Readings(input), Body::Missing,
+            Body::Contested, Body::CommitObserved, Body::DecidedObserved,
             Body::Observed(input.compute_digest()), Body::Prepare(0, value), Body::Prepare(ballot, value),
             Body::PrepareShared(ballot), Body::CommitShared(ballot),
             Body::Status(ballot, Status::create_reference(true)),

@@ -27,6 +27,7 @@ impl Agreement {
     ) -> Result<(), Error> {
         let slots = slots - self.get_observing_slots(sender);
         write_digests(&slots, &mut self.digests[sender])?;
+        self.masks.has_digest[sender] |= slots;
         self.masks.unresolved[sender] |= slots;
         self.masks.untried[sender] |= slots;
         self.masks.resolvable |= slots;
@@ -162,7 +163,7 @@ impl Agreement {
     pub(super) fn compare_observations(&self, slot: usize, replicas: [usize; 2]) -> Option<bool> {
         let find_digest = |replica: usize| match self.observations.matching[replica].contains(slot) {
             true => Some(&self.digests[self.replica_index][slot]),
-            false => self.masks.unresolved[replica].contains(slot).then(|| &self.digests[replica][slot]),
+            false => self.masks.has_digest[replica].contains(slot).then(|| &self.digests[replica][slot]),
         };
         match replicas.map(|replica| self.observations.find_vote(replica, slot)) {
             [Some(first), Some(second)] => Some(first.value_id == second.value_id),

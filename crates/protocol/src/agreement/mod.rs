@@ -53,6 +53,8 @@ pub struct Context {
     pub catching_up_loops: LoopSet,
     /// The loops for which this replica has signed a `RESET`.
     pub reset_loops: LoopSet,
+    /// The loops whose steps are slow enough to need alternatives.
+    pub speculating_loops: LoopSet,
 }
 
 /// The scalar state of one slot.
@@ -103,6 +105,14 @@ struct Masks {
     has_local_frames: SlotSet,
     /// By recipient.
     sent_readings: ReplicaSlots,
+    /// By sender: a `MISSING` has arrived.
+    requested_readings: ReplicaSlots,
+    /// By peer: this replica has found the readings of its observation, or has sent `MISSING`.
+    checked_readings: ReplicaSlots,
+    /// The last choice of rule V has no frame of the observation.
+    discarded_frames: SlotSet,
+    /// By sender: its digest is stored, whether or not it is resolved.
+    has_digest: ReplicaSlots,
     /// By sender: its observation has arrived only as a digest, for which this replica has found no value.
     unresolved: ReplicaSlots,
     /// By sender: the part of `unresolved` that the local frames may yet resolve.
@@ -115,7 +125,7 @@ impl Masks {
     fn remove_slots(&mut self, slots: SlotSet) {
         let Self { open, decided, fenced, eligible, contested, settled, observed_now, observed_late, .. } = self;
         let Self { committed, recovering, sent_contested, sent_decided, changed, speculated, .. } = self;
-        let Self { decided_observed, has_local_frames, .. } = self;
+        let Self { decided_observed, has_local_frames, discarded_frames, .. } = self;
         for mask in [open, decided, fenced, eligible, contested, settled, observed_now, observed_late] {
             *mask -= slots;
         }
@@ -128,10 +138,12 @@ impl Masks {
             speculated,
             decided_observed,
             has_local_frames,
+            discarded_frames,
         ] {
             *mask -= slots;
         }
-        for masks in [&mut self.sent_readings, &mut self.unresolved, &mut self.untried] {
+        let Self { sent_readings, requested_readings, checked_readings, has_digest, unresolved, untried, .. } = self;
+        for masks in [sent_readings, requested_readings, checked_readings, has_digest, unresolved, untried] {
             masks.iter_mut().for_each(|mask| *mask -= slots);
         }
     }
@@ -154,7 +166,7 @@ pub struct Agreement {
     values: [Column<Value>; VALUE_COUNT_MAX - 1],
     /// The value of [`OBSERVED_ID`], once a rule has needed the digests of its frames.
     observed_values: Column<OnceCell<Value>>,
-    /// By replica: the digest of this one's observation, and the unresolved ones of the peers.
+    /// By replica: the digest of this one's observation, and those that the peers have sent.
     digests: [Column<ValueDigest>; REPLICA_COUNT],
     observations: Tally,
     /// Of recovery ballots.
@@ -269,7 +281,8 @@ impl Agreement {
         let slots = loops.to_slots();
         self.remove_votes(self.get_peers(), slots);
         self.statuses.remove_peer_statuses(slots);
-        self.masks.unresolved.iter_mut().chain(&mut self.masks.untried).for_each(|mask| *mask -= slots);
+        let Masks { has_digest, unresolved, untried, .. } = &mut self.masks;
+        [has_digest, unresolved, untried].into_iter().flatten().for_each(|mask| *mask -= slots);
         self.masks.settled -= slots & self.masks.open;
     }
 

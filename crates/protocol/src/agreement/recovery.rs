@@ -6,7 +6,7 @@ use super::tally::{
     OBSERVED_ID, ReplicaSlots, Tally, Vote, get_peer_indexes, group_recipients, select_majority, unite_slots,
 };
 use super::{Agreement, Context, MessageSink};
-use crate::{BALLOT_START_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
+use crate::{BALLOT_START_HOP_COUNT, DECISION_HOP_COUNT, LONG_TIMEOUT_PERIODS, SlotSet};
 use quorumloop_wire::{
     Ballot, Body, History, REPLICA_COUNT, ReplicaSet, StoredVotes, Time, Value, get_relayed_origins,
 };
@@ -36,8 +36,18 @@ impl Agreement {
             return started;
         }
         let relayed = self.send_relays(running, context, send);
+        self.statuses.advancing |= started | relayed;
         self.choose_values(running, context);
-        started | relayed | self.send_prepares(running, send)
+        let prepared = self.send_prepares(running, send);
+        self.note_last_rounds(prepared, context.now);
+        started | relayed | prepared
+    }
+
+    /// Call when rule V or C applies in the recovery ballots of `slots`. If that leaves time for the last two rounds, a ballot
+    /// that has not decided by the tick has failed.
+    pub(super) fn note_last_rounds(&mut self, slots: SlotSet, now: Time) {
+        let is_late = now >= self.timing.get_hop_time(self.period, DECISION_HOP_COUNT - 1);
+        self.statuses.advancing = (self.statuses.advancing - slots) | slots.keep_if(is_late);
     }
 
     /// The votes of this replica in `slot`. Its observation is of period 0 if it has none.
@@ -57,7 +67,7 @@ impl Agreement {
         history
     }
 
-    /// The slots whose ballot 0 began in this period and should go on. The timeouts of R and V do not move, so an earlier
+    /// The slots whose earlier ballot should go on. The timeouts of R and V do not move, so an earlier
     /// start leaves the rounds more time. A faulty replica alone cannot make a quorum of observations impossible.
     fn get_waiting_slots(&self, slots: SlotSet, now: Time) -> SlotSet {
         let has_passed = |hop_count| now >= self.timing.get_hop_time(self.period, hop_count);
@@ -72,7 +82,10 @@ impl Agreement {
             let mut pairs = self.get_peers().iter().map(|peer| get_relayed_origins(self.replica_index, peer));
             pairs.any(|pair| self.compare_observations(slot, pair) == Some(false))
         });
-        waiting - split
+        // The peers' last votes of an earlier ballot are probably on their way. A faulty replica cannot cut them off before the due time.
+        let joined = select_majority(get_peer_indexes(self.replica_index).map(|peer| self.statuses.has_status[peer]));
+        let finishing = (self.statuses.finishing - joined).keep_if(!has_passed(BALLOT_START_HOP_COUNT));
+        (waiting - split) | finishing | (self.masks.decided - self.masks.observed_now - abandoned)
     }
 
     /// Rule S.
@@ -125,6 +138,7 @@ impl Agreement {
         let long_due_at = timing.get_hop_time(self.statuses.get_long_ballot(), BALLOT_START_HOP_COUNT);
         (SlotSet::ALL - long).keep_if(now >= timing.get_hop_time(self.period, BALLOT_START_HOP_COUNT + round))
             | long.keep_if(now >= long_due_at + round * LONG_TIMEOUT_PERIODS * timing.period_ns)
+            | self.statuses.continued
     }
 
     /// The slots in which `round` has the messages of 2 peers, and has either timed out or waits for no other.
@@ -193,6 +207,7 @@ impl Agreement {
         let has_own = unite_slots(statuses.select_references(own, own), |slots| slots);
         let chosen = (slots - statuses.has_choice) & (has_own & select_majority(peers) | first & second & third);
         chosen.into_iter().for_each(|slot| self.slots[slot].chosen_id = Some(OBSERVED_ID));
+        self.masks.discarded_frames -= chosen;
         self.statuses.has_choice |= chosen;
         self.statuses.unprepared |= chosen;
     }
@@ -226,7 +241,12 @@ impl Agreement {
     #[inline(always)]
     fn store_choices(&mut self, slots: SlotSet, choose: impl Fn(&Self, usize) -> Option<Value>) {
         let chosen = (slots - self.statuses.has_choice).select_members(|slot| {
-            choose(self, slot).map(|value| self.slots[slot].chosen_id = Some(self.intern_value(slot, &value))).is_some()
+            let Some(value) = choose(self, slot) else { return false };
+            self.slots[slot].chosen_id = Some(self.intern_value(slot, &value));
+            let mut frames = value.frames.iter().zip(&self.get_observation(slot).frames);
+            let has_observed_frame = frames.any(|(chosen, observed)| chosen == observed && !chosen.is_absent());
+            self.masks.discarded_frames.set_member(slot, !has_observed_frame);
+            true
         });
         self.statuses.has_choice |= chosen;
         self.statuses.unprepared |= chosen;
@@ -238,6 +258,7 @@ impl Agreement {
         let due = (running & complete & self.statuses.has_relay[self.replica_index]) - self.statuses.has_vector;
         self.statuses.has_vector |= due;
         if !due.is_empty() {
+            self.note_last_rounds(due, context.now);
             self.choose_observations(due);
             self.choose_from_vectors(due, Self::find_agreed_status);
         }

@@ -2,7 +2,7 @@
 
 use super::tally::{DECIDED_BALLOT, OBSERVED_ID, ReplicaSlots, ValueId, Vote, group_recipients, unite_slots};
 use super::{Agreement, Context, MessageSink, get_loop_index};
-use crate::{FRAME_PERIODS, LoopSet, SlotSet};
+use crate::{BALLOT_START_HOP_COUNT, FRAME_PERIODS, LoopSet, SlotSet};
 use quorumloop_wire::{
     Body, LoopId, Message, Period, QUORUM_SIZE, ReplicaSet, Request, SlotId, StoredVotes, Time, Value, WEAK_QUORUM_SIZE,
 };
@@ -92,9 +92,9 @@ impl Agreement {
             return voted;
         }
         self.announce_contests(send);
-        let recovering = self.masks.recovering;
         let voted = voted | self.advance_recovery(context, send);
-        self.send_readings(context.now, self.masks.recovering - recovering, send);
+        self.request_readings(send);
+        self.send_readings(context, send);
         voted
     }
 
@@ -138,24 +138,54 @@ impl Agreement {
         earlier.select_members(|slot| self.period - self.get_value_period(slot, OBSERVED_ID) >= FRAME_PERIODS)
     }
 
-    /// Sends the whole observation and its readings to each peer that has observed something else. In `started`, the first
-    /// `STATUS` has just carried the observation.
+    /// Sends `MISSING` to each peer whose observation has a frame that no source has sent here. A frame that was merely late needs none.
+    fn request_readings(&mut self, send: &mut impl MessageSink) {
+        for peer in self.get_peers().iter() {
+            let differing = self.masks.contested & self.masks.open & self.get_differing_slots(peer);
+            let missing = (differing - self.masks.checked_readings[peer]).select_members(|slot| {
+                // Readings from another peer do not count, because that peer can replace them.
+                self.find_observation(peer, slot).is_none_or(|value| {
+                    self.frames.compute_local_value(get_loop_index(slot), value.period, value.get_sources()) != *value
+                })
+            });
+            self.masks.checked_readings[peer] |= differing;
+            self.send_messages(ReplicaSet::from_replica(peer), missing, send, |_| Body::Missing);
+        }
+    }
+
+    /// The slots in which a peer may need the frames of this replica's observation. If no other replica has observed the
+    /// same, they are rarely chosen, so they wait for rule V, or for the last hop before its timeout.
+    fn get_needed_slots(&self, now: Time) -> SlotSet {
+        let is_early = now < self.timing.get_hop_time(self.period, BALLOT_START_HOP_COUNT + 1);
+        let shared = unite_slots(self.get_peers().iter(), |peer| self.observations.matching[peer]);
+        let waiting = (self.masks.observed_now & self.masks.open).keep_if(is_early) - self.statuses.has_choice;
+        (SlotSet::ALL - waiting - self.masks.discarded_frames) | shared
+    }
+
+    /// Sends the whole observation and its readings to each peer that has observed something else, and has either sent `MISSING` or
+    /// needs them at once for its alternatives. A `STATUS` has carried the observation already.
     ///
     /// Once ballot 0 is over, a peer without an observation gets them too. It lags, and if it had to `FETCH` the
     /// readings of each slot, it would always decide too late to observe in the next. An outdated observation needs
     /// them even without a contest, which such a peer would otherwise start. No peer lags before its observation is due, or a
     /// faulty replica could make the first correct one that decides send all readings to the last.
-    fn send_readings(&mut self, now: Time, started: SlotSet, send: &mut impl MessageSink) {
+    fn send_readings(&mut self, context: &Context, send: &mut impl MessageSink) {
+        let (now, needed) = (context.now, self.get_needed_slots(context.now));
         let (contested, outdated) = (self.masks.contested & self.get_observed_slots(), self.select_outdated_slots());
         let early = self.masks.observed_now.keep_if(now <= self.timing.get_hop_time(self.period, 2));
-        let finished = (self.masks.decided - early) | self.masks.recovering;
+        let (recovering, speculating) = (self.masks.recovering, context.speculating_loops.to_slots());
+        let finished = ((self.masks.decided | recovering) - early) | (recovering & speculating);
         let shares = group_recipients(self.get_peers(), |peer| {
-            let lacking = contested & (self.get_differing_slots(peer) | (finished - self.get_observing_slots(peer)));
+            let requested = speculating | (self.masks.requested_readings[peer] & needed);
+            let differing = self.get_differing_slots(peer) & requested;
+            let lacking = contested & (differing | (finished - self.get_observing_slots(peer)));
             (lacking | (outdated - self.get_observing_slots(peer))) - self.masks.sent_readings[peer]
         });
         for (recipients, slots) in shares {
             self.hash_observed_frames(slots);
-            self.send_messages(recipients, slots - started, send, |slot| Body::Prepare(0, *self.get_observation(slot)));
+            self.send_messages(recipients, slots - recovering, send, |slot| {
+                Body::Prepare(0, *self.get_observation(slot))
+            });
             let create_readings = |slot| Body::Readings(self.frames.layout.read_row(self.get_observed_row(slot)));
             self.send_messages(recipients, slots, send, create_readings);
             recipients.iter().for_each(|peer| self.masks.sent_readings[peer] |= slots);
@@ -223,7 +253,7 @@ impl Agreement {
         }
         self.observations.store_matching_votes(own, observed, 0);
         self.get_peers().iter().for_each(|peer| self.resolve_equal_digests(peer, observed));
-        self.send_messages(self.get_peers(), observed, send, |slot| Body::Observed(self.digests[own][slot]));
+        self.send_digests(self.get_peers(), observed, send);
         self.masks.changed |= observed;
         self.masks.decided_observed |= observed & self.masks.decided;
         observed
@@ -275,6 +305,7 @@ impl Agreement {
         let committed = matching | others;
         committed.into_iter().for_each(|slot| self.slots[slot].committed_at = now);
         self.masks.committed |= committed;
+        self.note_last_rounds(others & recovering, now);
         self.send_own_commits(self.get_peers(), committed, send);
         committed
     }
@@ -303,11 +334,15 @@ impl Agreement {
         }
     }
 
-    /// True if `peer`, which stores `stored_votes`, has observed the decision of `slot` and knows that this replica has. A
-    /// `DECIDED` without a row then tells it as much as a `LOGGED`.
-    pub fn is_decision_shared(&self, peer: usize, slot: usize, stored_votes: StoredVotes) -> bool {
-        [self.replica_index, peer].iter().all(|&replica| stored_votes.observations.contains(replica))
+    /// True if `peer` has observed the decision of `slot`, and its `request` shows no restart since. It holds the readings.
+    pub fn is_decision_shared(&self, peer: usize, slot: usize, request: &Request) -> bool {
+        (request.is_current || request.stored_votes.observations.contains(peer))
             && self.has_observed_decision(peer, slot)
+    }
+
+    /// Sends the digests of this replica's observations.
+    pub(crate) fn send_digests(&self, recipients: ReplicaSet, slots: SlotSet, send: &mut impl MessageSink) {
+        self.send_messages(recipients, slots, send, |slot| Body::Observed(self.digests[self.replica_index][slot]));
     }
 
     /// True if both this replica and `peer` have observed the decision of `slot`.
@@ -339,7 +374,8 @@ impl Agreement {
             missing_value.is_some()
                 || !stored_votes.observations.contains(recipient)
                 || self.ids[slot].previous_period + 1 < self.period
-                    && !self.observations.matching[recipient].contains(slot)
+                    && self.masks.requested_readings[recipient].contains(slot)
+                    && !self.masks.discarded_frames.contains(slot)
         });
         self.send_messages(recipients, lacking, send, |slot| {
             let is_here = |value: &Value| self.frames.get_input(get_loop_index(slot), value).1;

@@ -1,7 +1,8 @@
 //! The ballot that the clock selects in each slot, and the statuses and relays of that ballot.
 //!
 //! Ballots follow the clock, so replicas enter the same one without exchanging messages, and whatever belongs to a
-//! ballot is dropped at once when it ends. See `journal/recovery-ballots.md`.
+//! ballot is dropped at once when it ends. One whose rounds are slow outlasts the tick, until a peer starts the next. See
+//! `journal/recovery-ballots.md` and `journal/overload-after-stalls.md`.
 //!
 //! A status that is a [reference](Status::create_reference) to this replica's observation stays two bits, unless rule V has to
 //! compare it with one that is not. See `journal/references.md`.
@@ -44,6 +45,13 @@ pub struct StatusStore {
     period: Period,
     /// The slots in which a long ballot is due.
     pub long: SlotSet,
+    /// This replica has sent a message of the ballot in this period, and the next round may not end before the tick.
+    pub advancing: SlotSet,
+    /// The ballot that is due is in `continued_ballots`, because it was advancing at the tick.
+    pub continued: SlotSet,
+    continued_ballots: Column<Ballot>,
+    /// At the tick, this replica had prepared in a continued ballot, which then needs no status any more.
+    pub finishing: SlotSet,
     /// By sender, this replica included.
     pub has_status: ReplicaSlots,
     pub has_relay: ReplicaSlots,
@@ -82,6 +90,10 @@ impl StatusStore {
             replica_index,
             period,
             long: SlotSet::EMPTY,
+            advancing: SlotSet::EMPTY,
+            continued: SlotSet::EMPTY,
+            continued_ballots: Column::new(loop_count),
+            finishing: SlotSet::EMPTY,
             has_status: Default::default(),
             has_relay: Default::default(),
             references: Default::default(),
@@ -101,14 +113,27 @@ impl StatusStore {
 
     /// Drops the ballots that end. `slots` are those in use.
     pub fn enter_period(&mut self, period: Period, slots: SlotSet, get_previous_period: impl Fn(usize) -> Period) {
+        let advancing = (self.advancing & self.has_status[self.replica_index]).keep_if(period == self.period + 1);
+        advancing.into_iter().for_each(|slot| self.continued_ballots[slot] = self.get_due_ballot(slot));
         let is_same_long_ballot =
             find_long_ballot(period) == find_long_ballot(std::mem::replace(&mut self.period, period));
-        let continued = self.long.keep_if(is_same_long_ballot);
-        self.remove_slots(SlotSet::ALL - continued);
-        self.is_in_use &= !continued.is_empty();
         if !is_same_long_ballot {
             slots.into_iter().for_each(|slot| self.open_slot(slot, get_previous_period(slot)));
         }
+        self.continued = advancing - self.long;
+        let running = self.continued | self.long.keep_if(is_same_long_ballot);
+        self.end_ballots(SlotSet::ALL - running);
+        self.is_in_use &= !running.is_empty();
+        (self.advancing, self.finishing) = (SlotSet::EMPTY, (self.continued & self.has_choice) - self.unprepared);
+    }
+
+    /// Returns whether `ballot`, which a peer has started, is due. The ballot of the current period ends a continued one.
+    #[inline]
+    fn accept_ballot(&mut self, slot: usize, ballot: Ballot) -> bool {
+        if ballot == self.period && self.continued.contains(slot) {
+            self.get_ballot_masks().for_each(|mask| mask.set_member(slot, false));
+        }
+        ballot == self.get_due_ballot(slot)
     }
 
     #[inline]
@@ -118,16 +143,23 @@ impl StatusStore {
 
     pub fn remove_slots(&mut self, slots: SlotSet) {
         self.long -= slots;
+        self.finishing -= slots;
+        self.end_ballots(slots);
+    }
+
+    fn end_ballots(&mut self, slots: SlotSet) {
         if self.is_in_use {
-            let by_replica = self
-                .has_status
-                .iter_mut()
-                .chain(&mut self.has_relay)
-                .chain(&mut self.relayed)
-                .chain(&mut self.has_versions);
-            let others = [&mut self.has_vector, &mut self.has_choice, &mut self.unprepared, &mut self.has_new_status];
-            by_replica.chain(others).for_each(|mask| *mask -= slots);
+            self.get_ballot_masks().for_each(|mask| *mask -= slots);
         }
+    }
+
+    /// The masks that a ballot starts without.
+    #[inline]
+    fn get_ballot_masks(&mut self) -> impl Iterator<Item = &mut SlotSet> {
+        let Self { has_status, has_relay, relayed, has_versions, .. } = self;
+        let Self { has_vector, has_choice, unprepared, has_new_status, advancing, continued, .. } = self;
+        let by_replica = [has_status, has_relay, relayed, has_versions].into_iter().flatten();
+        by_replica.chain([has_vector, has_choice, unprepared, has_new_status, advancing, continued])
     }
 
     pub fn remove_peer_statuses(&mut self, slots: SlotSet) {
@@ -145,6 +177,9 @@ impl StatusStore {
 
     #[inline]
     pub fn get_due_ballot(&self, slot: usize) -> Ballot {
+        if self.continued.contains(slot) {
+            return self.continued_ballots[slot];
+        }
         if self.long.contains(slot) { self.get_long_ballot() } else { self.period }
     }
 
@@ -180,7 +215,7 @@ impl StatusStore {
     /// Keeps the first status of `sender` in the ballot that is due.
     #[inline]
     pub fn store_status(&mut self, sender: usize, slot: usize, ballot: Ballot, status: Status) {
-        if ballot == self.get_due_ballot(slot) && !self.has_status[sender].contains(slot) {
+        if self.accept_ballot(slot, ballot) && !self.has_status[sender].contains(slot) {
             self.store_copy(sender, sender, slot, Some(status));
             self.has_status[sender].add_member(slot);
         }
@@ -189,7 +224,7 @@ impl StatusStore {
     /// Keeps the first relay of `sender` in the ballot that is due.
     #[inline]
     pub fn store_relay(&mut self, sender: usize, slot: usize, ballot: Ballot, statuses: [Option<Status>; 2]) {
-        if ballot == self.get_due_ballot(slot) && !self.has_relay[sender].contains(slot) {
+        if self.accept_ballot(slot, ballot) && !self.has_relay[sender].contains(slot) {
             for (origin, status) in get_relayed_origins(sender, self.replica_index).into_iter().zip(statuses) {
                 self.store_copy(sender, origin, slot, status);
             }

@@ -67,6 +67,7 @@ impl Agreement {
             Body::CommitObserved => self.pending_commits[0][sender] |= slots,
             Body::DecidedObserved => self.pending_commits[1][sender] |= slots,
             Body::Contested => self.masks.contested |= slots,
+            Body::Missing => self.masks.requested_readings[sender] |= slots,
             _ => slots.into_iter().for_each(|slot| _ = self.store_message(sender, slot, body)),
         }
     }
@@ -82,7 +83,7 @@ impl Agreement {
             })?,
             Body::Commit(ballot, ref value) => self.store_commit_value(sender, slot, ballot, value),
             Body::Decided(ref value) => self.store_commit_value(sender, slot, DECIDED_BALLOT, value),
-            Body::CommitObserved | Body::DecidedObserved | Body::Contested => {
+            Body::CommitObserved | Body::DecidedObserved | Body::Contested | Body::Missing => {
                 self.store_rowless_votes(sender, SlotSet::from_iter([slot]), body)
             }
             Body::PrepareShared(ballot) => self.store_shared_vote(sender, slot, ballot, false),

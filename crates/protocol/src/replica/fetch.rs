@@ -191,7 +191,7 @@ impl Replica {
                     SlotId { previous_period: entry.previous_period, ..self.log.heads[index].get_open_slot_id() };
                 let (open_slot, request) = &self.requests[peer].requests[index];
                 let stored_slot = self.agreement.find_slot(index, slot).filter(|_| slot == *open_slot);
-                match stored_slot.filter(|&slot| self.agreement.is_decision_shared(peer, slot, request.stored_votes)) {
+                match stored_slot.filter(|&slot| self.agreement.is_decision_shared(peer, slot, request)) {
                     Some(slot) => confirmed_slots.add_member(slot),
                     None => {
                         let body = Body::Logged(self.log.get_input(index, first_slot + distance));
@@ -200,6 +200,10 @@ impl Replica {
                 }
             }
         }
+        let get_stored_votes = |slot| self.requests[peer].requests[get_loop_index(slot)].1.stored_votes;
+        let unstored_slots =
+            confirmed_slots.select_members(|slot| !get_stored_votes(slot).observations.contains(self.replica_index));
+        self.agreement.send_digests(recipient, unstored_slots, &mut create_sink(effects));
         self.agreement.send_messages(recipient, confirmed_slots, &mut create_sink(effects), |_| Body::DecidedObserved);
         let mut slots = SlotSet::EMPTY;
         for &(index, first_slot) in &first_slots {

@@ -265,6 +265,7 @@ impl Replica {
                 lagging_loops: self.select_lagging_loops(2) | self.backlog.lasting_loops,
                 catching_up_loops: self.backlog.catching_up_loops,
                 reset_loops: self.reset_loops,
+                speculating_loops: self.speculating_loops,
             };
             let observed = self.agreement.get_observed_slots();
             let voted = self.agreement.apply_rules(&context, &mut create_sink(effects));

@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use quorumloop_scenario::get_replica_node;
-use quorumloop_wire::{Kind, Period};
+use quorumloop_wire::{Kind, MessageType, Period};
 
 const LOOP_COUNT: usize = 100;
 /// A digest, and the headers.
@@ -60,5 +60,29 @@ fn a_stall_costs_only_the_periods_that_it_overlaps_and_no_readings() {
             sizes.iter().all(|&size| size <= 4 * USUAL_SIZE_MAX) && sizes[4] <= USUAL_SIZE_MAX,
             "sizes={sizes:?}\n{run}"
         );
+    }
+}
+
+#[test]
+fn frames_that_miss_the_cutoff_at_one_replica_cause_no_readings_for_the_liar() {
+    let fault = "kind = 'link', from = ['sensors'], to = ['replica1'], delay_us = 1000, at_ms = 20, duration_ms = 1";
+    let run = simulate_fault(fault).expect_no_miss();
+    let messages = (0..3).flat_map(|sender| run.get_messages(sender));
+    let messages =
+        messages.filter(|(delivery, _)| delivery.recipient == get_replica_node(3) && delivery.arrived_at > 0);
+    let types = Vec::from_iter(messages.map(|(_, message)| message.body.get_type()));
+    assert!(types.contains(&MessageType::Status) && !types.contains(&MessageType::Readings), "{run}");
+}
+
+/// The four rounds of the ballot take 1.3 periods, as in an overloaded shard. The liar's status can make one ballot fail.
+#[test]
+fn a_ballot_that_takes_longer_than_a_period_ends_and_the_loops_meet_their_deadlines_again() {
+    let replicas = "['replica0', 'replica1', 'replica2', 'replica3']";
+    let link = format!("kind = 'link', from = {replicas}, to = {replicas}, delay_us = 600, at_ms = 20");
+    for fault in ["kind = 'crash'", "kind = 'equivocate', withholds_commits = true"] {
+        let faults =
+            ["kind = 'divergent_sensor', at_ms = 20, duration_ms = 2", &link, &format!("{fault}, node = 'replica3'")];
+        let run = Run::simulate("duration_ms = 100; loop_count = 8", &faults);
+        assert!((8..=3 * 8).contains(&run.report.missed_count), "{run}");
     }
 }

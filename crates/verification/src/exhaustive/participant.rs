@@ -114,6 +114,7 @@ impl Participant {
             lagging_loops: LoopSet::EMPTY,
             catching_up_loops: LoopSet::EMPTY,
             reset_loops: LoopSet::EMPTY,
+            speculating_loops: LoopSet::ALL,
         };
         loop {
             let voted = agreement.apply_rules(&context, &mut |recipients, message: &Message| {

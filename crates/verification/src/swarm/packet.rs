@@ -46,7 +46,7 @@ impl Class {
             Body::Prepare(..) | Body::PrepareShared(_) => Self::Prepare,
             Body::Commit(..) | Body::CommitObserved | Body::CommitShared(_) => Self::Commit,
             Body::Decided(_) | Body::DecidedObserved | Body::Logged(_) => Self::Decided,
-            Body::Contested => Self::Contested,
+            Body::Contested | Body::Missing => Self::Contested,
             Body::Status(..) => Self::Status,
             Body::Relay(..) => Self::Relay,
             Body::Fetch(_) | Body::Report(_) => Self::Fetch,
