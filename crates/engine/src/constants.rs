@@ -80,6 +80,9 @@ pub const PENDING_COMMAND_COUNT_MAX: usize = 16;
 /// The interval at which a node records evidence that its peers are working. Recording it in every period would add
 /// a record per link and the votes of 2 more replicas.
 pub const WITNESS_PERIODS: Period = 8;
+/// The blocks that a worker of a device node holds back for another's visit: those of 1 to 3 s at the default period. It then gives
+/// up their order, so that a device call that never returns hides nothing of the other loops.
+pub const WAITING_BLOCK_COUNT_MAX: usize = 4096;
 /// One in this many of a loop's checkpoints is recorded. `journal/replay.md` has the cost.
 pub const RECORDED_CHECKPOINT_STRIDE: i64 = 32;
 /// The recorded bytes of a failed step's cause. A panic's message has any length, and recording it must not allocate.

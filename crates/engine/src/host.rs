@@ -72,7 +72,8 @@ pub trait Host {
     fn send_datagrams(&mut self, shard: ShardId, peer: NodeId, datagrams: &[u8]);
 
     /// Takes an encoded [`Block`](crate::Block). The engine records the blocks of one shard in order, and an action
-    /// before any datagram shows its effect unless another worker has stalled in an earlier visit.
+    /// before any datagram shows its effect unless another worker has stalled in an earlier visit. A sensor node's
+    /// workers instead record concurrently, and always before they send.
     fn record_block(&mut self, shard: ShardId, block: &[u8]);
 
     /// Queues a loop's newest certificate for the disk. Returns false to be asked again later.

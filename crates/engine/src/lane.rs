@@ -195,9 +195,9 @@ impl<State> Lane<State> {
         self.has_drops.store(true, Relaxed);
     }
 
-    /// Adds the drop counts to `block` and passes it to the host. The caller holds the lock.
+    /// Moves the drop counts to `block`.
     #[inline]
-    pub fn record_block(&self, block: &mut BlockWriter, host: &mut dyn Host) {
+    pub fn push_drops(&self, block: &mut BlockWriter) {
         if self.has_drops.load(Relaxed) && self.has_drops.swap(false, Relaxed) {
             for link in &self.links {
                 let counts = DropReason::ALL.into_iter().zip(&link.drop_counts);
@@ -206,6 +206,12 @@ impl<State> Lane<State> {
                 }
             }
         }
+    }
+
+    /// Adds the drop counts to `block` and passes it to the host. The caller holds the lock.
+    #[inline]
+    pub fn record_block(&self, block: &mut BlockWriter, host: &mut dyn Host) {
+        self.push_drops(block);
         if let Some(bytes) = block.find_block() {
             host.record_block(self.shard.id, bytes);
         }

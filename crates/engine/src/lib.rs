@@ -6,6 +6,7 @@ mod certificates;
 mod cluster;
 mod commands;
 mod constants;
+mod device_shard;
 mod digest_cache;
 mod fair_queue;
 mod feedback;
@@ -25,6 +26,7 @@ mod simulation_guard;
 mod timeline;
 mod unused_votes;
 mod visit_log;
+mod visit_order;
 mod vote_demand;
 mod vote_verifier;
 

@@ -1,6 +1,6 @@
-//! Which votes one lane of an actuator node still needs, for workers that do not hold its lock.
+//! Which votes one lane of an actuator node still needs, readable without the locks of its loops.
 //!
-//! It only saves work: whether a vote counts is decided under the lock.
+//! It only saves work: whether a vote counts is decided under its loop's lock.
 
 use quorumloop_protocol::Actuator;
 use quorumloop_wire::{Period, ReplicaSet};

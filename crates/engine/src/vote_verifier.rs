@@ -4,22 +4,9 @@ use crate::digest_cache::DigestCache;
 use crate::lane::Link;
 use crate::link::Datagram;
 use crate::roots::RootCache;
-use crate::simulation_guard::SimulationGuard;
 use crate::vote_demand::VoteDemand;
-use crate::{Clock, DropReason, Host, Node, Role, Shard, Work};
+use crate::{DropReason, Host, Node, Role, Shard, Work};
 use quorumloop_wire::{Kind, NodeId, OutputStatement, Period, SignedBatch};
-
-/// What the workers of an actuator node use of a lane without taking its lock.
-pub struct SharedLane {
-    pub demand: VoteDemand,
-    pub simulation_guard: SimulationGuard,
-}
-
-impl SharedLane {
-    pub fn new(node: &Node, shard: &Shard, clock: Clock) -> Self {
-        Self { demand: VoteDemand::new(shard.loops.len()), simulation_guard: SimulationGuard::new(node, clock) }
-    }
-}
 
 /// One worker's caches.
 pub struct VoteVerifier {
@@ -38,7 +25,7 @@ impl VoteVerifier {
     pub fn verify_batch(
         &mut self,
         node: &Node,
-        (shard, shared, link): (&Shard, &SharedLane, &Link),
+        (shard, demand, link): (&Shard, &VoteDemand, &Link),
         datagram: Datagram,
         period: Period,
         host: &mut dyn Host,
@@ -55,7 +42,7 @@ impl VoteVerifier {
             if vote.setpoints.len() != node.cluster.settings.setpoint_count * size_of::<f32>() {
                 return Err(DropReason::Malformed);
             }
-            if vote.period >= period && shared.demand.needs_vote(loop_index, replica, vote.period) {
+            if vote.period >= period && demand.needs_vote(loop_index, replica, vote.period) {
                 let root = self.digests.compute_root(&batch, |count| host.note_work(Work::Hashes(count)))?;
                 // A signature is valid for at most one root, so the datagrams of a batch cost at most one verification.
                 let signature = (link.peer, root.signature);

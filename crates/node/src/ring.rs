@@ -1,5 +1,7 @@
 //! Carries a node's records off the 2 ms path: one ring buffer per lane, in memory that another thread or process
 //! drains. Writing takes no system call, and what was written survives a kill or a pause of the node.
+//!
+//! While one writer holds a lane's ring, the others use its smaller *spare* ring. The reader merges the two by time.
 
 use crate::system::mapping::Mapping;
 use quorumloop_engine::{Cluster, Role};
@@ -18,13 +20,15 @@ const READ: usize = 16;
 const HEADER_WORD_COUNT: usize = 32;
 /// The reader may stall this long before blocks are lost.
 const SLACK_PERIODS: usize = 512;
-/// Attempts to take a lane's writer lock. The engine already serializes nearly all writes of a lane.
+/// A writer may stall this long.
+const SPARE_PERIODS: usize = SLACK_PERIODS / 15;
+/// Attempts to take either of a lane's writer locks.
 const LOCK_ATTEMPT_COUNT: usize = 10_000;
 
 pub struct RecordRings {
     file: File,
     mapping: Mapping,
-    writer_locks: Vec<crossbeam_utils::CachePadded<SpinMutex<()>>>,
+    writer_locks: Vec<crossbeam_utils::CachePadded<[SpinMutex<()>; 2]>>,
 }
 
 impl RecordRings {
@@ -44,7 +48,8 @@ impl RecordRings {
             };
             512 + shard.loops.len() * loop_size
         };
-        let ring_size = (SLACK_PERIODS * shards.clone().map(get_period_size).max().unwrap_or(0)).next_multiple_of(4096);
+        let ring_size = ((SLACK_PERIODS + SPARE_PERIODS) * shards.clone().map(get_period_size).max().unwrap_or(0))
+            .next_multiple_of(4096);
         let file = File::from(memfd_create("quorumloop-records", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         file.set_len((HEADER_WORD_COUNT * 8 + shards.count() * ring_size) as u64)?;
         Self::open(file, cluster, node_id)
@@ -70,18 +75,21 @@ impl RecordRings {
         &self.mapping.get_words()[..HEADER_WORD_COUNT]
     }
 
+    /// Ring 1 is the spare.
     #[inline]
-    fn get_ring(&self, lane_index: usize) -> (&[AtomicU64], &[AtomicU64]) {
+    fn get_ring(&self, lane_index: usize, ring_index: usize) -> (&[AtomicU64], &[AtomicU64]) {
         let words = &self.mapping.get_words()[HEADER_WORD_COUNT..];
         let word_count = words.len() / self.writer_locks.len();
-        words[lane_index * word_count..][..word_count].split_at(HEADER_WORD_COUNT)
+        let rings: [_; 2] = words[lane_index * word_count..][..word_count].split_at(word_count / 16 * 15).into();
+        rings[ring_index].split_at(HEADER_WORD_COUNT)
     }
 
     /// Appends `block`, or counts it as lost if the ring is full.
     #[inline]
     pub fn write_block(&self, lane_index: usize, block: &[u8]) {
-        let (header, data) = self.get_ring(lane_index);
-        let guard = (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.writer_locks[lane_index].try_lock());
+        let try_lock = |attempt: usize| Some((attempt % 2, self.writer_locks[lane_index][attempt % 2].try_lock()?));
+        let guard = (0..LOCK_ATTEMPT_COUNT).find_map(try_lock);
+        let (header, data) = self.get_ring(lane_index, guard.as_ref().map_or(0, |&(ring_index, _)| ring_index));
         let (written, word_count) = (header[WRITTEN].load(Relaxed), 1 + block.len().div_ceil(8) as u64);
         if guard.is_none() || written + word_count - header[READ].load(Acquire) > data.len() as u64 {
             header[LOST].fetch_add(1, Relaxed);
@@ -102,13 +110,20 @@ impl RecordRings {
         header[WRITTEN].store(position, Release);
     }
 
+    /// Returns the monotonic time of a ring's next block, which follows its size and its time on the timeline.
+    fn find_block_time(&self, lane_index: usize, ring_index: usize) -> Option<u64> {
+        let (header, data) = self.get_ring(lane_index, ring_index);
+        let position = header[READ].load(Relaxed);
+        (position != header[WRITTEN].load(Acquire)).then(|| data[(position as usize + 2) % data.len()].load(Relaxed))
+    }
+
     /// Moves the lane's next block into `block`. Only one thread may read.
     pub fn read_block(&self, lane_index: usize, block: &mut Vec<u8>) -> bool {
-        let (header, data) = self.get_ring(lane_index);
+        // Each ring is read again after the other, so that a block is never seen without an earlier one.
+        let times = [0, 1, 0].map(|ring_index| Some((self.find_block_time(lane_index, ring_index)?, ring_index)));
+        let Some((_, ring_index)) = times[0].or(times[1]).and(times.into_iter().flatten().min()) else { return false };
+        let (header, data) = self.get_ring(lane_index, ring_index);
         let position = header[READ].load(Relaxed);
-        if position == header[WRITTEN].load(Acquire) {
-            return false;
-        }
         let size = data[position as usize % data.len()].load(Relaxed) as usize;
         let segments = get_segments(data, position + 1, size.div_ceil(8));
         block.resize(size.next_multiple_of(8), 0);
@@ -123,8 +138,8 @@ impl RecordRings {
 
     /// Returns and resets the number of blocks that did not fit.
     pub fn take_lost_count(&self, lane_index: usize) -> u64 {
-        let lost = &self.get_ring(lane_index).0[LOST];
-        if lost.load(Relaxed) == 0 { 0 } else { lost.swap(0, Relaxed) }
+        let counts = [0, 1].map(|ring_index| &self.get_ring(lane_index, ring_index).0[LOST]);
+        counts.iter().filter(|count| count.load(Relaxed) > 0).map(|count| count.swap(0, Relaxed)).sum()
     }
 }
 
@@ -134,4 +149,22 @@ fn get_segments(data: &[AtomicU64], position: u64, word_count: usize) -> [&[Atom
     let tail = &data[position as usize % data.len()..];
     let first = &tail[..word_count.min(tail.len())];
     [first, &data[..word_count - first.len()]]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_writer_loses_and_reorders_no_block_of_another() {
+        let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING).unwrap());
+        file.set_len(HEADER_WORD_COUNT as u64 * 8 + 65536).unwrap();
+        let rings = RecordRings { mapping: Mapping::new(&file).unwrap(), file, writer_locks: vec![Default::default()] };
+        for time in 1..=4 {
+            let _stalled_writer = (time % 2 == 0).then(|| rings.writer_locks[0][0].lock());
+            rings.write_block(0, &[time; 16]);
+        }
+        let mut block = Vec::new();
+        assert!(std::iter::from_fn(|| rings.read_block(0, &mut block).then(|| block[0])).eq(1..=4));
+    }
 }

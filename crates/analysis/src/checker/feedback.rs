@@ -97,6 +97,13 @@ impl FeedbackCheck {
         }
     }
 
+    /// The actuator may have sent reports up to `period` that it has not recorded.
+    pub fn note_unrecorded_reports(&mut self, period: Period) {
+        if self.reports.back().is_none_or(|report| report.period < period) {
+            self.evicted_period = self.evicted_period.max(period);
+        }
+    }
+
     #[inline]
     pub fn note_frame(&mut self, frame: Feedback, context: &mut Context) {
         if frame.period < self.last_frame_period {

@@ -38,16 +38,25 @@ impl Timeline {
         replica_offset <= offset + self.timing.delay_bound_ns
     }
 
-    /// True if an actuator node may count the votes that `replica` sent with `timeline_id`: an answer shows that this
+    #[inline]
+    fn find_reached_id(&self, replica: usize) -> Option<u32> {
+        let answer = self.bounds.find_answer(replica)?;
+        self.has_reached(self.offset, answer.highest).then_some(answer.timeline_id)
+    }
+
+    /// Returns the timeline id with which an actuator node may count the votes of `replica`: an answer shows that this
     /// timeline of that replica is not ahead of the node's. Of 2 voters one is correct, so no setpoint is late.
-    /// `now` is monotonic.
+    #[inline]
+    pub fn find_voter_id(&self, replica: usize) -> Option<u32> {
+        self.find_reached_id(replica).filter(|_| !self.is_tentative)
+    }
+
+    /// True if `timeline_id` is that of [`Self::find_voter_id`]. An unknown one causes a request. `now` is monotonic.
     #[inline]
     pub fn check_voter(&mut self, replica: usize, timeline_id: u32, now: Time) -> bool {
-        let answer = self.bounds.find_answer(replica).filter(|answer| answer.timeline_id == timeline_id);
-        let is_reached = answer.is_some_and(|answer| self.has_reached(self.offset, answer.highest));
-        if !is_reached {
+        if self.find_reached_id(replica) != Some(timeline_id) {
             self.bounds.schedule_request(replica, now);
         }
-        is_reached && !self.is_tentative
+        self.find_voter_id(replica) == Some(timeline_id)
     }
 }

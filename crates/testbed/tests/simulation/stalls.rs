@@ -43,5 +43,18 @@ fn frequent_stalls_leave_both_copies_of_the_state_identical() {
         "kind = 'fail_step', failure = 'timeout', node = 'replica1', loops = [4], at_ms = 50, duration_ms = 20",
         "kind = 'pause', node = 'replica1', at_ms = 200, duration_ms = 80",
     ];
-    Run::simulate(keys, &faults).expect_misses(MissCause::NodeStall, 0..205).expect_rejoin(1, 101..140);
+    Run::simulate(keys, &faults).expect_no_miss().expect_rejoin(1, 101..140);
+}
+
+/// Each node has about 100 stalls. One that stopped a shard would cost 50 loop periods.
+#[test]
+fn a_stall_in_a_device_node_costs_at_most_its_current_loop() {
+    let keys = "duration_ms = 1500; loop_count = 200; worker_count = 4";
+    let faults = [
+        "kind = 'stall', node = 'sensors', share = 0.04",
+        "kind = 'stall', node = 'actuators', share = 0.04",
+        QUIET_LIAR,
+    ];
+    let run = Run::simulate(keys, &faults);
+    assert!(run.report.missed_count < 20 && run.report.stale_input_count < 20, "{run}");
 }

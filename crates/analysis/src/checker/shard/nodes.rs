@@ -30,6 +30,13 @@ impl ShardChecker {
         self.advance_time(at, statistics);
         let (is_simulated, is_actuator) = (self.is_simulated(), split_role(role).0 == ACTUATOR_ROLE);
         let is_deployment = self.reporter.setup.manifest.deployment.is_some();
+        let has_stalls = self.reporter.setup.scenario.faults.iter().any(|fault| fault.kind.stalls_node(node));
+        if is_actuator && change == ProcessChange::Killed && (has_stalls || !is_simulated) {
+            // Its last records may have waited for a stalled worker.
+            let indexes = self.get_loop_indexes(role);
+            let checks = self.loops[indexes].iter_mut().flat_map(|state| &mut state.feedback);
+            checks.for_each(|check| check.note_unrecorded_reports(self.timing.get_period(at)));
+        }
         let state = &mut self.nodes[role];
         match change {
             // Only its records end, and a miss that it has signalled has another cause.
