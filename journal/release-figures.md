@@ -485,3 +485,5 @@ The runs on 4 cores, with 2,000 loops, with 64 devices and with a contested step
 so a regression is not excluded.
 
 Skipping the checkpoint file at a first start was wrong: the file stores the layout, so other loop numbers went unnoticed. The deployment test that checks this hung instead of failing.
+
+Four later rounds alternated those four cases with `8188885`, with up to 7.6% stolen. The ranges of the two builds overlap in each, so they show no regression. With 2,000 loops both missed from under 2% to over 50%.

@@ -75,7 +75,7 @@ another 3 ms, and touches about 1.5 MB of buffers per worker. The daemon's `mloc
 In a profile of a restart with 3 workers, the standbys and their logs took over 30 of the 54 ms before the workers started. They are now allocated afterwards.
 The first attempt gained nothing, with 24 to 27 periods against 20 to 25, because the host of the injected faults did not pass the new call on.
 
-A replica without a checkpoint file wrote an empty one, with two `fsync` calls, before its workers started. It no longer does.
+A replica without a checkpoint file wrote an empty one, with two `fsync` calls, before its workers started. Skipping that was reverted, because the file also stores the layout.
 
 With one worker and 200 loops, a profile on a loaded machine shows what remains: 6 ms to load the program and parse its input, 3 for the trial, 6 for keys
 and the stored checkpoints, 13 for the shard's 2,800 page faults, and 8 for the second verification and the worker's buffers.
