@@ -23,14 +23,16 @@ struct State {
 pub struct CommandMonitor(Arc<Mutex<State>>);
 
 impl CommandMonitor {
-    /// The thread runs until the process exits.
-    pub fn start_queries(configuration: Arc<Configuration>) -> std::io::Result<Self> {
+    /// The thread runs until the process exits. Each query uses the keys and addresses that `read_configuration` gives.
+    pub fn start_queries(
+        read_configuration: impl Fn() -> Arc<Configuration> + Send + 'static,
+    ) -> std::io::Result<Self> {
         let monitor = Self::default();
         let shared = monitor.clone();
         std::thread::Builder::new().name("sunspec-commands".into()).spawn(move || {
             loop {
                 std::thread::sleep(QUERY_INTERVAL);
-                shared.query_replicas(&configuration);
+                shared.query_replicas(&read_configuration());
             }
         })?;
         Ok(monitor)

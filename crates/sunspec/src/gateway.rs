@@ -68,7 +68,7 @@ impl Gateway {
 
     fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         let cluster = daemon.configuration.cluster.clone();
-        let commands = CommandMonitor::start_queries(daemon.configuration.clone())?;
+        let commands = CommandMonitor::start_queries(daemon.create_configuration_reader())?;
         daemon.run_named_actuator(|name| {
             let loop_id = cluster.get_sites().find_loop(name).expect("the name is from the configuration");
             let mut actuator = GatewayActuator::default();

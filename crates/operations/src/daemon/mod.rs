@@ -178,6 +178,12 @@ impl Daemon {
         self.get_engine_node().get_shards().flat_map(|shard| shard.loops.clone())
     }
 
+    /// Returns a function that gives [`Self::configuration`] with the keys and addresses of the latest reload.
+    pub fn create_configuration_reader(&self) -> impl Fn() -> Arc<Configuration> + Send + use<> {
+        let current_configuration = self.reloader.current_configuration.clone();
+        move || current_configuration.lock().clone()
+    }
+
     /// Converts the node's table `device`, which is empty if the configuration has none.
     pub fn parse_device_settings<Settings: DeserializeOwned>(&self) -> Result<Settings, DeviceSettingsError> {
         self.node.device.clone().unwrap_or_default().try_into().map_err(|error| {

@@ -8,6 +8,7 @@ use crate::configuration::settings::{Difference, SettingsFile};
 use crate::keys::OperatorKey;
 use crate::{Configuration, NodeConfiguration};
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use quorumloop_engine::hash_state;
 use quorumloop_node::SystemHost;
 use quorumloop_wire::SecretKey;
@@ -17,6 +18,7 @@ pub struct Reloader {
     node: NodeConfiguration,
     secret_key: SecretKey,
     pub operator_key: OperatorKey,
+    pub current_configuration: Arc<Mutex<Arc<Configuration>>>,
     /// Of the file at the path of `controller_library` when the node started.
     library_hash: Option<u64>,
 }
@@ -26,11 +28,12 @@ fn hash_library(configuration: &Configuration) -> Option<u64> {
 }
 
 impl Reloader {
-    pub fn new(configuration: &Configuration, node: &NodeConfiguration, secret_key: &SecretKey) -> Self {
+    pub fn new(configuration: &Arc<Configuration>, node: &NodeConfiguration, secret_key: &SecretKey) -> Self {
         Self {
             node: node.clone(),
             secret_key: secret_key.clone(),
             operator_key: OperatorKey::new(configuration.operator_public_key.into()),
+            current_configuration: Arc::new(Mutex::new(configuration.clone())),
             library_hash: hash_library(configuration),
         }
     }
@@ -89,6 +92,7 @@ impl Reloader {
             result.with_context(|| format!("cannot replace the key of {}", peer.name))?;
             tracing::info!("{} has a new key", peer.name);
         }
+        *self.current_configuration.lock() = new.clone();
         peers.replace_configuration(new.clone());
         peers.refresh_addresses(host);
         telemetry.note_configuration(&new, running);
