@@ -13,9 +13,9 @@ mod time_of_day;
 pub use cli::{run_cli, run_cli_with_devices};
 pub use devices::Devices;
 pub use quorumloop_controller::{
-    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, Command, CommandError, CommandField, CommandValues,
-    Condition, Controller, Description, DescriptionError, Input, NoisePlant, Plant, PlantSettings, Program,
-    Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX,
+    AGE_UNKNOWN, COMMAND_FIELD_COUNT_MAX, Channel, ClosedLoop, Command, CommandError, CommandField, CommandIssue,
+    CommandValues, Condition, Controller, Description, DescriptionError, Input, NoisePlant, Plant, PlantSettings,
+    Program, Registration, Registry, RegistryError, SETPOINT_COUNT_MAX, SOURCE_CHANNEL_COUNT_MAX, SOURCE_COUNT_MAX,
     STATE_SIZE_MAX, Setpoint, Source, StepContext, StepError, StoredState, TRACE_EVENT_KIND, Trace, UNLIMITED_RANGE,
     math,
 };

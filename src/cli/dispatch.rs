@@ -3,7 +3,7 @@
 use super::deployment::OperatorArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumloop_controller::{Command, CommandField, CommandValues, Description, Registry};
+use quorumloop_controller::{Command, CommandField, CommandIssue, CommandValues, Description, Registry};
 use quorumloop_engine::Timing;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, describe_loops, dispatch_commands};
@@ -104,6 +104,7 @@ impl DispatchArguments {
             expiry_period: self.duration_ms.map_or(Period::MAX, |duration_ms| count_periods(timing, duration_ms)),
             values: order_values(&self.values, fields)?,
             fallback: fallback.transpose()?,
+            issue: Some(CommandIssue { has_explicit_sequence: self.sequence.is_some(), ..CommandIssue::default() }),
         };
         if command.remove_latch_expiry(program) {
             eprintln!("These values are latching: they stay in force until the next command, without an expiry.");
@@ -117,12 +118,14 @@ impl DispatchArguments {
         let activation_period = self.activation_period.unwrap_or(timing.get_period(now) + delay_periods);
         // The phase within the period orders the commands of one activation by the time at which they were issued.
         let activation_time = now.max(timing.get_tick(activation_period) + now % timing.period_ns);
-        Command {
+        let mut command = Command {
             sequence: self.sequence.unwrap_or(activation_time as u64 / 1000),
             activation_period,
             expiry_period: activation_period.saturating_add(template.expiry_period),
             ..template.clone()
-        }
+        };
+        command.set_issue_time(now, timing.period_ns);
+        command
     }
 }
 

@@ -87,7 +87,14 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
 
     let activation_period = read_period(configuration, 0).unwrap() + 100;
     let values = [value].into_iter().collect();
-    let command = OperatorCommand { sequence: 6, activation_period, expiry_period: i64::MAX, values, fallback: None };
+    let command = OperatorCommand {
+        sequence: 6,
+        activation_period,
+        expiry_period: i64::MAX,
+        values,
+        fallback: None,
+        issue: None,
+    };
     let key =
         read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
     let sign = |cluster, key| SignedCommand::new(cluster, 0, &command, key).unwrap();

@@ -1,10 +1,11 @@
 //! An operator command, and its frame in the agreed input.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use zerocopy::little_endian::{F32, I64, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::little_endian::{F32, I32, I64, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
 use crate::channel_merge::clear_zero_sign;
 use crate::{COMMAND_FIELD_COUNT_MAX, CommandField, SOURCE_COUNT_MAX};
@@ -34,14 +35,28 @@ pub struct Command {
     pub values: CommandValues,
     /// With `None`, the loop returns to the previous command after the expiry.
     pub fallback: Option<CommandValues>,
+    /// `None` only in the states and recordings of release 0.3.0 and earlier. Replicas refuse a new command without it.
+    pub issue: Option<CommandIssue>,
+}
+
+/// When and how the operator issued a [`Command`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommandIssue {
+    /// From the time of issue until the tick of the activation. [`Command::set_issue_time`] computes it.
+    pub lead_time_us: i32,
+    /// The command is refused if its sequence number is repeated or outdated.
+    pub has_explicit_sequence: bool,
+    /// An earlier attempt with the same time of issue and values arrived late. At most one attempt takes effect.
+    pub is_repetition: bool,
 }
 
 /// Commands take effect in this order, one per period. Among those with one activation, a latching one is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CommandOrder {
     activation_period: i64,
-    is_latching: bool,
+    pub(crate) is_latching: bool,
     sequence: u64,
+    lead_time_us: Option<Reverse<i32>>,
 }
 
 /// A command that does not match the controller's declared fields.
@@ -72,19 +87,40 @@ pub enum CommandError {
 /// A frame is this header, the values, and the fallback values or as many zeros.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-pub(crate) struct Header {
-    pub sequence: U64,
-    pub activation_period: I64,
-    pub expiry_period: I64,
-    has_fallback: u8,
+struct Header {
+    sequence: U64,
+    /// Without [`HAS_ISSUE`], these bytes are the activation period and the expiry period as `i64`.
+    times: Times,
+    flags: u8,
 }
 
-impl Header {
-    /// The first period in which the command gives no values.
-    #[inline]
-    pub fn get_end_period(&self) -> i64 {
-        if self.has_fallback == 0 { self.expiry_period.get() } else { i64::MAX }
-    }
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Times {
+    activation_period: [u8; 6],
+    /// The highest value means never.
+    expiry_period: [u8; 6],
+    lead_time_us: I32,
+}
+
+const HAS_FALLBACK: u8 = 1;
+const HAS_ISSUE: u8 = 2;
+const HAS_EXPLICIT_SEQUENCE: u8 = 4;
+const IS_REPETITION: u8 = 8;
+
+/// Returns `value` as a signed little-endian integer of `SIZE` bytes, with saturation.
+#[inline]
+pub(crate) fn encode_integer<const SIZE: usize>(value: i64) -> [u8; SIZE] {
+    let maximum = i64::MAX >> (64 - 8 * SIZE);
+    let bytes = value.clamp(!maximum, maximum).to_le_bytes();
+    std::array::from_fn(|index| bytes[index])
+}
+
+#[inline]
+pub(crate) fn decode_integer<const SIZE: usize>(bytes: [u8; SIZE]) -> i64 {
+    let mut padded = [0; 8];
+    padded[8 - SIZE..].copy_from_slice(&bytes);
+    i64::from_le_bytes(padded) >> (64 - 8 * SIZE)
 }
 
 pub(crate) const fn get_frame_size(field_count: usize) -> usize {
@@ -98,7 +134,31 @@ impl Command {
     }
 
     pub(crate) fn create_order(&self, is_latching: bool) -> CommandOrder {
-        CommandOrder { activation_period: self.activation_period, is_latching, sequence: self.sequence }
+        let lead_time_us = self.issue.map(|issue| Reverse(issue.lead_time_us));
+        CommandOrder { activation_period: self.activation_period, is_latching, sequence: self.sequence, lead_time_us }
+    }
+
+    pub(crate) fn get_activation_time(&self, period_ns: i64) -> i64 {
+        self.activation_period.saturating_mul(period_ns)
+    }
+
+    /// Returns the time of issue in nanoseconds on the replicas' timeline.
+    pub fn find_issue_time(&self, period_ns: i64) -> Option<i64> {
+        Some(self.get_activation_time(period_ns).saturating_sub(i64::from(self.issue?.lead_time_us) * 1000))
+    }
+
+    /// Sets the time of issue to `time`, in nanoseconds on the replicas' timeline. Set `activation_period` first.
+    pub fn set_issue_time(&mut self, time: i64, period_ns: i64) {
+        let lead_time_us = self.get_activation_time(period_ns) / 1000 - time / 1000;
+        self.issue.get_or_insert_default().lead_time_us = i32::from_le_bytes(encode_integer(lead_time_us));
+    }
+
+    /// True if `other` is this command, or if one is a repetition of the other.
+    pub fn is_attempt_of(&self, other: &Self, period_ns: i64) -> bool {
+        self == other
+            || ([self, other].iter().any(|command| command.issue.is_some_and(|issue| issue.is_repetition))
+                && self.find_issue_time(period_ns) == other.find_issue_time(period_ns)
+                && (&self.values, &self.fallback) == (&other.values, &other.fallback))
     }
 
     /// Returns the values that the command gives in `period`, which must not precede its activation.
@@ -114,30 +174,55 @@ impl Command {
 
     /// Returns the frame that an operator signs.
     pub fn encode(&self) -> CommandFrame {
-        let header = Header {
-            sequence: self.sequence.into(),
-            activation_period: self.activation_period.into(),
-            expiry_period: self.expiry_period.into(),
-            has_fallback: self.fallback.is_some().into(),
+        let (times, issue_flags) = match self.issue {
+            None => (transmute!([self.activation_period, self.expiry_period].map(I64::new)), 0),
+            Some(CommandIssue { lead_time_us, has_explicit_sequence, is_repetition }) => (
+                Times {
+                    activation_period: encode_integer(self.activation_period),
+                    expiry_period: encode_integer(self.expiry_period),
+                    lead_time_us: lead_time_us.into(),
+                },
+                HAS_ISSUE
+                    | (u8::from(has_explicit_sequence) * HAS_EXPLICIT_SEQUENCE)
+                    | (u8::from(is_repetition) * IS_REPETITION),
+            ),
         };
+        let flags = issue_flags | (u8::from(self.fallback.is_some()) * HAS_FALLBACK);
+        let header = Header { sequence: self.sequence.into(), times, flags };
         let fallback = self.fallback.iter().flatten().chain(std::iter::repeat(&0.0)).take(self.values.len());
         let values = self.values.iter().chain(fallback).flat_map(|&value| clear_zero_sign(value).to_le_bytes());
         header.as_bytes().iter().copied().chain(values).collect()
     }
 
     /// Returns `None` unless `frame` has the size for 1 to [`COMMAND_FIELD_COUNT_MAX`] fields.
+    #[inline]
     pub fn decode(frame: &[u8]) -> Option<Self> {
         let (header, rest) = Header::ref_from_prefix(frame).ok()?;
         let numbers = <[F32]>::ref_from_bytes(rest).ok()?;
         let (values, fallback) = numbers.split_at(numbers.len() / 2);
         let is_valid = (1..=COMMAND_FIELD_COUNT_MAX).contains(&values.len()) && values.len() == fallback.len();
         let convert = |numbers: &[F32]| numbers.iter().map(|number| number.get()).collect();
+        let (times, has_flag) = (header.times, |flag: u8| header.flags & flag != 0);
+        let issue = has_flag(HAS_ISSUE).then(|| CommandIssue {
+            lead_time_us: times.lead_time_us.get(),
+            has_explicit_sequence: has_flag(HAS_EXPLICIT_SEQUENCE),
+            is_repetition: has_flag(IS_REPETITION),
+        });
+        let wide_periods: [I64; 2] = transmute!(times);
+        let [activation_period, expiry_period] = match issue {
+            None => wide_periods.map(I64::get),
+            Some(_) if times.expiry_period == encode_integer(i64::MAX) => {
+                [decode_integer(times.activation_period), i64::MAX]
+            }
+            Some(_) => [times.activation_period, times.expiry_period].map(decode_integer),
+        };
         is_valid.then(|| Self {
             sequence: header.sequence.get(),
-            activation_period: header.activation_period.get(),
-            expiry_period: header.expiry_period.get(),
+            activation_period,
+            expiry_period,
             values: convert(values),
-            fallback: (header.has_fallback != 0).then(|| convert(fallback)),
+            fallback: has_flag(HAS_FALLBACK).then(|| convert(fallback)),
+            issue,
         })
     }
 }

@@ -1,17 +1,18 @@
-//! The commands in a loop's replicated state.
+//! The commands in a loop's replicated state, and the rule by which a step accepts another.
 //!
-//! That part of the state is a list of records, newest first. A record is the effect period and the frame of a command,
-//! or all zeros. The newest command that gives values in a period is in force, so an expired one uncovers the previous.
+//! The newest command that gives values in a period is in force, so an expired one uncovers the previous. The rule reads
+//! only the state and the signed command, so its outcome depends on no replica's memory or order of arrival.
 
 use arrayvec::ArrayVec;
-use zerocopy::little_endian::I64;
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::command::{Header, get_frame_size};
-use crate::{Command, CommandError, CommandField, CommandValues};
+use crate::{Command, CommandOrder, CommandValues};
 
 /// The commands that a loop keeps. Each one adds to the state that every step copies and hashes.
 pub const COMMAND_HISTORY_LENGTH: usize = 4;
+
+/// The most by which a default sequence number differs from its activation's tick: the longest period before a
+/// conversion plus the longest after it.
+const DEFAULT_SEQUENCE_TOLERANCE_US: u64 = 2_000_000;
 
 /// A command that has taken effect.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,68 +21,203 @@ pub struct AcceptedCommand {
     pub command: Command,
     /// The first period whose step used it.
     pub effect_period: i64,
+    /// It is or precedes a latching command that a later one has ended, so it is never in force again.
+    pub is_ended: bool,
 }
 
-/// The commands in one state, newest first.
+/// An explicit sequence number, and the time of issue of its command in nanoseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct UsedSequence {
+    pub sequence: u64,
+    pub issue_time: i64,
+}
+
+/// The commands in one state.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct CommandHistory(pub ArrayVec<AcceptedCommand, COMMAND_HISTORY_LENGTH>);
+pub struct CommandHistory {
+    /// Newest first.
+    pub(crate) records: ArrayVec<AcceptedCommand, COMMAND_HISTORY_LENGTH>,
+    /// It outlasts its command's record.
+    pub(crate) highest_sequence: Option<UsedSequence>,
+}
+
+/// What the order of commands depends on, besides the commands.
+pub struct CommandRules<F> {
+    pub(crate) period_ns: i64,
+    pub(crate) is_latching: F,
+}
+
+/// Why a command cannot follow those of a [`CommandHistory`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    /// Its explicit sequence number is repeated or outdated.
+    #[error("replayed or superseded: sequence is {sequence}, expected above {last_sequence}")]
+    Superseded {
+        /// The command's number.
+        sequence: u64,
+        /// The number that it had to exceed.
+        last_sequence: u64,
+    },
+    /// Its [`CommandOrder`] is not above the newest command's.
+    #[error("replayed or superseded: a command with the same or a later activation has taken effect")]
+    Overtaken,
+    /// Another attempt of it has taken effect.
+    #[error("replayed or superseded: another attempt of this command has taken effect")]
+    Duplicate,
+    /// It is a repetition, is not latching, and would replace a command that was issued after its first attempt.
+    #[error("superseded: it arrived late, and a command that was issued after it has taken effect")]
+    OutdatedRepetition,
+}
+
+impl Command {
+    /// For a command of release 0.3.0, which has no time of issue, returns the tick of its activation.
+    fn estimate_issue_time(&self, period_ns: i64) -> i64 {
+        self.find_issue_time(period_ns).unwrap_or(self.get_activation_time(period_ns))
+    }
+
+    /// A command of release 0.3.0 does not say whether its number is explicit, but a default one is its activation time.
+    fn find_explicit_sequence(&self, period_ns: i64) -> Option<UsedSequence> {
+        let distance_us = self.sequence.abs_diff(self.get_activation_time(period_ns) as u64 / 1000);
+        (self.issue.map_or(distance_us > DEFAULT_SEQUENCE_TOLERANCE_US, |issue| issue.has_explicit_sequence))
+            .then(|| UsedSequence { sequence: self.sequence, issue_time: self.estimate_issue_time(period_ns) })
+    }
+
+    /// Fails if the explicit sequence number of `other`, a different command, makes this one's repeated or outdated.
+    pub fn check_sequence_against(&self, other: &Self, period_ns: i64) -> Result<(), OrderError> {
+        match [self, other].map(|command| command.find_explicit_sequence(period_ns)) {
+            [Some(own), Some(used)] if !self.is_attempt_of(other, period_ns) => own.check_against(used),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl UsedSequence {
+    /// A higher number that was issued later does not cancel a command that was pending by then.
+    fn check_against(self, used: Self) -> Result<(), OrderError> {
+        let (sequence, last_sequence) = (self.sequence, used.sequence);
+        let is_superseded =
+            sequence == last_sequence || (sequence < last_sequence && used.issue_time < self.issue_time);
+        if is_superseded { Err(OrderError::Superseded { sequence, last_sequence }) } else { Ok(()) }
+    }
+}
 
 impl CommandHistory {
-    pub(crate) fn decode_state(state: &[u8], fields: &[CommandField]) -> Self {
-        Self(split_records(state, fields).filter_map(decode_record).collect())
-    }
-
-    pub(crate) fn decode_newest(state: &[u8], fields: &[CommandField]) -> Option<AcceptedCommand> {
-        split_records(state, fields).find_map(decode_record)
-    }
-
     /// Returns the command that was accepted last. It may have expired.
     pub fn find_newest(&self) -> Option<&AcceptedCommand> {
-        self.0.first()
+        self.records.first()
     }
 
-    /// Returns the period in which `command` took effect.
-    pub fn find_effect_period(&self, command: &Command) -> Option<i64> {
-        self.0.iter().find(|accepted| accepted.command == *command).map(|accepted| accepted.effect_period)
+    /// Returns the period in which `command`, or another attempt of it, took effect.
+    pub fn find_effect_period(&self, command: &Command, period_ns: i64) -> Option<i64> {
+        let accepted = self.records.iter().find(|accepted| accepted.command.is_attempt_of(command, period_ns));
+        accepted.map(|accepted| accepted.effect_period)
     }
 
     /// Returns the command that gives the values of `period`.
     pub fn find_command_in_force(&self, period: i64) -> Option<&AcceptedCommand> {
-        self.0.iter().find(|accepted| accepted.command.find_values(period).is_some())
+        self.records.iter().find(|accepted| period < accepted.get_end_period())
     }
 
-    /// Returns the command that a new one must follow to take effect in `period`.
-    pub(crate) fn find_last_command(&self, period: i64) -> Option<&Command> {
+    /// Checks that `command` may follow these commands. `period` is the current one.
+    pub fn check_order(
+        &self,
+        command: &Command,
+        period: i64,
+        rules: &CommandRules<impl Fn(&[f32]) -> bool>,
+    ) -> Result<(), OrderError> {
+        let (order, period_ns) = (rules.get_order(command), rules.period_ns);
         // An activation in the future is from an earlier time base, and must not block new commands.
-        self.find_newest().map(|newest| &newest.command).filter(|command| command.activation_period <= period)
+        let is_past = |other: &&Command| other.activation_period <= period;
+        if let Some(issue) = command.issue {
+            self.check_sequence(command, period, period_ns)?;
+            if self.find_effect_period(command, period_ns).is_some() {
+                return Err(OrderError::Duplicate);
+            }
+            let is_newer = |other: &Command| other.find_issue_time(period_ns) > command.find_issue_time(period_ns);
+            if issue.is_repetition && !order.is_latching && self.list_commands().filter(is_past).any(is_newer) {
+                return Err(OrderError::OutdatedRepetition);
+            }
+        }
+        let last_order = self.list_commands().next().filter(is_past).map(|last| rules.get_order(last));
+        if Some(order) > last_order { Ok(()) } else { Err(OrderError::Overtaken) }
     }
 
-    /// True if `command` can take effect in `period` without evicting a command to which the loop would return.
-    pub fn has_room_for(&self, command: &Command, period: i64) -> bool {
-        self.find_free_index(command, period).is_some()
+    fn list_commands(&self) -> impl Iterator<Item = &Command> {
+        self.records.iter().map(|accepted| &accepted.command)
     }
 
-    /// True if each of `commands`, in this order, has room at its activation.
-    pub fn has_room_for_all(mut self, commands: &[Command]) -> bool {
-        commands.iter().all(|command| {
-            let Some(index) = self.find_free_index(command, command.activation_period) else { return false };
-            self.0.pop_at(index);
-            self.0.insert(0, AcceptedCommand { command: command.clone(), effect_period: command.activation_period });
-            true
+    fn list_explicit_sequences(&self, period_ns: i64) -> impl Iterator<Item = UsedSequence> {
+        self.list_commands().filter_map(move |command| command.find_explicit_sequence(period_ns))
+    }
+
+    /// A state of release 0.3.0 has only its records.
+    fn find_highest_sequence(&self, period_ns: i64) -> Option<UsedSequence> {
+        self.highest_sequence.or_else(|| self.list_explicit_sequences(period_ns).next())
+    }
+
+    /// An explicit number must exceed the explicit ones that were issued before it, and the default number of the command
+    /// that was the last at its time of issue.
+    fn check_sequence(&self, command: &Command, period: i64, period_ns: i64) -> Result<(), OrderError> {
+        let Some(own) = command.find_explicit_sequence(period_ns) else { return Ok(()) };
+        let last = self.list_commands().find(|last| last.get_activation_time(period_ns) <= own.issue_time);
+        let last_default = last.filter(|last| last.find_explicit_sequence(period_ns).is_none());
+        if let Some(last) = last_default.filter(|last| own.sequence <= last.sequence) {
+            return Err(OrderError::Superseded { sequence: own.sequence, last_sequence: last.sequence });
+        }
+        let Some(highest) = self.find_highest_sequence(period_ns) else { return Ok(()) };
+        // After a default number, one of a smaller magnitude starts a new numbering. So a mistaken high number locks
+        // out nobody, while an outdated timestamp stays refused.
+        if own.sequence < highest.sequence / 2
+            && last_default.is_some_and(|last| last.get_activation_time(period_ns) > highest.issue_time)
+        {
+            return Ok(());
+        }
+        let numbering = self.list_explicit_sequences(period_ns).filter(|used| used.sequence < highest.sequence);
+        [highest].into_iter().chain(numbering).try_for_each(|used| {
+            let is_of_earlier_time_base = used.issue_time > period.saturating_add(1).saturating_mul(period_ns);
+            own.check_against(if is_of_earlier_time_base {
+                UsedSequence { issue_time: i64::MIN, ..used }
+            } else {
+                used
+            })
         })
     }
 
-    /// Returns the index of the record that `next` can use: an empty one, or else that of an obsolete command.
-    fn find_free_index(&self, next: &Command, period: i64) -> Option<usize> {
-        if self.0.is_full() { self.find_obsolete_index(next, period) } else { Some(COMMAND_HISTORY_LENGTH - 1) }
+    /// Makes `command` the newest one from `period` on, whatever its order. Returns `None` if that would evict a command
+    /// to which the loop would return.
+    pub fn add_command(
+        mut self,
+        command: &Command,
+        period: i64,
+        rules: &CommandRules<impl Fn(&[f32]) -> bool>,
+    ) -> Option<Self> {
+        // The steps in a recording of release 0.3.0 must give the states that they gave then.
+        if command.issue.is_some() {
+            let is_latching = |values: &CommandValues| (rules.is_latching)(values);
+            (self.records.iter_mut())
+                .skip_while(|accepted| {
+                    !accepted.is_ended && !accepted.command.find_values(period).is_some_and(is_latching)
+                })
+                .for_each(|accepted| accepted.is_ended = true);
+            let highest = self.find_highest_sequence(rules.period_ns);
+            let is_highest = |own: &UsedSequence| {
+                highest.is_none_or(|highest| own.sequence > highest.sequence || own.issue_time > highest.issue_time)
+            };
+            self.highest_sequence = command.find_explicit_sequence(rules.period_ns).filter(is_highest).or(highest);
+        }
+        let accepted = AcceptedCommand { command: command.clone(), effect_period: period, is_ended: false };
+        if self.records.is_full() {
+            self.records.remove(self.find_obsolete_index(&accepted)?);
+        }
+        self.records.insert(0, accepted);
+        Some(self)
     }
 
-    /// Returns the index of the oldest command that is never in force again once `next` takes effect in `period`.
-    fn find_obsolete_index(&self, next: &Command, period: i64) -> Option<usize> {
-        let get_end = |command: &Command| if command.fallback.is_some() { i64::MAX } else { command.expiry_period };
-        let (mut covered_until, mut obsolete_index) = (get_end(next).max(period), None);
-        for (index, accepted) in self.0.iter().enumerate() {
-            match get_end(&accepted.command) {
+    /// Returns the index of the oldest command that is never in force again once `next` has taken effect.
+    fn find_obsolete_index(&self, next: &AcceptedCommand) -> Option<usize> {
+        let (mut covered_until, mut obsolete_index) = (next.get_end_period().max(next.effect_period), None);
+        for (index, accepted) in self.records.iter().enumerate() {
+            match accepted.get_end_period() {
                 end if end <= covered_until => obsolete_index = Some(index),
                 end => covered_until = end,
             }
@@ -90,92 +226,27 @@ impl CommandHistory {
     }
 }
 
-/// The start of a record. The frame's values follow.
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct RecordHeader {
-    effect_period: I64,
-    frame: Header,
-}
-
-#[inline]
-const fn get_record_size(field_count: usize) -> usize {
-    size_of::<I64>() + get_frame_size(field_count)
-}
-
-/// A controller that takes no command has no records.
-pub(crate) const fn get_state_size(field_count: usize) -> usize {
-    if field_count == 0 { 0 } else { COMMAND_HISTORY_LENGTH * get_record_size(field_count) }
-}
-
-#[inline]
-fn find_header(record: &[u8]) -> Option<&RecordHeader> {
-    RecordHeader::ref_from_prefix(record).ok().map(|(header, _)| header).filter(|header| header.frame.sequence != 0)
-}
-
-#[inline]
-fn split_records<'a>(state: &'a [u8], fields: &[CommandField]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-    state.chunks(get_record_size(fields.len())).take_while(|record| find_header(record).is_some())
-}
-
-#[inline]
-fn decode_record(record: &[u8]) -> Option<AcceptedCommand> {
-    let (effect_period, frame) = I64::ref_from_prefix(record).ok()?;
-    Some(AcceptedCommand { command: Command::decode(frame)?, effect_period: effect_period.get() })
-}
-
-/// Adds the command in `frame` to `state`, if it is valid, due in `period`, ordered after the newest one, and evicts no
-/// command that can be in force again.
-#[cold]
-pub(crate) fn accept_command(
-    frame: &[u8],
-    period: i64,
-    fields: &[CommandField],
-    is_latching: impl Fn(&[f32]) -> bool,
-    state: &mut [u8],
-) {
-    let get_order = |command: &Command| command.create_order(is_latching(&command.values));
-    let history = CommandHistory::decode_state(state, fields);
-    if let Some(command) = Command::decode(frame)
-        && command.sequence != 0
-        && command.get_entry_periods().contains(&period)
-        && command.validate(fields).is_ok()
-        && Some(get_order(&command)) > history.find_last_command(period).map(get_order)
-        && let Some(free_index) = history.find_free_index(&command, period)
-    {
-        let record_size = get_record_size(fields.len());
-        state.copy_within(..free_index * record_size, record_size);
-        let (effect_period, stored_frame) = state[..record_size].split_at_mut(size_of::<I64>());
-        effect_period.copy_from_slice(&period.to_le_bytes());
-        stored_frame.copy_from_slice(frame);
-    }
-}
-
-/// Returns the values that the controller gets in `period`.
-#[inline]
-pub(crate) fn find_values_in_force(state: &[u8], fields: &[CommandField], period: i64) -> Option<CommandValues> {
-    let gives_values =
-        |record: &&[u8]| find_header(record).is_some_and(|header| period < header.frame.get_end_period());
-    decode_record(split_records(state, fields).find(gives_values)?)?.command.find_values(period).cloned()
-}
-
-/// Copies the command part of a version 1 state, which is one record, into the zeroed `state`.
-pub(crate) fn import_version_1_state(stored: &[u8], state: &mut [u8]) {
-    state[..stored.len()].copy_from_slice(stored);
-}
-
-/// Replaces every period number in `state`.
-pub(crate) fn convert_periods(state: &mut [u8], convert: impl Fn(i64) -> i64) {
-    let records = state.chunks_mut((state.len() / COMMAND_HISTORY_LENGTH).max(1));
-    let headers = records.filter_map(|record| RecordHeader::mut_from_prefix(record).ok());
-    for (RecordHeader { effect_period, frame }, _) in headers.filter(|(header, _)| header.frame.sequence != 0) {
-        for period in [effect_period, &mut frame.activation_period, &mut frame.expiry_period] {
-            period.set(convert(period.get()));
+impl AcceptedCommand {
+    /// The first period in which the command gives no values.
+    #[inline]
+    pub(crate) fn get_end_period(&self) -> i64 {
+        match (self.is_ended, &self.command.fallback) {
+            (true, _) => i64::MIN,
+            (false, Some(_)) => i64::MAX,
+            (false, None) => self.command.expiry_period,
         }
     }
 }
 
-/// Checks every command in `state` against the declared `fields`.
-pub(crate) fn validate_state(state: &[u8], fields: &[CommandField]) -> Result<(), CommandError> {
-    CommandHistory::decode_state(state, fields).0.iter().try_for_each(|accepted| accepted.command.validate(fields))
+impl<F: Fn(&[f32]) -> bool> CommandRules<F> {
+    fn get_order(&self, command: &Command) -> CommandOrder {
+        command.create_order((self.is_latching)(&command.values))
+    }
+
+    /// Returns the history after a step of `period` with the valid `command`, or `None` if that step ignores it.
+    pub fn apply_command(&self, history: &CommandHistory, command: &Command, period: i64) -> Option<CommandHistory> {
+        let is_due = command.sequence != 0 && command.get_entry_periods().contains(&period);
+        (is_due && history.check_order(command, period, self).is_ok())
+            .then(|| history.clone().add_command(command, period, self))?
+    }
 }

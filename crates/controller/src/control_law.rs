@@ -5,13 +5,13 @@ use std::sync::OnceLock;
 
 use crate::channel_merge::{CHANNEL_STATE_SIZE, HeldChannels, MergePlan, clear_zero_sign};
 use crate::command::validate_values;
-use crate::command_history::{self, accept_command, find_values_in_force};
+use crate::command_state::{self, accept_command, find_values_in_force};
 use crate::erased_controller::ErasedController;
 use crate::failed_steps::{FAILED_STEPS_SIZE, StepInterval};
 use crate::panics::{catch_panic, silence_panics};
 use crate::{
-    AGE_UNKNOWN, COMMAND_SOURCE, CommandValues, Conditions, ControllerRevision, Description, DescriptionError, Input,
-    StepContext, StepError,
+    AGE_UNKNOWN, COMMAND_SOURCE, CommandRules, CommandValues, Conditions, ControllerRevision, Description,
+    DescriptionError, Input, StepContext, StepError,
 };
 
 /// The bytes at the end of a state that hold the loop's binding. No step touches them.
@@ -39,7 +39,7 @@ impl ControlLaw {
         let command_offset = (controller.get_state_size())
             .saturating_add(description.channels.len() * CHANNEL_STATE_SIZE + FAILED_STEPS_SIZE);
         let state_size = command_offset
-            .saturating_add(command_history::get_state_size(description.command_fields.len()) + BINDING_SIZE);
+            .saturating_add(command_state::get_state_size(description.command_fields.len()) + BINDING_SIZE);
         let plausible_ranges: Vec<_> =
             (0..description.channels.len()).map(|index| controller.get_plausible_range(index)).collect();
         description.check_limits(state_size, &plausible_ranges)?;
@@ -83,9 +83,10 @@ impl ControlLaw {
             let is_latching = |values: &[f32]| {
                 silence_panics(|| catch_panic(|| self.controller.is_latching_command(values))) == Ok(true)
             };
-            accept_command(frame, context.period, &self.description.command_fields, is_latching, command_state);
+            let rules = CommandRules { period_ns: context.period_ns, is_latching };
+            accept_command(frame, context.period, &self.description.command_fields, &rules, command_state);
         }
-        find_values_in_force(command_state, &self.description.command_fields, context.period)
+        find_values_in_force(command_state, context.period)
     }
 
     pub fn execute_step_with_command(

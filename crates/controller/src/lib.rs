@@ -11,6 +11,7 @@ mod channel_merge;
 mod closed_loop;
 mod command;
 mod command_history;
+mod command_state;
 mod condition;
 mod control_law;
 mod controller;
@@ -31,8 +32,8 @@ mod trial;
 
 pub use c_library::LibraryError;
 pub use closed_loop::ClosedLoop;
-pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandOrder, CommandValues};
-pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory};
+pub use command::{COMMAND_SOURCE, Command, CommandError, CommandFrame, CommandIssue, CommandOrder, CommandValues};
+pub use command_history::{AcceptedCommand, COMMAND_HISTORY_LENGTH, CommandHistory, CommandRules, OrderError};
 pub use condition::{CONDITION_COUNT_MAX, Condition, Conditions};
 pub use controller::Controller;
 pub use conversion::{ControllerIdentity, ControllerRevision, Conversion, ConversionError, Retention, StoredState};

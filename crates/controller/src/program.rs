@@ -12,6 +12,7 @@ use arrayvec::ArrayVec;
 
 use crate::channel_merge::CHANNEL_STATE_SIZE;
 use crate::command;
+use crate::command_state::decode_records;
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::erased_controller::{ErasedController, NativeController};
 use crate::isolation::{Function, Isolation};
@@ -153,12 +154,12 @@ impl Program {
 
     /// Returns the last operator command that the loop with `state` accepted. It may have expired.
     pub fn find_accepted_command(&self, state: &[u8]) -> Option<AcceptedCommand> {
-        CommandHistory::decode_newest(&state[self.law.get_command_range()], &self.law.description.command_fields)
+        decode_records(&state[self.law.get_command_range()]).next()
     }
 
     /// Returns the operator commands that `state` holds.
     pub fn get_command_history(&self, state: &[u8]) -> CommandHistory {
-        CommandHistory::decode_state(&state[self.law.get_command_range()], &self.law.description.command_fields)
+        CommandHistory::decode_state(&state[self.law.get_command_range()])
     }
 
     /// Returns each setpoint's declared safe value, which an actuator holds until it first applies a setpoint.

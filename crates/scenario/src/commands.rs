@@ -2,7 +2,7 @@
 
 use crate::ranges::{Checked, convert_time};
 use crate::{Scenario, ScheduledCommand};
-use quorumloop_controller::{Command, CommandValues};
+use quorumloop_controller::{Command, CommandIssue, CommandValues};
 use quorumloop_wire::{LoopId, Period};
 use serde::Deserialize;
 
@@ -44,6 +44,7 @@ impl Scenario {
                 .map_or(Period::MAX, |duration| activation_period + self.timing.get_period(duration)),
             values: convert_values("values", table.values)?,
             fallback: table.fallback.map(|values| convert_values("fallback", values)).transpose()?,
+            issue: Some(CommandIssue { has_explicit_sequence: table.sequence.is_some(), ..CommandIssue::default() }),
         };
         command.validate(fields).map_err(|error| error.to_string())?;
         command.remove_latch_expiry(&self.registration.program);
@@ -55,8 +56,7 @@ impl Scenario {
         if let Some(&node_id) = recipients.iter().find(|&&id| is_listed && self.find_device(id).is_some()) {
             return Err(format!("to lists {:?}, which is not a replica", self.get_node_name(node_id)));
         }
-        let has_default_sequence = table.sequence.is_none();
-        Ok(ScheduledCommand { command, has_default_sequence, loops: self.convert_loops(table.loops)?, recipients })
+        Ok(ScheduledCommand { command, loops: self.convert_loops(table.loops)?, recipients })
     }
 
     /// True if the operator resets the ride-through latch in `period`, counted from time 0.

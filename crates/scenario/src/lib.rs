@@ -11,7 +11,7 @@ mod ranges;
 pub use file::ScenarioError;
 pub use names::{ACTUATOR_NODE, SENSOR_NODE, find_replica_number, get_node_name, get_replica_node};
 
-use quorumloop_controller::{Command, Registration, RideThrough};
+use quorumloop_controller::{Command, CommandFrame, Registration, RideThrough};
 use quorumloop_engine::{ExecutionMode, Shard, StepFailure, Timing};
 use quorumloop_node::Polling;
 use quorumloop_protocol::LoopSet;
@@ -100,8 +100,6 @@ impl Loops {
 pub struct ScheduledCommand {
     /// Its periods count from time 0.
     command: Command,
-    /// The table gives no sequence number. Like the default of `dispatch`, the chosen one is never refused.
-    pub has_default_sequence: bool,
     pub loops: Loops,
     /// The nodes that it reaches.
     pub recipients: Vec<NodeId>,
@@ -113,6 +111,12 @@ impl ScheduledCommand {
         let activation_period = self.command.activation_period + first_period;
         let expiry_period = self.command.expiry_period.saturating_add(first_period);
         Command { activation_period, expiry_period, ..self.command.clone() }
+    }
+
+    /// Returns the frame of [`Self::create_command`], and that in a recording of release 0.3.0 or earlier.
+    pub fn list_frames(&self, first_period: Period) -> [CommandFrame; 2] {
+        let command = self.create_command(first_period);
+        [command.encode(), Command { issue: None, ..command }.encode()]
     }
 
     /// Returns the activation period, counted from time 0.

@@ -48,9 +48,7 @@ impl OperatorWorker {
             let (command, mailbox) = (scheduled.create_command(first_period + shift), &self.node.command_mailbox);
             for loop_id in shard.loops.clone().filter(|&loop_id| scheduled.loops.contains(loop_id)) {
                 // A scenario may list a command in order to show that it is refused.
-                if scheduled.has_default_sequence || mailbox.check_sequence(loop_id, &command, period + shift).is_ok() {
-                    _ = mailbox.submit_command(loop_id, &command, period + shift);
-                }
+                _ = mailbox.submit_command(loop_id, &command, period + shift);
             }
         }
     }

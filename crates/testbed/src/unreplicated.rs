@@ -50,10 +50,8 @@ impl Loop {
     fn offer_command(&mut self, node: &Node, period: Period, block: &mut BlockWriter) {
         let program = &node.cluster.program;
         let pending = node.command_mailbox.read_status(self.id).map_or(Vec::new(), |status| status.pending);
-        let last_order = program.get_command_history(&self.state).find_last_order(program, period);
-        let next = (pending.iter().filter(|command| period < command.get_entry_periods().end))
-            .find(|command| Some(command.get_order(program)) > last_order);
-        if let Some(command) = next.filter(|command| period >= command.activation_period) {
+        let (history, rules) = (program.get_command_history(&self.state), node.cluster.get_command_rules());
+        if let Some(command) = pending.iter().find(|command| rules.apply_command(&history, command, period).is_some()) {
             let values = &command.encode()[..];
             block.push_record(&Record::Command(Sample { loop_id: self.id, period, source: COMMAND_SOURCE, values }));
             values.clone_into(&mut self.open_frames(period)[COMMAND_SOURCE]);

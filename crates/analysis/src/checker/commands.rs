@@ -63,6 +63,8 @@ pub fn is_shifted_command(scenario: &Scenario, loop_id: LoopId, frame: &[u8]) ->
     let has_clock_fault = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::ClockOffset(_)));
     let mut issued = scenario.commands.iter().filter(|scheduled| has_clock_fault && scheduled.loops.contains(loop_id));
     Command::decode(frame).is_some_and(|command| {
-        issued.any(|scheduled| scheduled.create_command(command.activation_period - scheduled.get_start()) == command)
+        issued.any(|scheduled| {
+            scheduled.list_frames(command.activation_period - scheduled.get_start()).contains(&command.encode())
+        })
     })
 }

@@ -296,9 +296,10 @@ fn find_input<'a>(
 fn find_command(period: Period, digest: u64, context: &mut Context) -> Option<CommandFrame> {
     let first_periods = context.first_periods;
     let issued = context.scenario.commands.iter().filter(|scheduled| scheduled.loops.contains(context.loop_id));
-    let frame = (issued
-        .flat_map(|scheduled| first_periods.iter().map(|&first| scheduled.create_command(first).encode())))
-    .find(|frame| [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest));
+    let frame = (issued.flat_map(|scheduled| first_periods.iter().flat_map(|&first| scheduled.list_frames(first))))
+        .find(|frame| {
+            [hash_frame, truncate_frame_digest].iter().any(|name| name(period, COMMAND_SOURCE, frame) == digest)
+        });
     if frame.is_none() {
         let detail = format_args!("the operator never issued the decided command {digest:016x}");
         context.report_absence(Check::FrameOrigin, period, detail);

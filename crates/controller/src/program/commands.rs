@@ -1,6 +1,6 @@
 //! The rules for commands that depend on which values a controller declares as latching.
 
-use crate::{Command, CommandHistory, CommandOrder, Program};
+use crate::{Command, CommandOrder, CommandRules, Program};
 
 impl Command {
     /// Returns the key by which the commands of a loop are ordered.
@@ -18,9 +18,9 @@ impl Command {
     }
 }
 
-impl CommandHistory {
-    /// Returns the order that a command must exceed to take effect in `period`.
-    pub fn find_last_order(&self, program: &Program, period: i64) -> Option<CommandOrder> {
-        self.find_last_command(period).map(|command| command.get_order(program))
+impl Program {
+    /// Returns the rules by which a step of this program accepts a command, if a period lasts `period_ns`.
+    pub fn get_command_rules(&self, period_ns: i64) -> CommandRules<impl Fn(&[f32]) -> bool> {
+        CommandRules { period_ns, is_latching: |values: &[f32]| self.is_latching_command(values) }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Program;
 use crate::channel_merge::CHANNEL_STATE_SIZE;
-use crate::command_history::{self, convert_periods, import_version_1_state, validate_state};
+use crate::command_state::{self, convert_periods, import_version_1_state, validate_state};
 use crate::control_law::{BINDING_SIZE, ControlLaw};
 use crate::failed_steps::FAILED_STEPS_SIZE;
 use crate::trial::{compute_digest_of_loops, compute_trial_digest};
@@ -20,7 +20,7 @@ struct StoredParts<'a> {
 
 /// A version 1 state is the channels, the controller's state and one command.
 fn split_stored_state<'a>(stored: &'a [u8], shape: &ControllerRevision, is_version_1: bool) -> Option<StoredParts<'a>> {
-    let history_size = command_history::get_state_size(shape.command_field_count.into());
+    let history_size = command_state::get_state_size(shape.command_field_count.into());
     let (failed_steps_size, command_size, binding_size) = match is_version_1 {
         true => (0, history_size / COMMAND_HISTORY_LENGTH, 0),
         false => (FAILED_STEPS_SIZE, history_size, BINDING_SIZE),
@@ -103,7 +103,7 @@ impl Program {
             Some(_) => commands.copy_from_slice(parts.commands),
             None => import_version_1_state(parts.commands, commands),
         }
-        convert_periods(commands, |period| conversion.convert_period(period));
+        convert_periods(commands, conversion);
         Ok(validate_state(commands, &self.law.description.command_fields)?)
     }
 

@@ -38,7 +38,7 @@ impl Controller for Follower {
 
 fn create_command(sequence: u64, power: f32) -> Command {
     let values = [power].into_iter().collect();
-    Command { sequence, activation_period: 10, expiry_period: 1000, values, fallback: None }
+    Command { sequence, activation_period: 10, expiry_period: 1000, values, fallback: None, issue: None }
 }
 
 /// Executes a step in each period, with the command as input if there is one, and returns the outputs.

@@ -94,7 +94,8 @@ fn convert_state(
     let (stored_program, program) = (Program::new(REGULATOR).unwrap(), Program::new(regulator).unwrap());
     let (mut stored, mut state) = (vec![0; stored_program.get_state_size()], vec![0xaa; program.get_state_size()]);
     let values = [9.0].into_iter().collect();
-    let command = Command { sequence: 1, activation_period: 1000, expiry_period: 4000, values, fallback: None };
+    let command =
+        Command { sequence: 1, activation_period: 1000, expiry_period: 4000, values, fallback: None, issue: None };
     stored_program.write_initial_state(0, &mut stored);
     assert_eq!(execute_step(&stored_program, 1000, &command.encode(), &mut stored), 9.0);
     let stored_controller = &stored_program.get_identity();

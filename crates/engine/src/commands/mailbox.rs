@@ -2,7 +2,7 @@
 
 use crate::constants::PENDING_COMMAND_COUNT_MAX;
 use crate::{Cluster, Role, Shard};
-use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, Program};
+use quorumloop_controller::{COMMAND_HISTORY_LENGTH, Command, CommandHistory, CommandRules, OrderError, Program};
 use quorumloop_wire::{Certificate, LoopId, NodeId, Period};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -21,11 +21,17 @@ pub struct CommandStatus {
 
 impl CommandStatus {
     /// Drops the pending commands that have taken effect, or no longer can.
-    pub(super) fn drop_finished_commands(&mut self, program: &Program, period: Period) {
-        let last_order = self.certified.find_last_order(program, period);
+    pub(super) fn drop_finished_commands(&mut self, cluster: &Cluster, period: Period) {
+        let rules = cluster.get_command_rules();
         self.pending.retain(|command| {
-            period < command.get_entry_periods().end && Some(command.get_order(program)) > last_order
+            period < command.get_entry_periods().end && self.certified.check_order(command, period, &rules).is_ok()
         });
+    }
+}
+
+impl Cluster {
+    pub fn get_command_rules(&self) -> CommandRules<impl Fn(&[f32]) -> bool> {
+        self.program.get_command_rules(self.settings.timing.period_ns)
     }
 }
 
@@ -33,11 +39,12 @@ impl CommandStatus {
 pub enum CommandRefusal {
     #[error("this node has no replica of loop {0}")]
     UnknownLoop(LoopId),
-    #[error("replayed or superseded: sequence is {sequence}, expected above {last_sequence}")]
-    Superseded { sequence: u64, last_sequence: u64 },
-    #[error("replayed or superseded: a command with the same or a later activation has taken effect")]
-    Overtaken,
-    #[error("another pending command has the same activation period and sequence")]
+    /// By the certified state.
+    #[error(transparent)]
+    Order(#[from] OrderError),
+    #[error("{0}, which is pending")]
+    PendingSequence(OrderError),
+    #[error("another pending command has the same activation period, sequence and time of issue")]
     Ambiguous,
     #[error("a latching command stays in force until the next one, and cannot have an expiry")]
     ExpiringLatch,
@@ -111,11 +118,11 @@ impl CommandMailbox {
     }
 
     /// Adds `command` to the pending ones, in the current `period`. No command displaces another. The caller must
-    /// have verified it, and applies [`Self::check_sequence`].
+    /// have verified it. A refusal is only an early answer: the step decides whether a command takes effect.
     pub fn submit_command(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), CommandRefusal> {
         let (shard, index) = self.find_shard(loop_id).ok_or(CommandRefusal::UnknownLoop(loop_id))?;
         let (program, mut status) = (&self.cluster.program, shard.lock_status(index));
-        status.drop_finished_commands(program, period);
+        status.drop_finished_commands(&self.cluster, period);
         self.check_command(&status, command, period)?;
         let search = status.pending.binary_search_by_key(&command.get_order(program), |other| other.get_order(program));
         let mut pending = status.pending.clone();
@@ -123,7 +130,10 @@ impl CommandMailbox {
         pending.insert(position, command.clone());
         // A command that never ends makes all earlier ones obsolete, so it has room and leaves room for later ones.
         let is_permanent = command.expiry_period == Period::MAX || command.fallback.is_some();
-        if !is_permanent && !status.certified.clone().has_room_for_all(&pending) {
+        let rules = self.cluster.get_command_rules();
+        let add_command =
+            |history: CommandHistory, next: &Command| history.add_command(next, next.activation_period, &rules);
+        if !is_permanent && pending.iter().try_fold(status.certified.clone(), add_command).is_none() {
             return Err(CommandRefusal::TooDeeplyNested);
         }
         status.pending = pending;
@@ -132,25 +142,12 @@ impl CommandMailbox {
         Ok(())
     }
 
-    /// Refuses `command` unless its sequence number exceeds that of the loop's newest certified command.
-    ///
-    /// That number counts only up to the last microsecond of its command's activation period. The activation time of
-    /// a new command is always above that, so no number locks out later commands.
-    pub fn check_sequence(&self, loop_id: LoopId, command: &Command, period: Period) -> Result<(), CommandRefusal> {
-        let (shard, index) = self.find_shard(loop_id).ok_or(CommandRefusal::UnknownLoop(loop_id))?;
-        let last_sequence = shard.lock_status(index).certified.find_newest().map_or(0, |newest| {
-            let end_time = self.cluster.settings.timing.get_tick(newest.command.activation_period.min(period) + 1);
-            newest.command.sequence.min((end_time as u64 / 1000).saturating_sub(1))
-        });
-        let sequence = command.sequence;
-        if sequence > last_sequence { Ok(()) } else { Err(CommandRefusal::Superseded { sequence, last_sequence }) }
-    }
-
     fn check_command(&self, status: &CommandStatus, command: &Command, period: Period) -> Result<(), CommandRefusal> {
-        let program = &self.cluster.program;
-        if Some(command.get_order(program)) <= status.certified.find_last_order(program, period) {
-            Err(CommandRefusal::Overtaken)
-        } else if command.clone().remove_latch_expiry(program) {
+        let (program, period_ns) = (&self.cluster.program, self.cluster.settings.timing.period_ns);
+        status.certified.check_order(command, period, &self.cluster.get_command_rules())?;
+        (status.pending.iter().try_for_each(|other| command.check_sequence_against(other, period_ns)))
+            .map_err(CommandRefusal::PendingSequence)?;
+        if command.clone().remove_latch_expiry(program) {
             Err(CommandRefusal::ExpiringLatch)
         } else if status.pending.len() >= get_pending_limit(program, command) {
             Err(CommandRefusal::TooManyPending)

@@ -77,12 +77,10 @@ impl CommandOffers {
             }
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
             let history = program.get_command_history(replica.get_state(index));
-            let last_order = history.find_last_order(program, period);
-            // One without room, which a race between clients can leave here, must not hold back those after it.
-            let next = pending
-                .iter()
-                .find(|command| Some(command.get_order(program)) > last_order && history.has_room_for(command, period));
-            if let Some(command) = next.filter(|command| period >= command.activation_period) {
+            let rules = self.cluster.get_command_rules();
+            if let Some(command) =
+                pending.iter().find(|command| rules.apply_command(&history, command, period).is_some())
+            {
                 Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] }.encode(frames);
             }
         }
@@ -95,7 +93,7 @@ impl CommandOffers {
         }
         let Ok(mut status) = self.mailbox.statuses[index].try_lock() else { return self.mailbox.note_change(index) };
         has_change.store(false, SeqCst);
-        status.drop_finished_commands(&self.cluster.program, period);
+        status.drop_finished_commands(&self.cluster, period);
         let commands = &mut self.loops[index];
         commands.pending.clone_from(&status.pending);
         self.pending_loops.set_member(index, !commands.pending.is_empty());

@@ -196,7 +196,8 @@ mod tests {
     /// All replicas have accepted the command.
     fn create_tracker(progress: [Progress; 4], now: Instant) -> Tracker {
         let values = [0.0].into_iter().collect();
-        let command = Command { sequence: 1, activation_period: 7, expiry_period: i64::MAX, values, fallback: None };
+        let command =
+            Command { sequence: 1, activation_period: 7, expiry_period: i64::MAX, values, fallback: None, issue: None };
         let timing = Timing { period_ns: 2_000_000, delay_bound_ns: 200_000, sensor_delay_ns: 0 };
         let views = progress.map(|progress| ReplicaView { has_accepted: true, progress, ..ReplicaView::default() });
         Tracker::new(&command, timing, 0, now, views.into())

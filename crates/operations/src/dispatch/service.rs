@@ -6,7 +6,7 @@ use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumloop_controller::Command;
+use quorumloop_controller::{Command, OrderError};
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
 use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
@@ -51,9 +51,10 @@ impl Service {
     fn find_progress(&self, signed: &SignedCommand) -> Option<Progress> {
         let (command, status) =
             (Command::decode(&signed.frame)?, self.node.command_mailbox.read_status(signed.loop_id)?);
+        let period_ns = self.node.cluster.settings.timing.period_ns;
         let is_replaced = status.certified.find_newest()?.command.activation_period > command.activation_period;
-        (status.saved.find_effect_period(&command).map(Progress::Saved))
-            .or(status.certified.find_effect_period(&command).map(Progress::InEffect))
+        (status.saved.find_effect_period(&command, period_ns).map(Progress::Saved))
+            .or(status.certified.find_effect_period(&command, period_ns).map(Progress::InEffect))
             .or(is_replaced.then_some(Progress::Replaced))
     }
 
@@ -89,7 +90,12 @@ impl Service {
         if mailbox.read_status(loop_id).is_some_and(|status| status.pending.contains(command)) {
             return Ok(());
         }
-        mailbox.check_sequence(loop_id, command, period)?;
+        let certified = mailbox.read_status(loop_id).unwrap_or_default().certified;
+        // An overtaken command is also late, and can be repeated.
+        match certified.check_order(command, period, &self.node.cluster.get_command_rules()) {
+            Ok(()) | Err(OrderError::Overtaken) => {}
+            Err(error) => return Err(error.into()),
+        }
         self.check_periods(command, period)?;
         mailbox.submit_command(loop_id, command, period)?;
         let loop_name = self.node.cluster.get_loop_name(loop_id);
@@ -98,7 +104,7 @@ impl Service {
     }
 
     fn describe_command(&self, command: &Command) -> String {
-        let Command { sequence, activation_period, expiry_period, values, fallback } = command;
+        let Command { sequence, activation_period, expiry_period, values, fallback, .. } = command;
         let fields = &self.node.cluster.program.get_description().command_fields;
         let format_values = |values: &[f32]| {
             Vec::from_iter(fields.iter().zip(values).map(|(field, value)| format!("{}={value}", field.name))).join(" ")

@@ -4,7 +4,7 @@ use crate::Configuration;
 use crate::dispatch::{CommandReport, describe_loops};
 use crate::report::{NodeReport, fetch_reports};
 use quorumloop_engine::Shard;
-use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,8 @@ pub enum CommandState {
     InForce {
         sequence: u64,
         effect_period: Period,
+        /// See [`CommandInForce::issue_time`](crate::dispatch::CommandInForce::issue_time).
+        issue_time: Option<Time>,
         /// The name and the value of each command field.
         values: Vec<(String, f32)>,
         expiry_period: Option<Period>,
@@ -92,6 +94,7 @@ fn find_agreed_state(
     CommandState::InForce {
         sequence: command.sequence,
         effect_period: command.effect_period,
+        issue_time: command.issue_time,
         values: names.iter().cloned().zip(command.values.iter().copied()).collect(),
         expiry_period: command.expiry_period,
         remaining_s: remaining_ms[1].map(|remaining_ms| remaining_ms / 1000),

@@ -59,8 +59,14 @@ impl Deployment {
         let cluster = &self.configuration.cluster;
         let (mut state, mut frames) = (vec![0; cluster.settings.state_size], [&[][..]; COMMAND_SOURCE + 1]);
         let values = [100.0 * (loop_id + 1) as f32, 0.0, 1.0].into_iter().collect();
-        let command =
-            Command { sequence: 1, activation_period: PERIOD, expiry_period: PERIOD + 1000, values, fallback: None };
+        let command = Command {
+            sequence: 1,
+            activation_period: PERIOD,
+            expiry_period: PERIOD + 1000,
+            values,
+            fallback: None,
+            issue: None,
+        };
         let (frame, period_ns) = (command.encode(), cluster.settings.timing.period_ns);
         frames[COMMAND_SOURCE] = if has_command { &frame } else { &[] };
         cluster.program.write_initial_state(loop_id, &mut state);
