@@ -98,6 +98,11 @@ impl Program {
         &self.law.plausible_ranges
     }
 
+    /// See [`Controller::get_typical_readings`].
+    pub fn get_typical_readings(&self) -> Vec<f32> {
+        self.law.controller.get_trial_settings().typical_readings
+    }
+
     /// See [`Controller::get_conditions`].
     pub fn get_conditions(&self) -> &Conditions {
         &self.law.conditions

@@ -1,6 +1,5 @@
 //! How a channel's reading follows from points: one entry of `[site.sunspec.channels]`.
 
-use crate::connection::Connection;
 use crate::entry::parse_entry;
 use crate::points::{Kind, Point, find_point};
 use crate::units::compute_base;
@@ -39,6 +38,8 @@ pub struct ChannelMapping {
     pub name: String,
     /// Unlimited for a channel that the controller does not use.
     plausible_range: RangeInclusive<f32>,
+    /// The reading in normal operation, or 0 if the controller declares none.
+    typical_reading: f32,
     /// The reading is their sum.
     terms: Vec<Term>,
 }
@@ -75,12 +76,13 @@ impl Term {
         Ok(Self::Flag { point, condition, then: then.unwrap_or(1.0), otherwise: otherwise.unwrap_or(0.0) })
     }
 
-    async fn read_value(&self, connection: &mut Connection) -> Result<f64> {
+    fn decode_value<'a>(&self, find_model: impl Fn(u16) -> Result<&'a [u16]>) -> Result<f64> {
+        let decode_point = |point: &Point| point.decode_value(find_model(point.model_id)?);
         match self {
             Self::Constant(constant) => Ok(*constant),
-            Self::Measurement { point, base } => Ok(connection.read_measurement(point).await? / base),
+            Self::Measurement { point, base } => Ok(decode_point(point)? / base),
             Self::Flag { point, condition, then, otherwise } => {
-                let integer = connection.read_measurement(point).await? as u32;
+                let integer = decode_point(point)? as u32;
                 let is_met = match condition {
                     Condition::IsOneOf(values) => values.iter().any(|&value| u32::from(value) == integer),
                     Condition::HasAnyBit(bits) => bits.iter().any(|bit| integer >> bit & 1 == 1),
@@ -97,6 +99,7 @@ impl ChannelMapping {
         channel_index: usize,
         channel: &Channel,
         plausible_range: RangeInclusive<f32>,
+        typical_reading: f32,
     ) -> Result<Self> {
         let entries = entry.as_array().map_or(std::slice::from_ref(entry), Vec::as_slice);
         ensure!(!entries.is_empty(), "the list is empty");
@@ -104,16 +107,21 @@ impl ChannelMapping {
             channel_index,
             name: channel.name.clone(),
             plausible_range,
+            typical_reading,
             terms: entries.iter().map(|entry| Term::from_entry(entry, &channel.unit)).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn list_points(&self) -> impl Iterator<Item = &'static Point> {
+        self.terms.iter().filter_map(|term| match term {
+            Term::Constant(_) => None,
+            Term::Measurement { point, .. } | Term::Flag { point, .. } => Some(*point),
         })
     }
 
     /// The models that the reading comes from. A constant has none.
     pub fn list_model_ids(&self) -> impl Iterator<Item = u16> {
-        self.terms.iter().filter_map(|term| match term {
-            Term::Constant(_) => None,
-            Term::Measurement { point, .. } | Term::Flag { point, .. } => Some(point.model_id),
-        })
+        self.list_points().map(|point| point.model_id)
     }
 
     pub fn check_plausibility(&self, value: f32) -> Result<()> {
@@ -122,11 +130,42 @@ impl ChannelMapping {
         Ok(())
     }
 
-    pub async fn read_value(&self, connection: &mut Connection) -> Result<f32> {
-        let mut sum = 0.0;
-        for term in &self.terms {
-            sum += term.read_value(connection).await?;
+    /// `find_model` gives the registers for a model id.
+    pub fn decode_terms<'a>(&self, find_model: impl Fn(u16) -> Result<&'a [u16]>) -> impl Iterator<Item = Result<f64>> {
+        self.terms.iter().map(move |term| term.decode_value(&find_model))
+    }
+
+    pub fn decode_value<'a>(&self, find_model: impl Fn(u16) -> Result<&'a [u16]>) -> Result<f32> {
+        Ok(self.decode_terms(find_model).sum::<Result<f64>>()? as f32)
+    }
+
+    /// Returns a reading for a sum with unknown or overdue flags, if the known `values` have changed it to an abnormal
+    /// one. Missing information thus neither hides an alarm nor reads as normal operation.
+    ///
+    /// An unknown flag keeps its value in `previous_values`, the last complete terms. Without those it takes the value
+    /// that brings the sum closest to the typical reading.
+    pub fn complete_sum(&self, values: &[Option<f64>], previous_values: Option<&[f64]>) -> Option<f32> {
+        let (mut sum, mut increments, mut has_changed) = (0.0, Vec::new(), false);
+        for (index, (term, &value)) in self.terms.iter().zip(values).enumerate() {
+            let previous = previous_values.map(|values| values[index]);
+            sum += match *term {
+                Term::Constant(constant) => constant,
+                Term::Measurement { .. } => return None,
+                Term::Flag { then, otherwise, .. } => {
+                    has_changed |= value.is_some() && value != previous;
+                    value.or(previous).unwrap_or_else(|| {
+                        increments.push((then - otherwise).abs());
+                        then.min(otherwise)
+                    })
+                }
+            };
         }
-        Ok(sum as f32)
+        increments.sort_by(f64::total_cmp);
+        for increment in increments.into_iter().rev() {
+            if (sum + increment) as f32 <= self.typical_reading {
+                sum += increment;
+            }
+        }
+        Some(sum as f32).filter(|&sum| has_changed && sum != self.typical_reading)
     }
 }

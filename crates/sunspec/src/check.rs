@@ -1,14 +1,17 @@
 //! Reads each piece of equipment without writing to it, and shows what the gateway makes of it.
 
-use crate::configuration::EquipmentGroup;
-use crate::connection::{Connection, QUIET_TIMES};
+use crate::configuration::{EquipmentGroup, check_resolved_writers};
+use crate::connection::Connection;
+use crate::load_test::{Client, list_clients, measure_polls};
 use crate::points::POINTS;
+use crate::writer::decode_local_control;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Program, StepContext};
 use quorumloop_operations::Configuration;
 use quorumloop_wire::{LoopId, encode_floats};
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
 use std::io::Write;
-use std::time::{Duration, Instant};
 
 /// The simulated time for which the controller runs on the readings. The reference inverter's longest voltage trip
 /// takes 21 s.
@@ -16,43 +19,36 @@ const TRIAL_DURATION_NS: i64 = 30_000_000_000;
 
 struct Checker<'a> {
     program: &'a Program,
-    output: &'a mut dyn Write,
+    /// For each loop of the current site, the text of each table and then that of the whole loop.
+    sections: Vec<String>,
     error_count: usize,
     /// Those of the current site.
-    connections: Vec<Connection>,
+    clients: Vec<Client>,
 }
 
-fn check_poll_duration(duration: Duration, duration_max: Duration) -> Result<String> {
-    let (text, max_ms) = (format!("{:.1} ms", duration.as_secs_f64() * 1e3), duration_max.as_millis());
-    ensure!(duration <= duration_max, "{text}, but the controller's age limits allow {max_ms} ms: increase period_us");
-    Ok(text)
-}
-
-/// Connects as the gateway does, with each of its quiet times, until the equipment responds.
-async fn open_connection(connection: &mut Connection) -> Result<()> {
-    let mut result = Ok(());
-    for _ in QUIET_TIMES {
-        connection.wait_for_retry().await;
-        connection.start_cycle().await?;
-        result = connection.find_first_model().await.map(|_| ());
-        if result.is_ok() {
-            break;
+/// Opens the connections that the nodes keep open to one piece of equipment. `held` has those that are checked so far,
+/// and takes `added` if they work. Equipment at its limit refuses the newest or closes the oldest.
+async fn check_connection_count(held: &mut Vec<Client>, mut added: Vec<Client>) -> Result<String> {
+    let address = added[0].connection.endpoint.address.clone();
+    let mut others: Vec<_> = held.iter_mut().filter(|other| other.connection.endpoint.address == address).collect();
+    let count = others.len() + added.len();
+    let result = async {
+        for client in &mut added {
+            client.connection.open_connection().await?;
         }
-    }
-    result
+        others.drain(..).chain(&mut added).next().expect("a client is added").connection.find_first_model().await
+    };
+    result.await.with_context(|| {
+        format!("the equipment must accept {count} connections at once; if the nodes run, stop them for this check")
+    })?;
+    held.extend(added);
+    Ok(format!("{count} at once"))
 }
 
-/// The nodes keep one connection open for each table's channels and one for its setpoints, per loop. `held` has those
-/// that are checked so far, and takes `added`. Equipment at its limit refuses the newest or closes the oldest.
-async fn check_connection_count(held: &mut Vec<Connection>, added: Vec<Connection>) -> Result<String> {
-    let address = added[0].endpoint.address.clone();
-    held.extend(added);
-    let mut connections: Vec<_> = held.iter_mut().filter(|other| other.endpoint.address == address).collect();
-    let count = connections.len();
-    let result = open_connection(connections[count - 1]).await.and(connections[0].find_first_model().await.map(|_| ()));
-    result.map(|()| format!("{count} at once")).with_context(|| {
-        format!("the equipment must accept {count} connections at once; if the nodes run, stop them for this check")
-    })
+async fn check_control(connection: &mut Connection) -> Result<()> {
+    let Some(model) = connection.read_optional_model(802).await? else { return Ok(()) };
+    ensure!(!decode_local_control(model, false)?, "802.LocRemCtl is 1 (local)");
+    Ok(())
 }
 
 /// Steps the controller on constant `readings`, without a command. It must report no critical condition.
@@ -81,10 +77,15 @@ fn check_controller(program: &Program, loop_id: LoopId, period_ns: i64, mut read
 }
 
 impl Checker<'_> {
-    fn write_row(&mut self, name: &str, result: Result<String>) -> Result<()> {
+    fn format_row(&mut self, name: &str, result: Result<String>) -> String {
         self.error_count += usize::from(result.is_err());
         let text = result.unwrap_or_else(|error| format!("error: {error:#}"));
-        Ok(writeln!(self.output, "  {name:32} {}", text.trim_end())?)
+        format!("  {name:32} {}\n", text.trim_end())
+    }
+
+    fn write_row(&mut self, name: &str, result: Result<String>) -> Result<()> {
+        let row = self.format_row(name, result);
+        Ok(self.sections.last_mut().expect("a section has begun").write_str(&row)?)
     }
 
     async fn check_mappings(
@@ -94,10 +95,15 @@ impl Checker<'_> {
         readings: &mut [f32],
     ) -> Result<()> {
         let description = self.program.get_description();
+        let mut models = BTreeMap::new();
+        for model_id in group.list_polled_models(|_| true) {
+            models.insert(model_id, connection.read_model(model_id).await.map(<[u16]>::to_vec));
+        }
+        let find_model = |model_id| models[&model_id].as_deref().map_err(|error| anyhow::anyhow!("{error:#}"));
         for mapping in &group.channels {
             let unit = &description.channels[mapping.channel_index].unit;
             let note = if mapping.list_model_ids().next().is_none() { " (constant)" } else { "" };
-            let result = mapping.read_value(connection).await.and_then(|value| {
+            let result = mapping.decode_value(find_model).and_then(|value| {
                 readings[mapping.channel_index] = value;
                 mapping.check_plausibility(value).map(|()| format!("{value} {unit}{note}"))
             });
@@ -106,20 +112,6 @@ impl Checker<'_> {
         for mapping in &group.setpoints {
             let name = format!("setpoint {}", description.setpoints[mapping.setpoint_index].name);
             self.write_row(&name, mapping.check_point(connection).await)?;
-        }
-        if !group.setpoints.is_empty() && connection.is_in_local_control().await.unwrap_or(false) {
-            self.write_row(
-                "control",
-                Err(anyhow::anyhow!("802.LocRemCtl is 1 (local), so the gateway would write nothing")),
-            )?;
-        }
-        let started_at = Instant::now();
-        let mut result = connection.start_cycle().await;
-        for mapping in &group.channels {
-            result = result.and(mapping.read_value(connection).await.map(|_| ()));
-        }
-        if result.is_ok() && !group.channels.is_empty() {
-            self.write_row("one poll", check_poll_duration(started_at.elapsed(), group.poll_duration_max))?;
         }
         Ok(())
     }
@@ -142,10 +134,11 @@ impl Checker<'_> {
         lists_points: bool,
     ) -> Result<()> {
         let (site, mut readings) = (&groups[0].site, vec![f32::NAN; self.program.get_description().channels.len()]);
+        let (has_setpoints, mut control) = (groups.iter().any(|group| !group.setpoints.is_empty()), Ok(()));
         for group in groups {
             let mut connection = group.create_connection(loop_index);
-            writeln!(self.output, "{}/{loop_index} at {}", site.name, connection.endpoint)?;
-            if let Err(error) = open_connection(&mut connection).await {
+            self.sections.push(format!("{}/{loop_index} at {}\n", site.name, connection.endpoint));
+            if let Err(error) = connection.open_connection().await {
                 self.write_row("connection", Err(error))?;
                 continue;
             }
@@ -153,14 +146,24 @@ impl Checker<'_> {
             if lists_points {
                 self.list_points(&mut connection).await?;
             }
-            let has_two_users = !group.channels.is_empty() && !group.setpoints.is_empty();
-            let added = [connection].into_iter().chain(has_two_users.then(|| group.create_connection(loop_index)));
-            let result = check_connection_count(&mut self.connections, added.collect()).await;
+            let has_writer = has_setpoints && group.needs_writer();
+            if has_writer {
+                control = control.and(check_control(&mut connection).await);
+            }
+            let (description, section_index) = (self.program.get_description(), self.sections.len() - 1);
+            let mut clients = list_clients(group, description, loop_index, has_writer, section_index);
+            let Some(first_client) = clients.first_mut() else { continue };
+            first_client.connection = connection;
+            let result = check_connection_count(&mut self.clients, clients).await;
             self.write_row("connections", result)?;
         }
+        self.sections.push(String::new());
         if readings.iter().any(|reading| !reading.is_nan()) {
             let loop_id = site.loops.start + loop_index as LoopId;
             self.write_row("controller", check_controller(self.program, loop_id, period_ns, readings))?;
+        }
+        if let Err(error) = control {
+            self.write_row("control", Err(error.context("the gateway would write nothing")))?;
         }
         Ok(())
     }
@@ -174,14 +177,19 @@ pub fn check_equipment(
     lists_points: bool,
     output: &mut dyn Write,
 ) -> Result<usize> {
+    check_resolved_writers(groups)?;
     let cluster = &configuration.cluster;
-    let mut checker = Checker { program: &cluster.program, output, error_count: 0, connections: Vec::new() };
+    let mut checker = Checker { program: &cluster.program, sections: Vec::new(), error_count: 0, clients: Vec::new() };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         for groups in groups.chunk_by(|first, second| first.site.name == second.site.name) {
-            checker.connections.clear();
             for loop_index in 0..groups[0].endpoints.len() {
                 checker.check_loop(groups, loop_index, cluster.settings.timing.period_ns, lists_points).await?;
             }
+            for (section_index, result) in measure_polls(std::mem::take(&mut checker.clients)).await {
+                let row = checker.format_row("one poll", result);
+                checker.sections[section_index].push_str(&row);
+            }
+            checker.sections.drain(..).try_for_each(|section| output.write_all(section.as_bytes()))?;
         }
         Ok(checker.error_count)
     })

@@ -4,18 +4,65 @@
 use parking_lot::Mutex;
 use quorumloop_operations::Configuration;
 use quorumloop_operations::status::{CommandState, fetch_commands};
-use quorumloop_wire::{LoopId, Period};
+use quorumloop_wire::{LoopId, Period, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct CommandTimes {
+    /// As signed by the operator, on the replicas' timeline. `None` if version 0.3.0 stored the command.
+    pub issue_time: Option<Time>,
+    /// From its effect to its expiry.
+    pub periods: Range<Period>,
+}
+
+/// A period with agreed setpoints. It relates this node's clock to the replicas' timeline.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AppliedPeriod {
+    pub period: Period,
+    pub applied_at: Instant,
+    /// The period's end on the timeline, which had not passed at `applied_at`.
+    pub deadline: Time,
+}
+
+/// The wait for a command that the operator issues after a local action.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lockout {
+    started_at: Instant,
+    first_period: Option<AppliedPeriod>,
+    /// Whether such a command was last known to be in force.
+    pub has_command: bool,
+}
+
+impl Lockout {
+    pub fn start_now() -> Self {
+        Self { started_at: Instant::now(), first_period: None, has_command: false }
+    }
+
+    /// Returns whether such a command is in force in `applied_period`, which is `None` after a miss.
+    pub fn update_command(
+        &mut self,
+        applied_period: Option<AppliedPeriod>,
+        find_command: impl FnOnce() -> Option<CommandTimes>,
+    ) -> bool {
+        let Some(current) = applied_period else { return false };
+        let first = *self.first_period.get_or_insert(current);
+        let start_time_max = first.deadline + (self.started_at - first.applied_at).as_nanos() as Time;
+        self.has_command = find_command().is_some_and(|CommandTimes { issue_time, periods }| {
+            issue_time >= Some(start_time_max) && periods.start > first.period && periods.contains(&current.period)
+        });
+        self.has_command
+    }
+}
 
 #[derive(Default)]
 struct State {
     requested_loops: BTreeSet<LoopId>,
-    command_periods: BTreeMap<LoopId, Range<Period>>,
+    commands: BTreeMap<LoopId, CommandTimes>,
 }
 
 /// Queries the replicas on a thread of its own, and only about the loops that are requested.
@@ -44,18 +91,18 @@ impl CommandMonitor {
             return;
         }
         for group in fetch_commands(configuration, loops.into_iter()) {
-            if let CommandState::InForce { effect_period, expiry_period, .. } = group.state {
+            if let CommandState::InForce { issue_time, effect_period, expiry_period, .. } = group.state {
                 let periods = effect_period..expiry_period.unwrap_or(Period::MAX);
-                self.0.lock().command_periods.extend(group.loops.iter().map(|&id| (id, periods.clone())));
+                let command = CommandTimes { issue_time, periods };
+                self.0.lock().commands.extend(group.loops.iter().map(|&id| (id, command.clone())));
             }
         }
     }
 
-    /// Returns the periods from the effect to the expiry of the command that 2 replicas last reported, and requests a
-    /// new query.
-    pub fn find_command_periods(&self, loop_id: LoopId) -> Option<Range<Period>> {
+    /// Returns the command that 2 replicas last reported, and requests a new query.
+    pub fn find_command(&self, loop_id: LoopId) -> Option<CommandTimes> {
         let mut state = self.0.lock();
         state.requested_loops.insert(loop_id);
-        state.command_periods.get(&loop_id).cloned()
+        state.commands.get(&loop_id).cloned()
     }
 }

@@ -2,20 +2,25 @@
 
 use crate::channels::ChannelMapping;
 use crate::connection::{Connection, Endpoint};
+use crate::heartbeat::BATTERY_MODEL_IDS;
 use crate::setpoints::SetpointMapping;
 use anyhow::{Context, Result, ensure};
 use quorumloop_controller::{Description, UNLIMITED_RANGE};
 use quorumloop_files::toml_file::{check_range, parse_toml};
 use quorumloop_operations::{Address, Configuration, Site};
 use serde::Deserialize;
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::ToSocketAddrs;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use toml::{Table, Value};
 
 const DEFAULT_INTERVAL_MS: u32 = 40;
 const DEFAULT_TIMEOUT_MS: u32 = 500;
 const DEFAULT_REVERT_TIMEOUT_S: u32 = 3;
 const DEFAULT_HEARTBEAT_TIMEOUT_S: u32 = 3;
+/// Host names that take longer to resolve are compared as text.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The entry of a setpoint that no point takes.
 const UNUSED: &str = "unused";
 
@@ -53,8 +58,8 @@ pub struct EquipmentGroup {
     pub(crate) interval: Duration,
     /// Half the least age limit of the channels that the controller uses, so that one poll may be lost.
     pub(crate) poll_duration_max: Duration,
-    request_timeout: Duration,
-    heartbeat_timeout: Option<Duration>,
+    pub(crate) request_timeout: Duration,
+    pub(crate) heartbeat_timeout: Option<Duration>,
     pub(crate) channels: Vec<ChannelMapping>,
     pub(crate) setpoints: Vec<SetpointMapping>,
     pub(crate) unused_setpoint_indexes: Vec<usize>,
@@ -143,7 +148,14 @@ impl EquipmentGroup {
             age_limit.as_millis(),
             self.interval.as_millis()
         );
-        self.channels.push(ChannelMapping::from_entry(entry, index, &channels[index], plausible_range)?);
+        let typical_reading = program.get_typical_readings().get(index).copied().unwrap_or(0.0);
+        self.channels.push(ChannelMapping::from_entry(
+            entry,
+            index,
+            &channels[index],
+            plausible_range,
+            typical_reading,
+        )?);
         Ok(())
     }
 
@@ -167,8 +179,31 @@ impl EquipmentGroup {
         Ok(())
     }
 
+    /// Returns the models that a sensor node reads for the channel indexes that it `supplies`.
+    pub(crate) fn list_polled_models(&self, supplies: impl Fn(usize) -> bool) -> BTreeSet<u16> {
+        let mappings = self.channels.iter().filter(|mapping| supplies(mapping.channel_index));
+        let mut model_ids: BTreeSet<_> = mappings.flat_map(ChannelMapping::list_model_ids).collect();
+        if self.heartbeat_timeout.is_some() && BATTERY_MODEL_IDS.iter().any(|id| model_ids.contains(id)) {
+            model_ids.insert(802);
+        }
+        model_ids
+    }
+
+    /// Returns whether the mapping needs the model, so that its absence is an error.
+    pub(crate) fn uses_model(&self, model_id: u16) -> bool {
+        self.setpoints.iter().any(|mapping| mapping.get_exclusive_point().model_id == model_id)
+            || self.list_polled_models(|_| true).contains(&model_id)
+    }
+
     pub(crate) fn create_connection(&self, loop_index: usize) -> Connection {
-        Connection::new(self.endpoints[loop_index].clone(), self.request_timeout, self.heartbeat_timeout)
+        Connection::new(self.endpoints[loop_index].clone(), self.request_timeout)
+    }
+
+    /// Returns whether an actuator node that writes to any of the site's equipment connects to this one. It also reads
+    /// the equipment that can show local control or a disconnection.
+    pub(crate) fn needs_writer(&self) -> bool {
+        let mut points = self.channels.iter().flat_map(ChannelMapping::list_points);
+        !self.setpoints.is_empty() || points.any(|point| point.model_id != 701 || point.name == "ConnSt")
     }
 }
 
@@ -198,20 +233,37 @@ fn check_coverage(groups: &[EquipmentGroup], site: &Site, configuration: &Config
     Ok(())
 }
 
-fn check_exclusive_writers(groups: &[EquipmentGroup]) -> Result<()> {
+/// `aliases` has the IP addresses of host names.
+fn check_exclusive_writers(groups: &[EquipmentGroup], aliases: &BTreeMap<String, BTreeSet<String>>) -> Result<()> {
     let mut targets = BTreeSet::new();
     for group in groups {
         for point in group.setpoints.iter().map(SetpointMapping::get_exclusive_point) {
             for endpoint in &group.endpoints {
-                let is_new = targets.insert((endpoint, point.model_id, point.offset));
+                let Endpoint { address: Address { host, port }, unit_id } = endpoint;
+                let hosts: BTreeSet<_> = aliases.get(host).into_iter().flatten().chain([host]).collect();
                 ensure!(
-                    is_new,
+                    hosts.into_iter().all(|host| targets.insert((host, port, unit_id, point.model_id, point.offset))),
                     "two loops or setpoints would write {point} at {endpoint}: check addresses and unit_ids"
                 );
             }
         }
     }
     Ok(())
+}
+
+/// Fails if two writers of one point name the same IP address differently.
+pub(crate) fn check_resolved_writers(groups: &[EquipmentGroup]) -> Result<()> {
+    let endpoints = groups.iter().filter(|group| !group.setpoints.is_empty()).flat_map(|group| &group.endpoints);
+    let hosts: BTreeSet<_> = endpoints.map(|endpoint| endpoint.address.host.clone()).collect();
+    let ((sender, receiver), deadline) = (mpsc::channel(), Instant::now() + RESOLUTION_TIMEOUT);
+    std::thread::Builder::new().name("sunspec-resolver".into()).spawn(move || {
+        hosts.into_iter().try_for_each(|host| {
+            let addresses = (&*host, 0).to_socket_addrs().into_iter().flatten();
+            sender.send((host, addresses.map(|address| address.ip().to_canonical().to_string()).collect()))
+        })
+    })?;
+    let aliases = std::iter::from_fn(|| receiver.recv_timeout(deadline - Instant::now()).ok()).collect();
+    check_exclusive_writers(groups, &aliases)
 }
 
 /// Returns the tables of all sites, in the order of the file.
@@ -228,7 +280,7 @@ pub fn list_equipment(configuration: &Configuration) -> Result<Vec<EquipmentGrou
             check_coverage(&groups[first_index..], site, configuration)
                 .with_context(|| format!("[[site.sunspec]] of site {}", site.name))?;
         }
-        check_exclusive_writers(&groups).map(|()| groups)
+        check_exclusive_writers(&groups, &BTreeMap::new()).map(|()| groups)
     };
     convert_tables().with_context(|| configuration.path.display().to_string())
 }

@@ -1,6 +1,6 @@
 //! The Modbus TCP connection to one piece of equipment: it connects, finds the models, and reads and writes points.
 
-use crate::points::{Point, count_model_registers, get_point};
+use crate::points::{Point, count_model_registers};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumloop_operations::Address;
 use std::collections::HashMap;
@@ -19,14 +19,19 @@ const END_MODEL_ID: u16 = 0xffff;
 /// Bounds the scan of equipment whose list does not end.
 const MODEL_COUNT_MAX: usize = 256;
 /// The least time between two attempts to connect, or two scans for a missing model.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The delays of the first request on successive connections without a response. Some equipment ignores a request that
 /// comes too soon after the connection.
-pub const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Duration::from_secs(3)];
+const QUIET_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_secs(1), Duration::from_secs(3)];
 /// The delays before each repeat of a request that gets a transient exception, such as "busy".
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(10)];
-const LOCAL_CONTROL: i128 = 1;
-const BATTERY_MODEL_IDS: [u16; 2] = [802, 803];
+/// The end of the list of models is read once in this many cycles, to find models that appear late.
+const LIST_CHECK_CYCLES: u32 = 25;
+/// The time until the next such read, after one has cost the connection.
+const LIST_CHECK_BACKOFF: Duration = Duration::from_secs(60);
+/// Once the reads or the writes of a model have cost this many connections in a row, each further loss suspends them for
+/// as many request timeouts.
+const BACKOFF_LOSS_COUNT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Endpoint {
@@ -48,41 +53,82 @@ fn is_transient(exception: ExceptionCode) -> bool {
     )
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Access {
+    Read,
+    Write,
+}
+
+struct Backoff {
+    loss_count: u32,
+    lost_at: Instant,
+    cause: String,
+}
+
 pub struct Connection {
     pub endpoint: Endpoint,
     request_timeout: Duration,
-    heartbeat_timeout: Option<Duration>,
     /// The error is why the last connection ended or failed.
     client: Result<client::Context, String>,
     connect_at: Instant,
+    /// The last connection worked until one request failed, so the other requests need not wait for `connect_at`.
+    may_restore: bool,
     /// The connections since the last response.
     silent_connection_count: usize,
+    /// Where [`MARKER`] was last found.
+    marker_address: u16,
     /// By model id: the address of the model's id. Each read of a model confirms it.
     model_addresses: HashMap<u16, u16>,
+    /// By the id of each model that was ever listed: how often it was last listed.
+    instance_counts: HashMap<u16, usize>,
     scan_at: Instant,
-    /// Whether this connection has read the list of models to its end.
-    is_scan_complete: bool,
+    /// Why the last scan has not read the list of models to its end.
+    scan_error: Option<String>,
+    /// Where that scan ended, and the header that it read there, if any.
+    list_end: Option<(u16, Option<[u16; 2]>)>,
+    cycles_until_list_check: u32,
+    list_check_at: Instant,
     /// By model id: the result of reading it, until the next cycle.
     models: HashMap<u16, Result<Vec<u16>, String>>,
-    /// The last value of `802.Hb`, and when it was first read.
-    heartbeat: Option<(i128, Instant)>,
+    backoffs: HashMap<(u16, Access), Backoff>,
+    /// The start of the cycle or of its last request.
+    active_at: Instant,
+    /// The process has stood still in this cycle, so what it has read is outdated.
+    was_paused: bool,
 }
 
 impl Connection {
-    pub fn new(endpoint: Endpoint, request_timeout: Duration, heartbeat_timeout: Option<Duration>) -> Self {
+    pub fn new(endpoint: Endpoint, request_timeout: Duration) -> Self {
+        let now = Instant::now();
         Self {
             endpoint,
             request_timeout,
-            heartbeat_timeout,
             client: Err("not connected".into()),
-            connect_at: Instant::now(),
-            model_addresses: HashMap::new(),
-            scan_at: Instant::now(),
-            is_scan_complete: false,
+            connect_at: now,
+            may_restore: false,
             silent_connection_count: 0,
+            marker_address: BASE_ADDRESSES[0],
+            model_addresses: HashMap::new(),
+            instance_counts: HashMap::new(),
+            scan_at: now,
+            scan_error: Some("the list of models has not been read".into()),
+            list_end: None,
+            cycles_until_list_check: 0,
+            list_check_at: now,
             models: HashMap::new(),
-            heartbeat: None,
+            backoffs: HashMap::new(),
+            active_at: now,
+            was_paused: false,
         }
+    }
+
+    /// Fails with the cause if there is no connection.
+    pub fn check_connection(&self) -> Result<()> {
+        self.client.as_ref().map(|_| ()).map_err(|cause| anyhow!("{cause}"))
+    }
+
+    pub fn close_connection(&mut self) {
+        self.client = Err("not connected".into());
     }
 
     pub fn is_connected(&self) -> bool {
@@ -90,21 +136,64 @@ impl Connection {
     }
 
     /// Returns once [`Self::start_cycle`] may connect again.
-    pub async fn wait_for_retry(&self) {
-        if !self.is_connected() {
+    pub async fn wait_for_retry(&mut self) {
+        if !self.is_connected() && !self.may_restore {
             sleep(self.connect_at.saturating_duration_since(Instant::now())).await;
         }
+    }
+
+    /// Connects with each of the quiet times, until the equipment responds.
+    pub async fn open_connection(&mut self) -> Result<()> {
+        let mut result = Ok(());
+        for _ in QUIET_TIMES {
+            self.wait_for_retry().await;
+            if !self.is_connected() {
+                self.replace_client().await;
+            }
+            self.check_connection()?;
+            result = self.find_first_model().await.map(|_| ());
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     /// Discards all that was read, and connects if necessary.
     pub async fn start_cycle(&mut self) -> Result<()> {
         self.models.clear();
-        if self.client.is_err() && self.connect_at <= Instant::now() {
-            (self.connect_at, self.scan_at) = (Instant::now() + RETRY_INTERVAL, Instant::now());
-            self.is_scan_complete = false;
-            self.client = self.connect_client().await.map_err(|error| format!("cannot connect: {error}"));
+        self.may_restore |= !self.is_connected() && self.connect_at <= Instant::now();
+        self.restore_connection().await;
+        self.check_connection()?;
+        self.check_model_list().await;
+        (self.active_at, self.was_paused) = (Instant::now(), false);
+        Ok(())
+    }
+
+    /// Replaces a connection that one request has cost. If that fails, the next request gives the cause.
+    pub async fn restore_connection(&mut self) {
+        if self.may_restore {
+            self.replace_client().await;
+            // The response tells a silent model from silent equipment.
+            _ = self.read_marker().await;
         }
-        self.client.as_ref().map(|_| ()).map_err(|cause| anyhow!("{cause}"))
+    }
+
+    /// Sends one request that involves no model.
+    pub async fn read_marker(&mut self) -> Result<()> {
+        self.read_registers(self.marker_address, 2).await.map(|_| ())
+    }
+
+    async fn replace_client(&mut self) {
+        self.detect_pause();
+        (self.connect_at, self.scan_at) = (Instant::now() + RETRY_INTERVAL, Instant::now());
+        (self.may_restore, self.cycles_until_list_check) = (false, 0);
+        self.client = self.connect_client().await.map_err(|error| format!("cannot connect: {error}"));
+        self.active_at = Instant::now();
+    }
+
+    fn detect_pause(&mut self) {
+        self.was_paused |= std::mem::replace(&mut self.active_at, Instant::now()).elapsed() > 2 * self.request_timeout;
     }
 
     async fn connect_client(&mut self) -> Result<client::Context> {
@@ -136,6 +225,9 @@ impl Connection {
 
     /// Any failure but a Modbus exception closes the connection, so that no late response is taken for a later one.
     async fn send_request_once(&mut self, request: Request<'_>) -> Result<Response> {
+        self.detect_pause();
+        let is_write = matches!(request, Request::WriteMultipleRegisters(..));
+        ensure!(!(is_write && self.was_paused), "the node was paused between reading and writing");
         let client = self.client.as_mut().map_err(|cause| anyhow!("{cause}"))?;
         let cause = match timeout(self.request_timeout, client.call(request)).await {
             Ok(Ok(Ok(response))) => {
@@ -152,7 +244,7 @@ impl Connection {
             Ok(Err(error)) => format!("invalid response: {error}"),
             Err(_) => self.describe_timeout(),
         };
-        self.client = Err(cause.clone());
+        (self.client, self.may_restore) = (Err(cause.clone()), self.silent_connection_count == 0);
         bail!(cause)
     }
 
@@ -167,7 +259,10 @@ impl Connection {
         let mut first_error = None;
         for address in BASE_ADDRESSES {
             match self.read_registers(address, 2).await {
-                Ok(registers) if registers == MARKER => return Ok(address + 2),
+                Ok(registers) if registers == MARKER => {
+                    self.marker_address = address;
+                    return Ok(address + 2);
+                }
                 Err(error) if !self.is_connected() => return Err(error),
                 result => first_error = first_error.or(result.err()),
             }
@@ -176,34 +271,94 @@ impl Connection {
         bail!("no SunSpec marker at register 40000, 0 or 50000{detail}")
     }
 
-    /// Of a model that occurs several times, the first is used.
+    /// Returns the id and the length of the model at `address`, or `None` if the equipment has no such registers.
+    async fn read_header(&mut self, address: u16) -> Result<Option<[u16; 2]>> {
+        match self.read_registers(address, 2).await {
+            Ok(header) => Ok(Some([header[0], header[1]])),
+            // Equipment without an end model answers with an exception.
+            Err(error) if error.downcast_ref().is_some_and(|&exception| !is_transient(exception)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn scan_models(&mut self) -> Result<()> {
-        let mut address = self.find_first_model().await?;
-        self.is_scan_complete = true;
+        let (mut address, mut counts) = (self.find_first_model().await?, HashMap::new());
+        self.cycles_until_list_check = LIST_CHECK_CYCLES;
         for _ in 0..MODEL_COUNT_MAX {
-            let (model_id, length) = match self.read_registers(address, 2).await {
-                Ok(header) if header[0] != END_MODEL_ID => (header[0], header[1]),
-                Ok(_) => break,
-                Err(error) if !self.is_connected() => return Err(error),
-                // Equipment without an end model answers with an exception.
-                Err(error) => {
-                    self.is_scan_complete = !error.downcast_ref().copied().is_some_and(is_transient);
-                    break;
-                }
-            };
+            self.list_end = Some((address, None));
+            let header = self.read_header(address).await?;
+            self.list_end = Some((address, header));
+            let Some([model_id, length]) = header.filter(|[id, _]| ![0, END_MODEL_ID].contains(id)) else { break };
             let Some(next_address) = address.checked_add(length).and_then(|sum| sum.checked_add(2)) else { break };
-            self.model_addresses.entry(model_id).or_insert(address);
+            let count = *counts.entry(model_id).and_modify(|count| *count += 1).or_insert(1);
+            if count == 1 {
+                self.model_addresses.insert(model_id, address);
+            }
+            // Only a complete scan lowers a count.
+            self.instance_counts.entry(model_id).and_modify(|known| *known = count.max(*known)).or_insert(count);
             address = next_address;
+        }
+        self.instance_counts.extend(counts);
+        Ok(())
+    }
+
+    /// Scans again if the list of models no longer ends where it did.
+    async fn check_model_list(&mut self) {
+        self.cycles_until_list_check = self.cycles_until_list_check.saturating_sub(1);
+        let is_due = self.cycles_until_list_check == 0 && self.list_check_at <= Instant::now();
+        let Some((address, last_header)) = self.list_end.filter(|_| is_due) else { return };
+        if self.read_header(address).await.is_ok_and(|header| header != last_header) {
+            _ = self.scan_models().await;
+        }
+        if !self.is_connected() {
+            self.restore_connection().await;
+            if self.is_connected() {
+                self.list_check_at = Instant::now() + LIST_CHECK_BACKOFF;
+            }
+        }
+        self.cycles_until_list_check = LIST_CHECK_CYCLES;
+    }
+
+    async fn find_model_address(&mut self, model_id: u16) -> Result<u16> {
+        let is_usable = self.model_addresses.contains_key(&model_id) && self.instance_counts[&model_id] == 1;
+        if !is_usable && self.scan_at <= Instant::now() {
+            self.scan_error = self.scan_models().await.err().map(|error| format!("{error:#}"));
+            self.scan_at = Instant::now() + RETRY_INTERVAL;
+        }
+        let Some(&address) = self.model_addresses.get(&model_id) else {
+            bail!("{}", self.scan_error.as_deref().unwrap_or("the equipment does not have it"));
+        };
+        let count = self.instance_counts[&model_id];
+        ensure!(count == 1, "the equipment lists it {count} times, but a mapping can monitor and control only one");
+        // The scan may have failed at a later model.
+        self.restore_connection().await;
+        Ok(address)
+    }
+
+    /// Lets every model be tried at once.
+    pub fn clear_backoffs(&mut self) {
+        self.backoffs.clear();
+    }
+
+    /// Fails without a request while this access is suspended, so that its timeouts do not hold back the other models.
+    async fn start_access(&mut self, model_id: u16, access: Access) -> Result<()> {
+        self.restore_connection().await;
+        self.check_connection()?;
+        if let Some(Backoff { loss_count: BACKOFF_LOSS_COUNT.., lost_at, cause }) =
+            self.backoffs.get(&(model_id, access))
+        {
+            ensure!(lost_at.elapsed() >= BACKOFF_LOSS_COUNT * self.request_timeout, "{cause}");
         }
         Ok(())
     }
 
-    async fn find_model_address(&mut self, model_id: u16) -> Result<u16> {
-        if !self.model_addresses.contains_key(&model_id) && self.scan_at <= Instant::now() {
-            self.scan_models().await?;
-            self.scan_at = Instant::now() + RETRY_INTERVAL;
+    fn finish_access(&mut self, model_id: u16, access: Access) {
+        let loss_count =
+            self.backoffs.remove(&(model_id, access)).map_or(1, |backoff| backoff.loss_count.saturating_add(1));
+        if let Err(cause) = &self.client {
+            self.backoffs
+                .insert((model_id, access), Backoff { loss_count, lost_at: Instant::now(), cause: cause.clone() });
         }
-        self.model_addresses.get(&model_id).copied().context("the equipment does not have it")
     }
 
     async fn fetch_model(&mut self, model_id: u16) -> Result<Vec<u16>> {
@@ -216,7 +371,6 @@ impl Connection {
         };
         if has_moved {
             self.model_addresses.remove(&model_id);
-            self.is_scan_complete = false;
         }
         let registers = result?;
         ensure!(!has_moved, "it has moved from register {address}");
@@ -229,57 +383,39 @@ impl Connection {
     /// Returns a model's registers from its id on. They are read at most once per cycle.
     pub async fn read_model(&mut self, model_id: u16) -> Result<&[u16]> {
         if !self.models.contains_key(&model_id) {
-            let result = self.fetch_model(model_id).await;
+            let result = async {
+                self.start_access(model_id, Access::Read).await?;
+                let result = self.fetch_model(model_id).await;
+                self.finish_access(model_id, Access::Read);
+                result
+            };
+            let result = result.await;
             self.models.insert(model_id, result.map_err(|error| format!("cannot read model {model_id}: {error:#}")));
         }
         self.models[&model_id].as_deref().map_err(|cause| anyhow!("{cause}"))
     }
 
-    /// Returns `None` if the equipment does not have the model.
+    /// Returns `None` if the equipment has never listed the model.
     pub async fn read_optional_model(&mut self, model_id: u16) -> Result<Option<&[u16]>> {
-        if self.is_scan_complete && !self.model_addresses.contains_key(&model_id) {
+        if self.scan_error.is_some() {
+            _ = self.read_model(model_id).await;
+        }
+        if self.scan_error.is_none() && !self.instance_counts.contains_key(&model_id) {
             return Ok(None);
         }
         self.read_model(model_id).await.map(Some)
     }
 
-    pub async fn is_in_local_control(&mut self) -> Result<bool> {
-        let model = self.read_optional_model(802).await?;
-        Ok(model.and_then(|model| get_point(802, "LocRemCtl").decode_integer(model)) == Some(LOCAL_CONTROL))
-    }
-
-    /// Returns `None` if the point is not implemented.
-    async fn read_integer(&mut self, point: &Point) -> Result<Option<i128>> {
-        Ok(point.decode_integer(self.read_model(point.model_id).await?))
-    }
-
-    /// Returns the point's value in its unit.
-    pub async fn read_measurement(&mut self, point: &Point) -> Result<f64> {
-        let value = point.decode_value(self.read_model(point.model_id).await?)?;
-        if BATTERY_MODEL_IDS.contains(&point.model_id) {
-            self.check_heartbeat().await?;
-        }
-        Ok(value)
-    }
-
-    /// An inverter that has lost its link to the battery can keep serving the battery's last values.
-    async fn check_heartbeat(&mut self) -> Result<()> {
-        let (Some(timeout), point) = (self.heartbeat_timeout, get_point(802, "Hb")) else { return Ok(()) };
-        let Some(count) = self.read_integer(point).await? else { return Ok(()) };
-        self.heartbeat.take_if(|(previous_count, _)| *previous_count != count);
-        let (_, changed_at) = self.heartbeat.get_or_insert_with(|| (count, Instant::now()));
-        ensure!(
-            changed_at.elapsed() < timeout,
-            "{point} has not changed within heartbeat_timeout_s = {}",
-            timeout.as_secs()
-        );
-        Ok(())
-    }
-
-    /// The point's model must have been read in this cycle, which confirms its address.
+    /// Writes at the last known address of the point's model. A read that finds the model moved forgets that address.
     pub async fn write_integer(&mut self, point: &Point, integer: i128) -> Result<()> {
-        let address = self.find_model_address(point.model_id).await? + point.offset;
-        let request = Request::WriteMultipleRegisters(address, point.encode_integer(integer).into());
-        self.send_request(request).await.map(|_| ()).with_context(|| format!("cannot write {point}"))
+        let result = async {
+            self.start_access(point.model_id, Access::Write).await?;
+            let address = self.model_addresses.get(&point.model_id).context("its model was not found")? + point.offset;
+            let request = Request::WriteMultipleRegisters(address, point.encode_integer(integer).into());
+            let result = self.send_request(request).await;
+            self.finish_access(point.model_id, Access::Write);
+            result
+        };
+        result.await.map(|_| ()).with_context(|| format!("cannot write {point}"))
     }
 }

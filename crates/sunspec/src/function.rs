@@ -1,7 +1,7 @@
 //! A control function of model 704: a power setpoint with its mode, its enable flag and its revert timer.
 
 use crate::connection::Connection;
-use crate::points::{Point, get_point};
+use crate::points::{Kind, Point, get_point};
 use crate::timer::Timer;
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::VecDeque;
@@ -26,11 +26,28 @@ const TOLERANCE: f32 = 0.03;
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// A deviation is reported once it has lasted this long.
 const DEVIATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A scale factor is used once every response has had it for this long.
+const SCALE_FACTOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The equipment does not show a value that was written, which is normal for a short time after the first write.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Unconfirmed(String);
+pub struct Unconfirmed(pub String);
+
+/// The equipment is far from the setpoint, so the loop must hold the safe values at once and ramp up again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OutputLost(String);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Activation {
+    /// The gateway may enable the function.
+    Pending,
+    /// The gateway has enabled it, possibly before the node's start.
+    Enabled,
+    /// Something has disabled it and kept the other settings, which a restart of the equipment would have lost.
+    DisabledLocally,
+}
 
 /// It is written in every cycle, which restarts its revert timer. The next cycle's read of the model is the read-back.
 #[derive(Clone)]
@@ -47,11 +64,25 @@ pub struct Function {
     revert_timeout_s: Option<u32>,
     /// The value of one count when the function was prepared.
     resolution: f64,
+    /// Another resolution that the latest responses have had, and since when.
+    new_resolution: Option<(f64, Instant)>,
+    activation: Activation,
+    /// The value beyond which the equipment refuses or ignores the setpoint, while it does.
+    saturation: Option<f32>,
+    /// Of the last cycle that followed the setpoint.
+    previous_read_back: f32,
     /// Of the last write that the equipment accepted.
     accepted_integer: i128,
     /// The setpoints that were in force during the last [`LAG_MAX`], each with its start, oldest first.
     history: VecDeque<(Instant, f32)>,
     deviation_timer: Timer,
+    /// Runs while model 704 is all zeros.
+    zeros_timer: Timer,
+}
+
+/// Such a response is from new equipment, or from a bridge that has lost its equipment.
+fn is_all_zeros(model: &[u16]) -> bool {
+    model[2..].iter().all(|&register| register == 0)
 }
 
 fn check_setting(model: &[u16], (point, expected): (&Point, i128)) -> Result<()> {
@@ -88,9 +119,14 @@ impl Function {
             safe_value,
             revert_timeout_s,
             resolution: f64::NAN,
+            new_resolution: None,
+            activation: if revert_timeout_s.is_some() { Activation::Enabled } else { Activation::Pending },
+            saturation: None,
+            previous_read_back: f32::NAN,
             accepted_integer: 0,
             history: VecDeque::new(),
             deviation_timer: Timer::default(),
+            zeros_timer: Timer::default(),
         }
     }
 
@@ -106,8 +142,17 @@ impl Function {
         (value - self.safe_value).abs() <= TOLERANCE * self.limit
     }
 
+    /// Clamps to `limit`, and to the sign that the point can hold.
+    fn clamp_setpoint(&self, value: f32) -> f32 {
+        let is_unrepresentable = self.point.kind == Kind::Uint16 && f64::from(value) * self.base < 0.0;
+        if is_unrepresentable { 0.0 } else { value.clamp(-self.limit, self.limit) }
+    }
+
     fn scale_setpoint(&self, value: f32, model: &[u16]) -> Result<i128> {
-        self.point.scale_value(f64::from(value.clamp(-self.limit, self.limit)) * self.base, model)
+        let integer = self.point.scale_value(f64::from(self.clamp_setpoint(value)) * self.base, model)?;
+        let is_rounded_beyond_limit = integer != 0
+            && (integer as f64 * self.point.decode_resolution(model)? / self.base).abs() as f32 > self.limit;
+        Ok(if is_rounded_beyond_limit { integer - integer.signum() } else { integer })
     }
 
     fn decode_setpoint(&self, point: &Point, model: &[u16]) -> Result<f32> {
@@ -182,13 +227,81 @@ impl Function {
         Ok(())
     }
 
-    /// Writes the safe value and the settings. It succeeds once the equipment shows them all.
-    pub async fn prepare_function(&mut self, connection: &mut Connection) -> Result<()> {
-        self.record_setpoint(self.safe_value);
-        let model = &connection.read_model(704).await?.to_vec();
-        self.accepted_integer = self.scale_setpoint(self.safe_value, model)?;
-        connection.write_integer(self.point, self.accepted_integer).await?;
-        self.resolution = self.check_resolution(model)?;
+    fn has_confirmed_resolution(&self, model: &[u16]) -> bool {
+        !is_all_zeros(model) && self.point.decode_resolution(model).is_ok_and(|value| value == self.resolution)
+    }
+
+    /// Adopts the scale factor of `model` after [`SCALE_FACTOR_TIMEOUT`], and fails until then.
+    fn confirm_resolution(&mut self, model: &[u16]) -> Result<()> {
+        let previous = self.new_resolution.take();
+        ensure!(!is_all_zeros(model), Unconfirmed("all registers of model 704 are 0".into()));
+        let resolution = self.check_resolution(model)?;
+        let (_, since) = previous.filter(|(value, _)| *value == resolution).unwrap_or((resolution, Instant::now()));
+        // A starting node holds the safe value for longer than the timeout, and 0 needs no scale factor.
+        let is_unneeded = self.resolution.is_nan() && self.safe_value == 0.0;
+        if resolution != self.resolution && !is_unneeded && since.elapsed() < SCALE_FACTOR_TIMEOUT {
+            self.new_resolution = Some((resolution, since));
+            bail!(Unconfirmed(format!("the scale factor of {} is new", self.point)));
+        }
+        self.resolution = resolution;
+        Ok(())
+    }
+
+    fn update_activation(&mut self, model: &[u16]) {
+        let timer = self.revert_timeout_s.map(|timeout_s| (self.get_related_point("RvrtTms"), timeout_s.into()));
+        let mode = self.mode.filter(|&mode| mode != 0).map(|mode| (self.get_related_point("Mod"), mode));
+        let has_settings = timer.or(mode).is_some_and(|setting| check_setting(model, setting).is_ok());
+        self.activation = match (self.activation, self.get_enable_point().decode_integer(model)) {
+            (_, Some(ENABLED)) => Activation::Enabled,
+            (Activation::Enabled, Some(0)) if has_settings => Activation::DisabledLocally,
+            (Activation::Enabled, Some(0)) if !is_all_zeros(model) => Activation::Pending,
+            (activation, _) => activation,
+        };
+    }
+
+    pub fn is_disabled_locally(&self) -> bool {
+        self.activation == Activation::DisabledLocally
+    }
+
+    pub fn release_lockout(&mut self) {
+        if self.is_disabled_locally() {
+            self.activation = Activation::Pending;
+        }
+    }
+
+    /// Returns model 704, unless the function is disabled locally. If the read fails and `value` is a safe value of 0,
+    /// it is written all the same, since it needs no scale factor.
+    async fn read_controls(&mut self, connection: &mut Connection, value: f32) -> Result<Vec<u16>> {
+        self.record_setpoint(value);
+        let result = connection.read_model(704).await.map(<[u16]>::to_vec);
+        if result.is_err() && value == 0.0 && self.safe_value == 0.0 && !self.is_disabled_locally() {
+            _ = connection.write_integer(self.point, 0).await;
+        }
+        let model = result.inspect_err(|_| self.new_resolution = None)?;
+        self.update_activation(&model);
+        ensure!(
+            !self.is_disabled_locally(),
+            "the function is disabled, possibly at the equipment's panel: {} waits for a new `dispatch`",
+            self.get_enable_point()
+        );
+        Ok(model)
+    }
+
+    /// Writes the safe value and the settings. It succeeds once the equipment shows the settings, and returns whether it
+    /// shows the safe value too.
+    pub async fn prepare_function(&mut self, connection: &mut Connection) -> Result<bool> {
+        self.saturation = None;
+        let model = &self.read_controls(connection, self.safe_value).await?;
+        let confirmation = self.confirm_resolution(model);
+        if confirmation.is_ok() || self.safe_value == 0.0 {
+            self.accepted_integer = self.scale_setpoint(self.safe_value, model)?;
+            connection.write_integer(self.point, self.accepted_integer).await?;
+        }
+        if self.zeros_timer.update_condition(is_all_zeros(model)).has_lasted(SCALE_FACTOR_TIMEOUT) {
+            // This changes no output. Real registers read it back, which tells them from a bridge's zeros.
+            connection.write_integer(self.get_related_point("EnaRvrt"), ENABLED).await?;
+        }
+        confirmation?;
         let mut result = Ok(());
         for setting in self.list_revert_settings(model)? {
             result =
@@ -205,36 +318,65 @@ impl Function {
         }
         result?;
         self.restart_timer(connection, model).await?;
-        self.check_timer(model)
+        self.check_timer(model).map(|()| self.is_near_safe_value(actual))
     }
 
     /// Fails if the equipment is no longer as [`Self::prepare_function`] left it, or the response is wrong.
     fn check_preparation(&self, model: &[u16]) -> Result<()> {
         let point = self.point;
-        ensure!(point.decode_resolution(model)? == self.resolution, "the scale factor of {point} has changed");
+        ensure!(!is_all_zeros(model), "all registers of model 704 are 0");
+        let actual = self.decode_setpoint(point, model)?;
+        let is_expected = self.is_within_history(actual, Some(self.safe_value));
+        if !self.has_confirmed_resolution(model) {
+            // The last write may have come after the change.
+            ensure!(is_expected, OutputLost(format!("{point} reads {actual} after its scale factor has changed")));
+            bail!("the scale factor of {point} has changed");
+        }
         for setting in self.list_revert_settings(model)?.into_iter().chain(self.list_activation_settings()) {
             check_setting(model, setting)?;
         }
-        let actual = self.decode_setpoint(point, model)?;
-        ensure!(self.is_within_history(actual, Some(self.safe_value)), "{point} reads {actual}, beyond the setpoint");
+        ensure!(is_expected, "{point} reads {actual}, beyond the setpoint");
         self.check_timer(model)
+    }
+
+    /// Returns the value to write for `setpoint`. While the equipment stays at a lower value, that is only one tolerance
+    /// more. Once the equipment accepts it, this fails: the whole setpoint would be a step.
+    fn limit_increase(&mut self, setpoint: f32, read_back: f32) -> Result<f32> {
+        let (setpoint, tolerance) = (self.clamp_setpoint(setpoint), TOLERANCE * self.limit);
+        let is_constant = std::mem::replace(&mut self.previous_read_back, read_back) == read_back;
+        let ignored_from = (is_constant && !self.is_within_history(read_back, None)).then_some(read_back);
+        let sign = (setpoint - self.safe_value).signum();
+        let is_exceeded = |value: &f32| !self.is_near_safe_value(setpoint) && sign * (setpoint - value) > tolerance;
+        self.saturation = self.saturation.or(ignored_from).filter(is_exceeded);
+        let Some(saturation) = self.saturation else { return Ok(setpoint) };
+        ensure!(
+            sign * (read_back - saturation) <= tolerance / 2.0,
+            OutputLost(format!("{} was held at {saturation:.0} for a setpoint of {setpoint:.0}", self.point))
+        );
+        Ok(saturation + sign * tolerance)
     }
 
     /// Writes `value`, clamped to `limit`. Equipment that refuses it as too large keeps the last value that it accepted.
     pub async fn write_value(&mut self, connection: &mut Connection, value: f32) -> Result<()> {
-        self.record_setpoint(value);
-        let model = &connection.read_model(704).await?.to_vec();
+        let model = &self.read_controls(connection, value).await?;
         let preparation = self.check_preparation(model);
-        if preparation.is_err() && value != self.safe_value {
-            return preparation;
-        }
+        let limited_value = match preparation {
+            Ok(()) => self.limit_increase(value, self.decode_setpoint(self.point, model)?)?,
+            Err(_) if value == self.safe_value && (value == 0.0 || self.has_confirmed_resolution(model)) => value,
+            Err(_) => return preparation,
+        };
         let (integer, safe_integer) =
-            (self.scale_setpoint(value, model)?, self.scale_setpoint(self.safe_value, model)?);
+            (self.scale_setpoint(limited_value, model)?, self.scale_setpoint(self.safe_value, model)?);
         let is_increase = (safe_integer.min(integer)..=safe_integer.max(integer)).contains(&self.accepted_integer);
         match connection.write_integer(self.point, integer).await {
             Ok(()) => self.accepted_integer = integer,
             Err(error) if is_increase && error.downcast_ref() == Some(&ExceptionCode::IllegalDataValue) => {
                 connection.write_integer(self.point, self.accepted_integer).await?;
+                let accepted = (self.accepted_integer as f64 * self.resolution / self.base) as f32;
+                let has_no_output =
+                    self.is_near_safe_value(accepted) && (value - accepted).abs() > TOLERANCE * self.limit;
+                ensure!(!has_no_output, OutputLost(format!("{error:#}")));
+                self.saturation = Some(accepted);
             }
             Err(error) => return Err(error),
         }

@@ -2,11 +2,14 @@
 
 use crate::actuator::GatewayActuator;
 use crate::commands::CommandMonitor;
-use crate::configuration::{EquipmentGroup, get_age_limit, list_equipment};
+use crate::configuration::{EquipmentGroup, check_resolved_writers, get_age_limit, list_equipment};
+use crate::loop_state::LoopState;
+use crate::poller::Poller;
 use crate::scheduler::Scheduler;
 use crate::sensor::GatewaySensor;
 use crate::writer::Writer;
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use quorumloop_operations::{Daemon, NodeKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +37,14 @@ impl Gateway {
             let has_setpoints = !group.setpoints.is_empty() || !group.unused_setpoint_indexes.is_empty();
             group.site.sources.contains(&node_id) && has_channels || group.site.actuator == node_id && has_setpoints
         };
-        let groups: Vec<_> = list_equipment(configuration)?.into_iter().filter(is_used).map(Arc::new).collect();
+        let mut groups = list_equipment(configuration)?;
+        if daemon.node.kind == NodeKind::Actuator && groups.iter().any(is_used) {
+            check_resolved_writers(&groups)?;
+            groups.retain(|group| group.site.actuator == node_id);
+        } else {
+            groups.retain(is_used);
+        }
+        let groups: Vec<_> = groups.into_iter().map(Arc::new).collect();
         let name = &daemon.node.name;
         ensure!(
             groups.is_empty() || daemon.node.device.is_none(),
@@ -60,7 +70,8 @@ impl Gateway {
         daemon.run_named_sensor(|name| {
             let mut sensor = GatewaySensor::new(self.period);
             for group in &self.groups {
-                scheduler.start_cycles(group, name, sensor.add_poller(group.clone(), self.age_limits.clone()));
+                let poller = Poller::new(&mut sensor, group, name.index as usize, &self.age_limits);
+                scheduler.start_cycles(group, name, poller);
             }
             Ok(Box::new(sensor))
         })
@@ -69,15 +80,20 @@ impl Gateway {
     fn run_actuator(&self, daemon: Daemon, scheduler: &Scheduler) -> Result<()> {
         let cluster = daemon.configuration.cluster.clone();
         let commands = CommandMonitor::start_queries(daemon.create_configuration_reader())?;
-        daemon.run_named_actuator(|name| {
+        let result = daemon.run_named_actuator(|name| {
             let loop_id = cluster.get_sites().find_loop(name).expect("the name is from the configuration");
             let mut actuator = GatewayActuator::default();
-            for group in self.groups.iter().filter(|group| !group.setpoints.is_empty()) {
-                let writer =
-                    Writer::new(&mut actuator, loop_id, &group.setpoints, &cluster.program, &commands, self.period);
-                scheduler.start_cycles(group, name, writer);
+            if self.groups.iter().any(|group| !group.setpoints.is_empty()) {
+                let state = LoopState::new(&mut actuator, loop_id, &cluster.program, &commands, self.period);
+                let (state, groups) =
+                    (Arc::new(Mutex::new(state)), self.groups.iter().filter(|group| group.needs_writer()));
+                // The loop must know all its tables before one of them writes.
+                let writers: Vec<_> = groups.map(|group| (group, Writer::new(group, &state))).collect();
+                writers.into_iter().for_each(|(group, writer)| scheduler.start_cycles(group, name, writer));
             }
             Ok(Box::new(actuator))
-        })
+        });
+        scheduler.wait_for_writers(self.groups.iter().map(|group| group.request_timeout).max().unwrap_or_default());
+        result
     }
 }

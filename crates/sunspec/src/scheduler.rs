@@ -10,19 +10,27 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-/// The time for the last cycles, which write the safe setpoints, when a node stops.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// When a node stops, the cycles that write the safe setpoints get this time and [`STOP_REQUEST_COUNT`] request timeouts.
+/// It covers the longest quiet time of a new connection.
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+/// The rest of the running cycle and a whole one.
+const STOP_REQUEST_COUNT: u32 = 24;
 
 /// What a node does with one piece of equipment in each interval.
 pub trait Cycle: Send + 'static {
     fn run_cycle(&mut self, connection: &mut Connection) -> impl Future<Output = Result<()>> + Send;
+
+    /// Leaves the equipment safe when the node stops. Only a writer has anything to do.
+    fn finish_cycles(&mut self, _connection: &mut Connection) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
 }
 
 /// The thread that runs all cycles of a node.
 pub struct Scheduler {
     runtime: Runtime,
     health: DeviceHealth,
-    /// Each task holds a receiver, and ends one cycle after a message.
+    /// Each task holds a receiver, and finishes after a message.
     stop_sender: watch::Sender<()>,
 }
 
@@ -37,26 +45,34 @@ impl Scheduler {
         let (reporter, mut stop_receiver) = (self.health.create_reporter(name), self.stop_sender.subscribe());
         self.runtime.spawn(async move {
             let (mut start_at, mut is_stopping) = (Instant::now(), false);
-            loop {
+            while !is_stopping {
                 let was_connected = connection.is_connected();
                 match cycle.run_cycle(&mut connection).await {
                     Ok(()) => reporter.report_success(),
                     Err(error) => reporter.report_error(error.context(connection.endpoint.to_string())),
-                }
-                if is_stopping {
-                    return;
                 }
                 // Repeating a cycle that has lost the connection keeps the readings within their age limits.
                 let is_repeated = was_connected && !connection.is_connected();
                 start_at = Instant::now().max(if is_repeated { start_at } else { start_at + interval });
                 is_stopping = timeout_at(start_at, stop_receiver.changed()).await.is_ok();
             }
+            if let Err(error) = cycle.finish_cycles(&mut connection).await {
+                tracing::error!("{} may lack the safe setpoints: {error:#}", connection.endpoint);
+            }
         });
     }
 
-    pub fn stop_cycles(self) {
+    /// Waits for [`Cycle::finish_cycles`]. `request_timeout` is the longest of any table.
+    pub fn wait_for_writers(&self, request_timeout: Duration) {
         self.stop_sender.send_replace(());
-        _ = self.runtime.block_on(async { timeout(STOP_TIMEOUT, self.stop_sender.closed()).await });
+        let duration = STOP_TIMEOUT + STOP_REQUEST_COUNT * request_timeout;
+        if self.runtime.block_on(async { timeout(duration, self.stop_sender.closed()).await }).is_err() {
+            let count = self.stop_sender.receiver_count();
+            tracing::error!("{count} pieces of equipment may lack the safe setpoints after {duration:?}");
+        }
+    }
+
+    pub fn stop_cycles(self) {
         self.runtime.shutdown_background();
     }
 }

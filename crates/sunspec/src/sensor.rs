@@ -1,15 +1,9 @@
-//! Polls equipment, and passes each poll to the engine.
+//! Passes the readings of each [`Poller`](crate::poller::Poller) to the engine.
 //!
 //! In the periods between two polls the channels are invalid. The controller then keeps their last values and counts
 //! their age, so it sees the time since the last poll.
 
-use crate::configuration::EquipmentGroup;
-use crate::connection::Connection;
-use crate::scheduler::Cycle;
-use crate::timer::Timer;
-use anyhow::{Context, Result};
 use quorumloop_engine::SensorDevice;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use triple_buffer::{Input, Output, triple_buffer};
 
@@ -17,27 +11,23 @@ use triple_buffer::{Input, Output, triple_buffer};
 /// underestimates its age by as much, so the repeats also end after a quarter of the channel's age limit.
 const REPEAT_COUNT_MAX: u32 = 2;
 
-/// A response with an implausible reading is discarded whole, unless that reading has been implausible for this long.
-/// It is then a real state, such as 0 Hz on a dead grid, and the status bits beside it must reach the protection.
-const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[derive(Clone)]
-struct Reading {
-    channel_index: usize,
-    value: f32,
-    polled_at: Instant,
-    age_limit: Duration,
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub value: f32,
+    pub polled_at: Instant,
 }
 
 struct Inlet {
-    readings: Output<Vec<Reading>>,
-    /// The periods since the readings were first passed on.
+    channel_index: usize,
+    age_limit: Duration,
+    readings: Output<Option<Reading>>,
+    /// The periods since the reading was first passed on.
     repeat_count: u32,
 }
 
 pub struct GatewaySensor {
     period: Duration,
-    /// One per piece of the loop's equipment.
+    /// One per channel.
     inlets: Vec<Inlet>,
 }
 
@@ -46,80 +36,27 @@ impl GatewaySensor {
         Self { period, inlets: Vec::new() }
     }
 
-    fn add_inlet(&mut self) -> Input<Vec<Reading>> {
-        let (input, readings) = triple_buffer(&Vec::new());
-        self.inlets.push(Inlet { readings, repeat_count: 0 });
+    pub fn add_inlet(&mut self, channel_index: usize, age_limit: Duration) -> Input<Option<Reading>> {
+        let (input, readings) = triple_buffer(&None);
+        self.inlets.push(Inlet { channel_index, age_limit, readings, repeat_count: 0 });
         input
-    }
-
-    pub fn add_poller(&mut self, group: Arc<EquipmentGroup>, age_limits: Arc<[Option<Duration>]>) -> Poller {
-        Poller {
-            implausible_timers: vec![Timer::default(); group.channels.len()],
-            group,
-            age_limits,
-            readings: self.add_inlet(),
-        }
     }
 }
 
 impl SensorDevice for GatewaySensor {
     fn read_channels(&mut self, _period: i64, _applied: &[f32], channels: &mut [f32]) -> bool {
         channels.fill(f32::NAN);
-        for Inlet { readings, repeat_count } in &mut self.inlets {
+        let now = Instant::now();
+        for Inlet { channel_index, age_limit, readings, repeat_count } in &mut self.inlets {
             *repeat_count = if readings.update() { 0 } else { repeat_count.saturating_add(1) };
-            if *repeat_count > REPEAT_COUNT_MAX {
-                continue;
-            }
-            let (now, age_limit_min) = (Instant::now(), 4 * *repeat_count * self.period);
-            for reading in readings.output_buffer() {
-                if reading.age_limit >= age_limit_min.max(now - reading.polled_at) {
-                    channels[reading.channel_index] = reading.value;
-                }
+            if *repeat_count <= REPEAT_COUNT_MAX
+                && let Some(Reading { value, polled_at }) = *readings.output_buffer()
+                && *age_limit >= (4 * *repeat_count * self.period).max(now - polled_at)
+            {
+                channels[*channel_index] = value;
             }
         }
         true
-    }
-}
-
-pub struct Poller {
-    group: Arc<EquipmentGroup>,
-    /// By channel index. `None` for a channel of another sensor node.
-    age_limits: Arc<[Option<Duration>]>,
-    readings: Input<Vec<Reading>>,
-    /// One per channel of `group`.
-    implausible_timers: Vec<Timer>,
-}
-
-impl Cycle for Poller {
-    /// A point that cannot be read makes only its own channels invalid.
-    async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
-        connection.start_cycle().await?;
-        let (polled_at, mut result) = (Instant::now(), Ok(()));
-        let (mut candidates, mut discarded_model_ids) = (Vec::new(), Vec::new());
-        for (mapping, timer) in self.group.channels.iter().zip(&mut self.implausible_timers) {
-            let Some(age_limit) = self.age_limits[mapping.channel_index] else { continue };
-            let value = mapping.read_value(connection).await;
-            if let Ok(value) = value {
-                let plausibility = mapping.check_plausibility(value);
-                if !timer.update_condition(plausibility.is_err()).has_lasted(IMPLAUSIBLE_TIMEOUT)
-                    && plausibility.is_err()
-                {
-                    discarded_model_ids.extend(mapping.list_model_ids());
-                    result = result.and(plausibility.with_context(|| format!("channel {}", mapping.name)));
-                }
-            }
-            match value {
-                Ok(value) => candidates
-                    .push((mapping, Reading { channel_index: mapping.channel_index, value, polled_at, age_limit })),
-                Err(error) => result = result.and(Err(error)),
-            }
-        }
-        candidates.retain(|(mapping, _)| !mapping.list_model_ids().any(|id| discarded_model_ids.contains(&id)));
-        let readings = self.readings.input_buffer_mut();
-        readings.clear();
-        readings.extend(candidates.into_iter().map(|(_, reading)| reading));
-        self.readings.publish();
-        result
     }
 }
 
@@ -132,9 +69,9 @@ mod tests {
         let (mut sensor, mut channels) = (GatewaySensor::new(Duration::from_secs(100)), [0.0; 5]);
         let polled_at = Instant::now() - Duration::from_millis(2);
         let age_limits = [3600.0, 400.0, 200.0, 0.001].map(Duration::from_secs_f64).into_iter().enumerate();
-        let readings =
-            age_limits.map(|(channel_index, age_limit)| Reading { channel_index, value: 5.0, polled_at, age_limit });
-        sensor.add_inlet().write(readings.collect());
+        for (channel_index, age_limit) in age_limits {
+            sensor.add_inlet(channel_index, age_limit).write(Some(Reading { value: 5.0, polled_at }));
+        }
         for valid_count in [3, 2, 1, 0, 0] {
             assert!(sensor.read_channels(0, &[], &mut channels));
             let (valid, invalid) = channels.split_at(valid_count);

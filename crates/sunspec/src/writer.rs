@@ -1,174 +1,211 @@
-//! Decides in each cycle what one piece of equipment gets.
+//! The cycle of an actuator node on one piece of equipment. The loop's [`LoopState`] decides what it may write.
 //!
-//! A writer either *follows* the agreed setpoints or *holds* the safe ones. It starts by holding, and follows once the
-//! equipment is prepared and connected. It holds again when the equipment is disconnected or in local control, or after
-//! [`FAILURE_TIMEOUT`] of errors. While the equipment does not have the agreed setpoints, the loop gets no feedback, and
-//! each such interruption is long enough to make the controller ramp up from 0.
+//! A cycle reads the status, opens switches, writes the functions and closes switches, in that order. It tries every
+//! point, so that a failure of one holds back neither another's value nor a trip.
 
-use crate::actuator::{GatewayActuator, Setpoints};
-use crate::commands::CommandMonitor;
+use crate::configuration::EquipmentGroup;
 use crate::connection::Connection;
-use crate::function::{Function, Unconfirmed};
+use crate::function::{Function, OutputLost, Unconfirmed};
+use crate::loop_state::{LocalControl, LoopState};
+use crate::points::get_point;
+use crate::position::{Contact, INDICATORS};
+use crate::response_filter::ResponseFilter;
 use crate::scheduler::Cycle;
 use crate::setpoints::{SetpointMapping, Target};
 use crate::switch::Switch;
-use crate::timer::Timer;
-use anyhow::{Result, bail};
-use quorumloop_controller::Program;
-use quorumloop_wire::LoopId;
+use anyhow::{Result, bail, ensure};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use triple_buffer::Output;
 
-/// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The least time without feedback, beyond [`INTERRUPTION_PERIODS`]. The reference inverter takes feedback as stale after
-/// 100 ms, and restarts its ramp 1 s later.
-const INTERRUPTION_MIN: Duration = Duration::from_millis(1150);
-/// The sensor node repeats the last feedback for 4 periods, and a controller accepts a reading for 2 more. Each end of
-/// the interruption can cost another.
-const INTERRUPTION_PERIODS: u32 = 8;
 /// The time after the node's start in which settings that the equipment does not show yet raise no alarm.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(6);
-/// The engine calls a device once per period. After this many periods and [`AGE_LIMIT_MIN`], its workers have stopped.
-const AGE_LIMIT_PERIODS: u32 = 3;
-const AGE_LIMIT_MIN: Duration = Duration::from_millis(100);
+/// The cycles that a stopping node repeats while they fail.
+const STOP_RETRY_COUNT: usize = 2;
 
 pub struct Writer {
-    loop_id: LoopId,
+    group: Arc<EquipmentGroup>,
+    state: Arc<Mutex<LoopState>>,
+    table_index: usize,
     /// Each with its setpoint's index.
     functions: Vec<(usize, Function)>,
     switches: Vec<(usize, Switch)>,
-    program: Program,
-    commands: CommandMonitor,
-    period: Duration,
-    setpoints: Output<Setpoints>,
-    is_following: bool,
-    /// The equipment has the agreed setpoints, because it follows them or because they are safe.
-    is_confirmed: Arc<AtomicBool>,
-    /// The last value of `802.LocRemCtl` that could be read.
-    is_local: bool,
-    failure_timer: Timer,
+    filter: ResponseFilter,
+    /// By model id: the status that this cycle has read, unless it was discarded.
+    status_models: BTreeMap<u16, Vec<u16>>,
     started_at: Instant,
-    /// When the feedback last ended.
-    interrupted_at: Instant,
+}
+
+/// Returns whether model 802 shows local control. Only a value of 0 ends local control, which `was_local` indicates.
+pub fn decode_local_control(model: &[u16], was_local: bool) -> Result<bool> {
+    let is_implemented = |name| get_point(802, name).decode_integer(model).is_some();
+    match get_point(802, "LocRemCtl").decode_integer(model) {
+        Some(integer @ (0 | 1)) => Ok(integer == 1),
+        Some(integer) => bail!("802.LocRemCtl is {integer}, expected 0 or 1"),
+        // A battery whose controller is off has none of these.
+        None if !was_local && ["State", "SoC", "V"].into_iter().any(is_implemented) => Ok(false),
+        None => bail!("802.LocRemCtl has no value"),
+    }
 }
 
 impl Writer {
-    pub fn new(
-        actuator: &mut GatewayActuator,
-        loop_id: LoopId,
-        mappings: &[SetpointMapping],
-        program: &Program,
-        commands: &CommandMonitor,
-        period: Duration,
-    ) -> Self {
+    pub fn new(group: &Arc<EquipmentGroup>, state: &Arc<Mutex<LoopState>>) -> Self {
         let (mut functions, mut switches) = (Vec::new(), Vec::new());
-        for SetpointMapping { setpoint_index, target } in mappings.iter().cloned() {
+        for SetpointMapping { setpoint_index, target } in group.setpoints.iter().cloned() {
             match target {
                 Target::Function(function) => functions.push((setpoint_index, function)),
                 Target::Switch(switch) => switches.push((setpoint_index, switch)),
             }
         }
-        let (setpoints, is_confirmed) = actuator.add_outlet(program.get_default_setpoints());
         Self {
-            loop_id,
+            group: group.clone(),
+            state: state.clone(),
+            table_index: state.lock().add_table(&group.setpoints),
             functions,
             switches,
-            program: program.clone(),
-            commands: commands.clone(),
-            period,
-            setpoints,
-            is_following: false,
-            is_confirmed,
-            is_local: false,
-            failure_timer: Timer::default(),
+            filter: ResponseFilter::new(group.clone()),
+            status_models: BTreeMap::new(),
             started_at: Instant::now(),
-            interrupted_at: Instant::now(),
         }
     }
 
-    /// Returns the latest setpoints, or the safe ones if those are old.
-    fn read_setpoints(&mut self) -> Setpoints {
-        let mut setpoints = self.setpoints.read().clone();
-        if setpoints
-            .received_at
-            .is_some_and(|received_at| received_at.elapsed() > AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period))
-        {
-            self.program.write_safe_setpoints(&mut setpoints.values);
-            setpoints.applied_period = None;
+    /// Passes one model's local control and indicators to the loop.
+    async fn read_status(&mut self, connection: &mut Connection, model_id: u16) -> Result<()> {
+        let response = match self.group.uses_model(model_id) {
+            true => Some(connection.read_model(model_id).await),
+            false => connection.read_optional_model(model_id).await.transpose(),
+        };
+        let (state, mut result) = (&mut *self.state.lock(), Ok(()));
+        let is_local = &mut state.tables[self.table_index].is_local;
+        let Some(response) = response else {
+            *is_local = is_local.or((model_id == 802).then_some(false));
+            return Ok(());
+        };
+        let model = self.filter.filter_response(model_id, response)?;
+        if model_id == 802 {
+            result = decode_local_control(&model, *is_local == Some(true)).map(|value| *is_local = Some(value));
         }
-        setpoints
+        let can_disconnect = state.can_disconnect();
+        for (_, name) in INDICATORS.into_iter().filter(|&(id, _)| id == model_id && can_disconnect) {
+            let point = get_point(model_id, name);
+            if let Some(contact) = Contact::decode_point(point, &model) {
+                state.tracker.record_contact(self.table_index, point, contact, Instant::now());
+            } else if state.tracker.has_indicator(self.table_index, point) {
+                result = result.and(Err(anyhow::anyhow!("{point} has no valid value")));
+            }
+        }
+        self.status_models.insert(model_id, model);
+        result
     }
 
-    fn is_closed(&self) -> bool {
-        self.switches.iter().all(|(_, switch)| switch.is_closed())
+    /// Returns the result for the models that decide what may be written, and that for model 701. A failure of the latter
+    /// only keeps the switches from closing.
+    async fn read_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
+        let (mut result, mut grid_result) = (connection.start_cycle().await, Ok(()));
+        self.status_models.clear();
+        // This notes a request to open, so that the reads below count as later than it.
+        self.state.lock().read_setpoints();
+        let (started_at, was_local) = (Instant::now(), self.state.lock().is_local());
+        result = result.and(self.read_status(connection, 802).await);
+        if self.group.uses_model(703) {
+            result = result.and(self.read_status(connection, 703).await);
+        }
+        if self.state.lock().can_disconnect() {
+            grid_result = self.read_status(connection, 701).await;
+        }
+        let mut state = self.state.lock();
+        if was_local || state.is_local() {
+            state.restart_lockouts();
+        }
+        state.update_position(self.table_index, self.group.interval, started_at, result.is_ok() && grid_result.is_ok());
+        (result, grid_result)
     }
 
-    fn has_interruption_passed(&self) -> bool {
-        self.interrupted_at.elapsed() >= INTERRUPTION_MIN + INTERRUPTION_PERIODS * self.period
-    }
-
-    fn interrupt_feedback(&mut self) {
-        self.is_following = false;
-        if self.is_confirmed.swap(false, Relaxed) {
-            self.interrupted_at = Instant::now();
-        }
-    }
-
-    /// Tries every point, so that a failure of one holds back neither another's value nor a trip.
-    async fn write_setpoints(&mut self, connection: &mut Connection) -> Result<()> {
-        connection.start_cycle().await?;
-        self.is_local = connection.is_in_local_control().await.unwrap_or(self.is_local);
-        if self.is_local || self.failure_timer.has_lasted(FAILURE_TIMEOUT) {
-            self.interrupt_feedback();
-        }
-        if self.is_local {
-            self.switches.iter_mut().for_each(|(_, switch)| switch.lock_out());
-            bail!("the equipment is in local control (802.LocRemCtl is 1), so nothing is written");
-        }
-        let (Setpoints { values, applied_period, .. }, mut result) = (self.read_setpoints(), Ok(()));
+    /// Writes the switches that their setpoints open if `is_opening`, and otherwise the others.
+    async fn write_switches(&mut self, connection: &mut Connection, is_opening: bool) -> Result<()> {
+        let mut result = Ok(());
         for (index, switch) in &mut self.switches {
-            let find_command_periods = || self.commands.find_command_periods(self.loop_id);
-            result = result
-                .and(switch.update_position(connection, values[*index], applied_period, find_command_periods).await);
-        }
-        self.is_following &= self.is_closed();
-        for (index, function) in &mut self.functions {
-            result = result.and(match self.is_following {
-                true => function.write_value(connection, values[*index]).await,
-                false => function.prepare_function(connection).await,
-            });
-        }
-        let may_close = result.is_ok() && applied_period.is_some() && self.has_interruption_passed();
-        for (index, switch) in &mut self.switches {
-            result = result.and(switch.write_value(connection, values[*index], may_close).await);
+            connection.restore_connection().await;
+            let (point, table_index) = (switch.point, self.table_index);
+            let model = self.status_models.get(&point.model_id).map(Vec::as_slice);
+            result = result.and(model.map_or(Ok(()), |model| point.decode_value(model).map(|_| ())));
+            let integer = {
+                let mut state = self.state.lock();
+                state.check_control()?;
+                let setpoints = state.read_setpoints();
+                if is_opening {
+                    switch.find_opening_integer(model, setpoints.values[*index]).filter(|_| state.tracker.may_open())
+                } else {
+                    let may_close = setpoints.applied_period.is_some()
+                        && state.is_ready_to_close()
+                        && state.tracker.may_close(table_index, point);
+                    model.and_then(|model| switch.find_other_integer(model, setpoints.values[*index], may_close))
+                }
+            };
+            let Some(integer) = integer else { continue };
+            let was_connected = connection.is_connected();
+            let written = connection.write_integer(point, integer.into()).await;
+            let (tracker, now) = (&mut self.state.lock().tracker, Instant::now());
+            if switch.is_stuck() {
+                // If it opens now, a person may have done that.
+                tracker.lock_out();
+            } else if is_opening && written.is_ok() {
+                tracker.record_opening_write(table_index, point, now);
+            }
+            // A write without a response may have taken effect.
+            let may_be_applied = written.is_ok() || was_connected && !connection.is_connected();
+            if let Some(model) = model.filter(|_| !is_opening && switch.can_disconnect() && may_be_applied) {
+                tracker.record_closing_write(table_index, point, now + switch.decode_closing_delay(model));
+            }
+            result = result.and(written);
         }
         result
     }
 
-    /// Returns whether disconnected equipment is as good as following. The controller then needs its feedback, to end a
-    /// trip and to request the reconnection. Without a command it cannot reconnect, so ended feedback stays off.
-    fn is_idle_as_agreed(&mut self) -> bool {
-        let values = self.read_setpoints().values;
-        let needs_command =
-            |(index, switch): &(usize, Switch)| switch.needs_command() && !switch.is_opening_setpoint(values[*index]);
-        self.functions.iter().all(|(index, function)| function.is_near_safe_value(values[*index]))
-            && (self.is_confirmed.load(Relaxed) || !self.switches.iter().any(needs_command))
+    async fn write_functions(&mut self, connection: &mut Connection) -> Result<()> {
+        let (mut result, mut has_safe_values) = (Ok(()), true);
+        for (index, function) in &mut self.functions {
+            // Nothing may wait between reading a setpoint and writing it. The function gets this read's result again.
+            _ = connection.read_model(704).await;
+            connection.restore_connection().await;
+            let value = {
+                let mut state = self.state.lock();
+                state.check_control()?;
+                state.is_following().then(|| state.read_setpoints().values[*index])
+            };
+            let written = match value {
+                Some(value) => function.write_value(connection, value).await.map(|()| false),
+                None => function.prepare_function(connection).await,
+            };
+            has_safe_values &= matches!(written, Ok(true));
+            if written.as_ref().is_err_and(|error| error.is::<OutputLost>()) {
+                self.state.lock().interrupt_feedback();
+            }
+            result = result.and(written.map(|_| ()));
+        }
+        let mut state = self.state.lock();
+        state.tables[self.table_index].has_safe_values = has_safe_values;
+        let is_disabled = self.functions.iter().any(|(_, function)| function.is_disabled_locally());
+        if state.update_function_lockout(self.table_index, is_disabled) {
+            self.functions.iter_mut().for_each(|(_, function)| function.release_lockout());
+        }
+        result
     }
 
-    fn update_state(&mut self, is_success: bool) {
-        let has_failed = self.failure_timer.update_condition(!is_success).has_lasted(FAILURE_TIMEOUT);
-        let is_ready = is_success && self.has_interruption_passed();
-        self.is_following |= is_ready && self.is_closed();
-        if !has_failed
-            && (self.is_following || (is_ready || self.is_confirmed.load(Relaxed)) && self.is_idle_as_agreed())
-        {
-            self.is_confirmed.store(true, Relaxed);
-        } else {
-            self.interrupt_feedback();
-        }
+    async fn write_setpoints(&mut self, connection: &mut Connection) -> Result<()> {
+        self.state.lock().check_control()?;
+        let opened = self.write_switches(connection, true).await;
+        let written = self.write_functions(connection).await;
+        opened.and(written).and(self.write_switches(connection, false).await)
+    }
+
+    /// Returns the results as [`Self::read_equipment`] does, the first with that of the writes.
+    async fn update_equipment(&mut self, connection: &mut Connection) -> (Result<()>, Result<()>) {
+        let (result, grid_result) = self.read_equipment(connection).await;
+        let result = result.and(self.write_setpoints(connection).await);
+        self.state.lock().update_state(self.table_index, result.is_ok());
+        (result, grid_result)
     }
 
     /// Finds what needs an operator, but is no reason to change the output.
@@ -177,18 +214,30 @@ impl Writer {
         for (_, function) in &mut self.functions {
             result = result.and(function.check_delivery(connection).await);
         }
-        self.switches.iter().try_for_each(|(_, switch)| switch.check_position()).and(result)
+        let position = self.state.lock().tracker.get_position();
+        self.switches.iter().try_for_each(|(_, switch)| switch.check_position(position)).and(result)
     }
 }
 
 impl Cycle for Writer {
     async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
-        let result = self.write_setpoints(connection).await;
-        self.update_state(result.is_ok());
-        match result {
-            Ok(()) => self.check_equipment(connection).await,
-            Err(error) if error.is::<Unconfirmed>() && self.started_at.elapsed() < PREPARATION_TIMEOUT => Ok(()),
-            error => error,
+        match self.update_equipment(connection).await {
+            (Ok(()), grid_result) => self.check_equipment(connection).await.and(grid_result),
+            (Err(error), _) if error.is::<Unconfirmed>() && self.started_at.elapsed() < PREPARATION_TIMEOUT => Ok(()),
+            (error, _) => error,
+        }
+    }
+
+    /// The engine's last setpoints are the safe ones.
+    async fn finish_cycles(&mut self, connection: &mut Connection) -> Result<()> {
+        let mut retries = 0..STOP_RETRY_COUNT;
+        loop {
+            connection.wait_for_retry().await;
+            match self.update_equipment(connection).await.0 {
+                Err(error) if !error.is::<LocalControl>() => ensure!(retries.next().is_some(), error),
+                _ => return Ok(()),
+            }
+            connection.clear_backoffs();
         }
     }
 }

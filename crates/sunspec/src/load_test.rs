@@ -1,0 +1,109 @@
+//! Times the polls for `check-sunspec` while all of a site's connections are busy, as they are when the nodes run.
+//! Equipment behind one bridge shares its time.
+
+use crate::configuration::EquipmentGroup;
+use crate::connection::Connection;
+use crate::heartbeat::{Heartbeat, HeartbeatPending};
+use crate::setpoints::Target;
+use anyhow::{Result, ensure};
+use quorumloop_controller::Description;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+/// The median of at least this many polls is reported.
+const POLL_COUNT_MIN: usize = 5;
+
+/// Stands in for one node's connection to one piece of equipment.
+pub struct Client {
+    pub connection: Connection,
+    section_index: usize,
+    model_ids: BTreeSet<u16>,
+    /// Short reads stand in for these.
+    write_count: usize,
+    interval: Duration,
+    /// `None` for the actuator node.
+    poll_duration_max: Option<Duration>,
+    heartbeat: Heartbeat,
+}
+
+/// Returns a client for each sensor node that uses `group`, and one for the actuator node if it `has_writer`.
+/// [`measure_polls`] returns `section_index` with their results.
+pub fn list_clients(
+    group: &EquipmentGroup,
+    description: &Description,
+    loop_index: usize,
+    has_writer: bool,
+    section_index: usize,
+) -> Vec<Client> {
+    let create_client = |model_ids, write_count, poll_duration_max| Client {
+        connection: group.create_connection(loop_index),
+        section_index,
+        model_ids,
+        write_count,
+        interval: group.interval,
+        poll_duration_max,
+        heartbeat: Heartbeat::new(group.heartbeat_timeout),
+    };
+    let mut clients = Vec::new();
+    for node_id in BTreeSet::from_iter(&group.site.sources) {
+        let model_ids = group.list_polled_models(|channel_index| {
+            let mut sources = description.sources.iter().zip(&group.site.sources);
+            sources.any(|(source, id)| id == node_id && source.channel_indexes.contains(&channel_index))
+        });
+        clients.extend((!model_ids.is_empty()).then(|| create_client(model_ids, 0, Some(group.poll_duration_max))));
+    }
+    if has_writer {
+        let written_ids = group.setpoints.iter().map(|mapping| mapping.get_exclusive_point().model_id);
+        let functions = group.setpoints.iter().filter(|mapping| matches!(mapping.target, Target::Function(_)));
+        clients.push(create_client(written_ids.chain([701, 802]).collect(), functions.count(), None));
+    }
+    clients
+}
+
+impl Client {
+    /// Returns the duration of the requests, at the end of the interval.
+    async fn run_cycle(&mut self) -> Result<Duration> {
+        self.connection.start_cycle().await?;
+        let started_at = Instant::now();
+        for &model_id in &self.model_ids {
+            if let (802, Some(model)) = (model_id, self.connection.read_optional_model(model_id).await?) {
+                self.heartbeat.record_response(model);
+            }
+        }
+        for _ in 0..self.write_count {
+            self.connection.read_marker().await?;
+        }
+        let duration = started_at.elapsed();
+        sleep_until(started_at + self.interval.min(Duration::from_secs(1))).await;
+        Ok(duration)
+    }
+
+    async fn measure_cycles(&mut self) -> Result<Duration> {
+        let mut durations = Vec::new();
+        while durations.len() < POLL_COUNT_MIN
+            || self.heartbeat.check_progress().is_err_and(|error| error.is::<HeartbeatPending>())
+        {
+            durations.push(self.run_cycle().await?);
+        }
+        self.heartbeat.check_progress()?;
+        durations.sort_unstable();
+        Ok(durations[durations.len() / 2])
+    }
+}
+
+fn check_poll_duration(duration: Duration, duration_max: Duration) -> Result<String> {
+    let (text, max_ms) = (format!("{:.1} ms", duration.as_secs_f64() * 1e3), duration_max.as_millis());
+    ensure!(duration <= duration_max, "{text}, but the controller's age limits allow {max_ms} ms: increase period_us");
+    Ok(text)
+}
+
+/// Returns the section index and the result of each sensor node's client.
+pub async fn measure_polls(clients: Vec<Client>) -> Vec<(usize, Result<String>)> {
+    let tasks = clients.into_iter().map(|mut client| async move {
+        let (result, duration_max) = (client.measure_cycles().await, client.poll_duration_max?);
+        Some((client.section_index, result.and_then(|duration| check_poll_duration(duration, duration_max))))
+    });
+    JoinSet::from_iter(tasks).join_all().await.into_iter().flatten().collect()
+}

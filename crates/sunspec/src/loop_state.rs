@@ -1,0 +1,255 @@
+//! What the writers of one loop share: local control, the position of the switches, and the feedback.
+//!
+//! A loop either *follows* the agreed setpoints or *holds* the safe ones. It starts by holding, and follows once all its
+//! equipment is prepared and connected. It holds again when any is disconnected or in local control, or after
+//! [`FAILURE_TIMEOUT`] of errors. While the equipment does not have the agreed setpoints, the loop gets no feedback, and
+//! each such interruption is long enough to make the controller ramp up from 0.
+
+use crate::actuator::{GatewayActuator, Setpoints};
+use crate::commands::{AppliedPeriod, CommandMonitor, Lockout};
+use crate::function::Unconfirmed;
+use crate::position::{Position, PositionTracker, SwitchRequest};
+use crate::setpoints::{SetpointMapping, Target};
+use crate::switch::Switch;
+use crate::timer::Timer;
+use anyhow::{Result, ensure};
+use quorumloop_controller::Program;
+use quorumloop_wire::{LoopId, Time};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use triple_buffer::Output;
+
+/// Shorter errors leave the output as it is. The shortest revert timer is 2 s.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least time without feedback, beyond [`INTERRUPTION_PERIODS`]. The reference inverter takes feedback as stale after
+/// 100 ms, and restarts its ramp 1 s later.
+const INTERRUPTION_MIN: Duration = Duration::from_millis(1150);
+/// The sensor node repeats the last feedback for 4 periods, and a controller accepts a reading for 2 more. Each end of
+/// the interruption can cost another.
+const INTERRUPTION_PERIODS: u32 = 8;
+/// The engine calls a device once per period. After this many periods and [`AGE_LIMIT_MIN`], its workers have stopped.
+const AGE_LIMIT_PERIODS: u32 = 3;
+const AGE_LIMIT_MIN: Duration = Duration::from_millis(100);
+/// A switch that must open waits at most this many of its table's intervals for the reads of the other tables.
+const OPENING_DELAY_INTERVALS: u32 = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the equipment is in local control (802.LocRemCtl is 1), so nothing is written")]
+pub struct LocalControl;
+
+/// What the writer of one table last found.
+#[derive(Default)]
+pub struct TableStatus {
+    /// The last value of `802.LocRemCtl` that could be read. It is `false` for equipment that has no such point.
+    pub is_local: Option<bool>,
+    /// Its functions are prepared, and their read-back is the safe value.
+    pub has_safe_values: bool,
+    /// When it last began to read its indicators, and whether that succeeded.
+    last_read: Option<(Instant, bool)>,
+    was_ever_readable: bool,
+    /// It lasts while one of its functions is disabled at the equipment's panel.
+    function_lockout: Option<Lockout>,
+    is_success: bool,
+    failure_timer: Timer,
+}
+
+pub struct LoopState {
+    loop_id: LoopId,
+    /// Those of all tables.
+    mappings: Vec<SetpointMapping>,
+    pub tables: Vec<TableStatus>,
+    pub tracker: PositionTracker,
+    program: Program,
+    commands: CommandMonitor,
+    period: Duration,
+    setpoints: Output<Setpoints>,
+    /// When the setpoints were first seen to open a switch, while they do.
+    opening_requested_at: Option<Instant>,
+    is_following: bool,
+    /// The equipment has the agreed setpoints, because it follows them or because they are safe.
+    is_confirmed: Arc<AtomicBool>,
+    /// When the feedback last ended.
+    interrupted_at: Instant,
+}
+
+impl LoopState {
+    pub fn new(
+        actuator: &mut GatewayActuator,
+        loop_id: LoopId,
+        program: &Program,
+        commands: &CommandMonitor,
+        period: Duration,
+    ) -> Self {
+        let (setpoints, is_confirmed) = actuator.add_outlet(program.get_default_setpoints());
+        Self {
+            loop_id,
+            mappings: Vec::new(),
+            tables: Vec::new(),
+            tracker: PositionTracker::default(),
+            program: program.clone(),
+            commands: commands.clone(),
+            period,
+            setpoints,
+            opening_requested_at: None,
+            is_following: false,
+            is_confirmed,
+            interrupted_at: Instant::now(),
+        }
+    }
+
+    /// Returns the table's index.
+    pub fn add_table(&mut self, mappings: &[SetpointMapping]) -> usize {
+        self.mappings.extend_from_slice(mappings);
+        self.tables.push(TableStatus::default());
+        self.tables.len() - 1
+    }
+
+    fn has_switch(&self, values: &[f32], is_match: fn(&Switch, f32) -> bool) -> bool {
+        self.mappings.iter().any(|SetpointMapping { setpoint_index, target }| {
+            matches!(target, Target::Switch(switch) if is_match(switch, values[*setpoint_index]))
+        })
+    }
+
+    /// Returns the latest setpoints, or the safe ones if those are old.
+    pub fn read_setpoints(&mut self) -> Setpoints {
+        let mut setpoints = self.setpoints.read().clone();
+        if setpoints
+            .received_at
+            .is_some_and(|received_at| received_at.elapsed() > AGE_LIMIT_MIN.max(AGE_LIMIT_PERIODS * self.period))
+        {
+            self.program.write_safe_setpoints(&mut setpoints.values);
+            setpoints.applied_period = None;
+        }
+        let is_opening = self.has_switch(&setpoints.values, Switch::is_opening_setpoint);
+        self.opening_requested_at = is_opening.then(|| self.opening_requested_at.unwrap_or_else(Instant::now));
+        setpoints
+    }
+
+    fn find_applied_period(&self, setpoints: &Setpoints) -> Option<AppliedPeriod> {
+        let (period, applied_at) = setpoints.applied_period.zip(setpoints.received_at)?;
+        Some(AppliedPeriod { period, applied_at, deadline: (period + 1) * self.period.as_nanos() as Time })
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.is_following && self.is_closed()
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.tables.iter().any(|table| table.is_local == Some(true))
+    }
+
+    /// Fails unless the gateway may write to the loop's equipment.
+    pub fn check_control(&self) -> Result<()> {
+        ensure!(!self.is_local(), LocalControl);
+        let is_known = self.tables.iter().all(|table| table.is_local.is_some());
+        let message = "802.LocRemCtl has not been read from all the loop's equipment, so nothing is written";
+        ensure!(is_known, Unconfirmed(message.into()));
+        Ok(())
+    }
+
+    fn is_closed(&self) -> bool {
+        self.tracker.get_position() == Position::Closed && self.tables.iter().all(|table| table.was_ever_readable)
+    }
+
+    fn is_readable(&self) -> bool {
+        self.tables.iter().all(|table| matches!(table.last_read, Some((_, true))))
+    }
+
+    /// Without a switch, the gateway neither disconnects nor reconnects, and ignores the indicators.
+    pub fn can_disconnect(&self) -> bool {
+        self.mappings.iter().any(|mapping| matches!(&mapping.target, Target::Switch(switch) if switch.can_disconnect()))
+    }
+
+    /// Takes the result of the reads that a table with this `interval` began at `started_at`.
+    pub fn update_position(&mut self, table_index: usize, interval: Duration, started_at: Instant, is_success: bool) {
+        let table = &mut self.tables[table_index];
+        table.last_read = Some((started_at, is_success));
+        table.was_ever_readable |= is_success;
+        if self.check_control().is_err() {
+            self.tables.iter_mut().for_each(|table| table.has_safe_values = false);
+            return self.interrupt_feedback();
+        }
+        let (setpoints, is_readable) = (self.read_setpoints(), self.is_readable());
+        let applied_period = self.find_applied_period(&setpoints);
+        let oldest_read = self.tables.iter().map(|table| Some(table.last_read?.0)).min().flatten();
+        let request = match self.opening_requested_at {
+            Some(requested_at) if !is_readable || oldest_read >= Some(requested_at) => {
+                SwitchRequest::Open { is_observed: is_readable }
+            }
+            Some(requested_at) if started_at >= requested_at + OPENING_DELAY_INTERVALS * interval => {
+                SwitchRequest::Open { is_observed: false }
+            }
+            Some(_) => SwitchRequest::OpenAfterRead,
+            None if self.has_switch(&setpoints.values, Switch::is_closing_setpoint) => SwitchRequest::Close,
+            None => SwitchRequest::None,
+        };
+        let find_command = || self.commands.find_command(self.loop_id);
+        self.tracker.update_position(request, is_readable, applied_period, find_command, Instant::now());
+        self.is_following &= self.is_closed();
+    }
+
+    /// Returns whether a command permits the table to enable its functions again, one of which `is_disabled`.
+    pub fn update_function_lockout(&mut self, table_index: usize, is_disabled: bool) -> bool {
+        let setpoints = self.read_setpoints();
+        let applied_period = self.find_applied_period(&setpoints);
+        let lockout = &mut self.tables[table_index].function_lockout;
+        *lockout = is_disabled.then(|| lockout.unwrap_or_else(Lockout::start_now));
+        let find_command = || self.commands.find_command(self.loop_id);
+        lockout.take_if(|lockout| lockout.update_command(applied_period, find_command)).is_some()
+    }
+
+    /// No command that was issued until now will reconnect the equipment or enable a function.
+    pub fn restart_lockouts(&mut self) {
+        self.tracker.lock_out();
+        self.tables.iter_mut().for_each(|table| table.function_lockout = None);
+    }
+
+    pub fn is_ready_to_close(&self) -> bool {
+        self.opening_requested_at.is_none()
+            && self.is_readable()
+            && self.tables.iter().all(|table| table.has_safe_values)
+            && self.has_interruption_passed()
+    }
+
+    fn has_interruption_passed(&self) -> bool {
+        self.interrupted_at.elapsed() >= INTERRUPTION_MIN + INTERRUPTION_PERIODS * self.period
+    }
+
+    pub fn interrupt_feedback(&mut self) {
+        self.is_following = false;
+        if self.is_confirmed.swap(false, Relaxed) {
+            self.interrupted_at = Instant::now();
+        }
+    }
+
+    /// Returns whether disconnected equipment is as good as following. The controller then needs its feedback, to end a
+    /// trip and to request the reconnection. Without a command it cannot reconnect, so ended feedback stays off.
+    fn is_idle_as_agreed(&mut self) -> bool {
+        let values = self.read_setpoints().values;
+        let needs_command = matches!(self.tracker.get_position(), Position::LockedOut(lockout) if !lockout.has_command)
+            && self.opening_requested_at.is_none();
+        let is_safe = |SetpointMapping { setpoint_index, target }: &SetpointMapping| match target {
+            Target::Function(function) => function.is_near_safe_value(values[*setpoint_index]),
+            Target::Switch(_) => true,
+        };
+        self.mappings.iter().all(is_safe) && (self.is_confirmed.load(Relaxed) || !needs_command)
+    }
+
+    /// Takes the result of a table's cycle.
+    pub fn update_state(&mut self, table_index: usize, is_success: bool) {
+        let table = &mut self.tables[table_index];
+        table.is_success = is_success;
+        table.failure_timer.update_condition(!is_success);
+        let has_failed = self.tables.iter().any(|table| table.failure_timer.has_lasted(FAILURE_TIMEOUT));
+        let is_ready = self.tables.iter().all(|table| table.is_success) && self.has_interruption_passed();
+        self.is_following = (self.is_following || is_ready) && self.is_closed();
+        if !has_failed
+            && (self.is_following || (is_ready || self.is_confirmed.load(Relaxed)) && self.is_idle_as_agreed())
+        {
+            self.is_confirmed.store(true, Relaxed);
+        } else {
+            self.interrupt_feedback();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Polls one piece of equipment. Each model's readings are published as soon as its response arrives.
+
+use crate::configuration::EquipmentGroup;
+use crate::connection::{Connection, RETRY_INTERVAL};
+use crate::heartbeat::{BATTERY_MODEL_IDS, Heartbeat, HeartbeatPending};
+use crate::response_filter::ResponseFilter;
+use crate::scheduler::Cycle;
+use crate::sensor::{GatewaySensor, Reading};
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use triple_buffer::Input;
+
+/// The second connection is released this often, in case the actuator node waits for it.
+const SECOND_CONNECTION_LIFETIME: Duration = Duration::from_secs(2);
+/// The time until the next attempt, after the equipment has refused or closed the second connection.
+const SECOND_CONNECTION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Responses {
+    /// By model id: the start and the filtered result of its last read.
+    models: BTreeMap<u16, (Instant, Result<Vec<u16>>)>,
+    heartbeat: Heartbeat,
+}
+
+impl Responses {
+    fn find_model(&self, model_id: u16) -> Result<&[u16]> {
+        let (_, result) = self.models.get(&model_id).with_context(|| format!("model {model_id} has not been read"))?;
+        let model = result.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        if BATTERY_MODEL_IDS.contains(&model_id) {
+            self.heartbeat.check_progress()?;
+        }
+        Ok(model)
+    }
+}
+
+struct ChannelOutput {
+    /// In the table's channels.
+    mapping_index: usize,
+    age_limit: Duration,
+    readings: Input<Option<Reading>>,
+    /// Of the last reading that had all its terms.
+    complete_terms: Option<Vec<f64>>,
+    published_value: f32,
+    /// When all its models had last been read anew.
+    refreshed_at: Option<Instant>,
+}
+
+/// What the connections to one piece of equipment share.
+struct PollState {
+    group: Arc<EquipmentGroup>,
+    filter: ResponseFilter,
+    responses: Responses,
+    outputs: Vec<ChannelOutput>,
+    /// The models that only the second connection reads.
+    delegated_model_ids: BTreeSet<u16>,
+}
+
+impl PollState {
+    fn record_response(&mut self, model_id: u16, polled_at: Instant, response: Result<&[u16]>) {
+        let result = self.filter.filter_response(model_id, response);
+        if let (802, Ok(model)) = (model_id, &result) {
+            self.responses.heartbeat.record_response(model);
+        }
+        let is_usable = result.is_ok();
+        self.responses.models.insert(model_id, (polled_at, result));
+        if is_usable {
+            self.publish_readings(model_id);
+        }
+    }
+
+    fn publish_readings(&mut self, model_id: u16) {
+        let (now, responses) = (Instant::now(), &self.responses);
+        for output in &mut self.outputs {
+            let mapping = &self.group.channels[output.mapping_index];
+            if mapping.list_model_ids().next().is_some() && mapping.list_model_ids().all(|id| id != model_id) {
+                continue;
+            }
+            let poll_times = mapping.list_model_ids().filter_map(|id| Some(responses.models.get(&id)?.0));
+            let oldest_poll = poll_times.min().unwrap_or(now);
+            let terms: Vec<_> = mapping.decode_terms(|id| responses.find_model(id)).map(Result::ok).collect();
+            let complete_terms: Option<Vec<_>> = terms.iter().copied().collect();
+            let reading = match complete_terms.filter(|_| now - oldest_poll <= output.age_limit) {
+                Some(terms) => {
+                    let value = output.complete_terms.insert(terms).iter().sum::<f64>() as f32;
+                    // One model's responses must not keep a sum recent while another's are overdue.
+                    let is_refreshed = Some(oldest_poll) >= output.refreshed_at;
+                    output.refreshed_at = is_refreshed.then_some(now).or(output.refreshed_at);
+                    (is_refreshed || value != output.published_value).then_some((value, oldest_poll))
+                }
+                None => mapping.complete_sum(&terms, output.complete_terms.as_deref()).map(|value| (value, now)),
+            };
+            if let Some((value, polled_at)) = reading {
+                output.published_value = value;
+                output.readings.write(Some(Reading { value, polled_at }));
+            }
+        }
+    }
+
+    /// Fails with the first term that has no value.
+    fn check_channels(&self) -> Result<()> {
+        let mappings = self.outputs.iter().map(|output| &self.group.channels[output.mapping_index]);
+        let terms = mappings.flat_map(|mapping| mapping.decode_terms(|id| self.responses.find_model(id)));
+        terms.filter_map(Result::err).find(|error| !error.is::<HeartbeatPending>()).map_or(Ok(()), Err)
+    }
+}
+
+/// Returns the models whose read timed out, or took so long that other readings became stale.
+async fn poll_models(
+    state: &Mutex<PollState>,
+    connection: &mut Connection,
+    model_ids: &BTreeSet<u16>,
+) -> BTreeSet<u16> {
+    let (group, mut slow_model_ids) = (state.lock().group.clone(), BTreeSet::new());
+    for &model_id in model_ids {
+        connection.restore_connection().await;
+        let polled_at = Instant::now();
+        let response = connection.read_model(model_id).await;
+        if polled_at.elapsed() >= group.poll_duration_max.saturating_mul(2).min(group.request_timeout) {
+            slow_model_ids.insert(model_id);
+        }
+        state.lock().record_response(model_id, polled_at, response);
+    }
+    slow_model_ids
+}
+
+/// Polls `model_ids` on a second connection until none is slow. It fails if the equipment does not keep that connection.
+async fn poll_slow_models(
+    state: &Mutex<PollState>,
+    mut connection: Connection,
+    model_ids: BTreeSet<u16>,
+) -> Result<()> {
+    let interval = state.lock().group.interval;
+    loop {
+        {
+            let mut opening = std::pin::pin!(connection.open_connection());
+            if let Ok(result) = timeout(interval, &mut opening).await {
+                result?;
+            } else {
+                state.lock().delegated_model_ids.clear();
+                opening.await?;
+                state.lock().delegated_model_ids.clone_from(&model_ids);
+            }
+        }
+        let opened_at = Instant::now();
+        while opened_at.elapsed() < SECOND_CONNECTION_LIFETIME {
+            connection.clear_backoffs();
+            connection.start_cycle().await?;
+            if poll_models(state, &mut connection, &model_ids).await.is_empty() {
+                return connection.check_connection();
+            }
+        }
+        connection.close_connection();
+        sleep(RETRY_INTERVAL + 2 * interval).await;
+    }
+}
+
+pub struct Poller {
+    state: Arc<Mutex<PollState>>,
+    loop_index: usize,
+    model_ids: BTreeSet<u16>,
+    slow_model_task: Option<JoinHandle<()>>,
+}
+
+impl Poller {
+    /// `age_limits` is indexed by channel, and has `None` for a channel of another sensor node.
+    pub fn new(
+        sensor: &mut GatewaySensor,
+        group: &Arc<EquipmentGroup>,
+        loop_index: usize,
+        age_limits: &[Option<Duration>],
+    ) -> Self {
+        let outputs = group.channels.iter().enumerate().filter_map(|(mapping_index, mapping)| {
+            let age_limit = age_limits[mapping.channel_index]?;
+            Some(ChannelOutput {
+                mapping_index,
+                age_limit,
+                readings: sensor.add_inlet(mapping.channel_index, age_limit),
+                complete_terms: None,
+                published_value: f32::NAN,
+                refreshed_at: None,
+            })
+        });
+        let state = PollState {
+            group: group.clone(),
+            filter: ResponseFilter::new(group.clone()),
+            responses: Responses { models: BTreeMap::new(), heartbeat: Heartbeat::new(group.heartbeat_timeout) },
+            outputs: outputs.collect(),
+            delegated_model_ids: BTreeSet::new(),
+        };
+        let model_ids = group.list_polled_models(|channel_index| age_limits[channel_index].is_some());
+        Self { state: Arc::new(Mutex::new(state)), loop_index, model_ids, slow_model_task: None }
+    }
+
+    fn delegate_models(&mut self, model_ids: BTreeSet<u16>) {
+        let state = self.state.clone();
+        let connection = state.lock().group.create_connection(self.loop_index);
+        state.lock().delegated_model_ids.clone_from(&model_ids);
+        self.slow_model_task = Some(tokio::spawn(async move {
+            let result = poll_slow_models(&state, connection, model_ids).await;
+            state.lock().delegated_model_ids.clear();
+            if result.is_err() {
+                sleep(SECOND_CONNECTION_RETRY_INTERVAL).await;
+            }
+        }));
+    }
+}
+
+impl Cycle for Poller {
+    /// A point that cannot be read makes only its own channels invalid.
+    async fn run_cycle(&mut self, connection: &mut Connection) -> Result<()> {
+        let result = connection.start_cycle().await;
+        let model_ids = &self.model_ids - &self.state.lock().delegated_model_ids;
+        let slow_model_ids = poll_models(&self.state, connection, &model_ids).await;
+        if (1..model_ids.len()).contains(&slow_model_ids.len())
+            && self.slow_model_task.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            self.delegate_models(slow_model_ids);
+        }
+        result.and(self.state.lock().check_channels())
+    }
+}

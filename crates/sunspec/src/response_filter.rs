@@ -1,0 +1,102 @@
+//! Discards implausible responses, by the same rule on the sensor nodes and the actuator node.
+
+use crate::configuration::EquipmentGroup;
+use crate::points::{Kind, POINTS, get_point};
+use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A response with an implausible reading is discarded whole, unless that reading has been implausible for this long.
+/// It is then a real state, and the status bits beside it must reach the protection.
+const IMPLAUSIBLE_TIMEOUT: Duration = Duration::from_secs(1);
+const GRID_VOLTAGES: [&str; 5] = ["LLV", "LNV", "VL1", "VL2", "VL3"];
+/// At this share of its peak or less, a voltage explains why the equipment measures no frequency.
+const DEAD_GRID_RATIO: f64 = 0.5;
+
+/// Adds up the time between successive implausible responses. The time of failed reads does not count.
+#[derive(Clone, Default)]
+struct ImplausibleDuration(Option<Duration>);
+
+impl ImplausibleDuration {
+    /// Returns `plausibility` until it has been an error for [`IMPLAUSIBLE_TIMEOUT`].
+    fn filter_error(&mut self, plausibility: Result<()>, elapsed: Duration) -> Result<()> {
+        self.0 = plausibility.is_err().then(|| self.0.map_or(Duration::ZERO, |duration| duration + elapsed));
+        if self.0 < Some(IMPLAUSIBLE_TIMEOUT) { plausibility } else { Ok(()) }
+    }
+}
+
+pub struct ResponseFilter {
+    group: Arc<EquipmentGroup>,
+    /// One per channel of `group`, whichever node supplies it.
+    channel_durations: Vec<ImplausibleDuration>,
+    battery_state_duration: ImplausibleDuration,
+    /// By model id, unless its last read failed.
+    received_at: BTreeMap<u16, Instant>,
+    /// Of [`GRID_VOLTAGES`], in plausible responses.
+    peak_voltages: [f64; 5],
+}
+
+fn check_battery_state(model: &[u16]) -> Result<()> {
+    let Some(state) = get_point(802, "State").decode_integer(model) else { return Ok(()) };
+    ensure!(matches!(state, 1..=6 | 99), "802.State is {state}, expected 1 to 6 or 99");
+    Ok(())
+}
+
+/// A bridge's zeros look like a dead grid, so the status points of model 701 that read 0 become "not implemented".
+fn mask_zero_status(model: &mut [u16]) {
+    for point in POINTS.iter().filter(|point| point.model_id == 701) {
+        if matches!(point.kind, Kind::Enum16 | Kind::Bitfield32) && point.decode_integer(model) == Some(0) {
+            let registers = point.encode_integer(-1);
+            model[point.offset.into()..][..registers.len()].copy_from_slice(&registers);
+        }
+    }
+}
+
+impl ResponseFilter {
+    pub fn new(group: Arc<EquipmentGroup>) -> Self {
+        Self {
+            channel_durations: vec![ImplausibleDuration::default(); group.channels.len()],
+            group,
+            battery_state_duration: ImplausibleDuration::default(),
+            received_at: BTreeMap::new(),
+            peak_voltages: [0.0; 5],
+        }
+    }
+
+    /// Takes the result of each read of a model, and returns the registers that may be used.
+    pub fn filter_response(&mut self, model_id: u16, response: Result<&[u16]>) -> Result<Vec<u16>> {
+        let elapsed = self.received_at.remove(&model_id).map_or(Duration::ZERO, |received_at| received_at.elapsed());
+        let (mut model, mut result) = (response?.to_vec(), Ok(()));
+        self.received_at.insert(model_id, Instant::now());
+        let decode_voltage = |name| (model_id == 701).then(|| get_point(701, name).decode_value(&model).ok())?;
+        let voltages = GRID_VOLTAGES.map(decode_voltage);
+        let has_voltage_collapsed = (voltages.iter().zip(self.peak_voltages))
+            .any(|(voltage, peak)| voltage.is_some_and(|voltage| voltage <= DEAD_GRID_RATIO * peak));
+        let (mut is_plausible, mut is_grid_dead) = (true, false);
+        for (mapping, duration) in self.group.channels.iter().zip(&mut self.channel_durations) {
+            if mapping.list_model_ids().any(|id| id != model_id) {
+                continue;
+            }
+            let Ok(value) = mapping.decode_value(|_| Ok(&model)) else { continue };
+            let plausibility = mapping.check_plausibility(value).with_context(|| format!("channel {}", mapping.name));
+            is_plausible &= plausibility.is_ok();
+            let plausibility = duration.filter_error(plausibility, elapsed);
+            if has_voltage_collapsed && mapping.list_points().any(|point| point.name == "Hz") {
+                is_grid_dead |= plausibility.is_err();
+            } else {
+                result = result.and(plausibility);
+            }
+        }
+        if model_id == 802 {
+            result = result.and(self.battery_state_duration.filter_error(check_battery_state(&model), elapsed));
+        }
+        for (peak, voltage) in self.peak_voltages.iter_mut().zip(voltages).filter(|_| is_plausible) {
+            *peak = peak.max(voltage.unwrap_or(0.0));
+        }
+        if is_grid_dead {
+            mask_zero_status(&mut model);
+        }
+        result.map(|()| model)
+    }
+}
