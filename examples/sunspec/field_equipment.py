@@ -17,7 +17,8 @@ from server import Equipment
 BASE_ADDRESS = 40000
 CONNECT, DISCONNECT = 1, 2
 DISCONNECTED, INITIALIZING, CONNECTED = 1, 2, 3
-ILLEGAL_VALUE, BUSY, BRIDGE_TIMEOUT = 3, 6, 11
+ILLEGAL_ADDRESS, ILLEGAL_VALUE, BUSY, BRIDGE_TIMEOUT = 2, 3, 6, 11
+VENDOR_MODEL_ID = 64000
 READ_FUNCTION = 3
 # WSet counts 10 W, and 701.W counts 100 W.
 SETPOINT_COUNTS_PER_KW, METER_COUNTS_PER_KW = 100, 10
@@ -41,6 +42,11 @@ def create_layout() -> Layout:
     return Layout(registers + b"\xff\xff\0\0", points, models)
 
 
+def store_integer(registers: bytearray, extent: slice, integer: int) -> None:
+    size = extent.stop - extent.start
+    registers[extent] = (integer % 256**size).to_bytes(size, "big")
+
+
 class FieldEquipment:
     """The inverter stays on the grid while the battery is disconnected. Call the methods on the server's event loop."""
 
@@ -59,6 +65,14 @@ class FieldEquipment:
         # Bytes of `registers` that read as 0.
         self.zeroed_ranges = list[slice]()
         self.meter_gain = 1.0
+        # Points that read as another integer than they hold.
+        self.read_overrides = dict[str, int]()
+        # By model id. A request with an infinite delay is ignored.
+        self.model_delays_s, self.model_exceptions = dict[int, float](), dict[int, int]()
+        # How often model 802, the last one, is listed.
+        self.battery_count = 1
+        # Takes the model id of each request, and the point of a write or "".
+        self.observe_request: Callable[[int, str], None] = lambda _model_id, _name: None
         self.restart_firmware()
 
     def restart_firmware(self) -> None:
@@ -71,9 +85,12 @@ class FieldEquipment:
         return int.from_bytes(self.registers[self.layout.points[name]], "big", signed=True)
 
     def set_integer(self, name: str, integer: int) -> None:
-        extent = self.layout.points[name]
-        size = extent.stop - extent.start
-        self.registers[extent] = (integer % 256**size).to_bytes(size, "big")
+        store_integer(self.registers, self.layout.points[name], integer)
+
+    def disconnect_at_panel(self, lag_s: float) -> None:
+        """Model 802 shows it `lag_s` after model 701, or before it if that is negative."""
+        for delay_s, name, integer in [(-lag_s, "701.ConnSt", 0), (lag_s, "802.SetOp", DISCONNECT)]:
+            asyncio.get_running_loop().call_later(max(0, delay_s), self.set_integer, name, integer)
 
     def close_connections(self) -> None:
         for client in self.clients:
@@ -100,39 +117,67 @@ class FieldEquipment:
         self.set_integer(name, self.limit_setpoint(integer) if name == "704.WSet" else integer)
         if (name, integer) == ("802.SetOp", CONNECT) and self.get_integer("802.State") == DISCONNECTED:
             self.set_integer("802.State", INITIALIZING)
+            self.set_integer("701.ConnSt", 1)
             self.precharged_at = time.monotonic() + self.precharge_s
         # Only the enable flag restarts the revert timer.
         if name in ["704.WSetEna", "704.VarSetEna"]:
             prefix = name.removesuffix("Ena")
             self.revert_deadlines[prefix] = time.monotonic() + self.get_integer(f"{prefix}RvrtTms")
 
-    def answer_request(self, request: bytes) -> bytes:
+    def create_image(self, hidden_model_ids: tuple[int, ...]) -> bytearray:
+        """Returns the bytes from which a read is answered."""
+        image, battery = self.registers.copy(), self.layout.models[802]
+        for zeroed in self.zeroed_ranges:
+            image[zeroed] = bytes(zeroed.stop - zeroed.start)
+        for name, integer in self.read_overrides.items():
+            store_integer(image, self.layout.points[name], integer)
+        for start in [self.layout.models[model_id].start for model_id in hidden_model_ids]:
+            store_integer(image, slice(start, start + 2), VENDOR_MODEL_ID)
+        image[battery] = image[battery] * self.battery_count
+        return image
+
+    async def answer_request(self, request: bytes, hidden_model_ids: tuple[int, ...]) -> bytes | None:
         self.advance_time()
         function, address, count = struct.unpack_from(">BHH", request)
         extent = slice(2 * (address - BASE_ADDRESS), 2 * (address + count - BASE_ADDRESS))
         is_read = function == READ_FUNCTION
         name = "" if is_read else next(name for name, other in self.layout.points.items() if other == extent)
         integer = int.from_bytes(request[6:], "big", signed=True)
-        if exception := self.find_exception(name, integer):
+        model_id = next(
+            (key for key, other in self.layout.models.items() if other.start <= extent.start < other.stop), 0
+        )
+        self.observe_request(model_id, name)
+        if (delay_s := self.model_delays_s.get(model_id)) and model_id not in hidden_model_ids:
+            if delay_s == math.inf:
+                return None
+            await asyncio.sleep(delay_s)
+        image = self.create_image(hidden_model_ids)
+        exception = None if model_id in hidden_model_ids else self.model_exceptions.get(model_id)
+        if (
+            exception := ILLEGAL_ADDRESS
+            if extent.stop > len(image)
+            else exception or self.find_exception(name, integer)
+        ):
             return bytes([function | 0x80, exception])
         if is_read:
-            image = self.registers.copy()
-            for zeroed in self.zeroed_ranges:
-                image[zeroed] = bytes(zeroed.stop - zeroed.start)
             return bytes([function, 2 * count]) + image[extent]
         self.writes.append((name, integer))
         asyncio.get_running_loop().call_later(self.write_delay_s, self.apply_write, name, integer)
         return request[:5]
 
-    async def serve_client(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def serve_client(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, hidden_model_ids: tuple[int, ...] = ()
+    ) -> None:
+        """Two servers with different `hidden_model_ids` are an inverter and a battery with separate addresses."""
         self.clients.append(writer)
         quiet_until = time.monotonic() + self.quiet_time_s
         with suppress(OSError, asyncio.IncompleteReadError):
             while self.clients.index(writer) < self.connection_count_max:
                 transaction, protocol, length, unit = struct.unpack(">HHHB", await reader.readexactly(7))
                 request = await reader.readexactly(length - 1)
-                if time.monotonic() >= quiet_until:
-                    response = self.answer_request(request)
+                if time.monotonic() >= quiet_until and (
+                    response := await self.answer_request(request, hidden_model_ids)
+                ):
                     writer.write(struct.pack(">HHHB", transaction, protocol, len(response) + 1, unit) + response)
         self.clients.remove(writer)
         writer.close()

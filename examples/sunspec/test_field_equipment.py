@@ -1,6 +1,7 @@
 """The gateway on running nodes, against field_equipment.py. The cases run at the same time, each on its own loop."""
 
 import asyncio
+import functools
 import itertools
 import os
 import re
@@ -38,8 +39,11 @@ ASSUMED_CONTACTOR = '{ point = "802.State", is_one_of = [99], then = 0, otherwis
 
 
 @contextmanager
-def serve_equipment(equipment: FieldEquipment, index: int = 0) -> Iterator[FieldEquipment]:
-    server = run_coroutine(asyncio.start_server(equipment.serve_client, HOST, FIRST_PORT + index))
+def serve_equipment(
+    equipment: FieldEquipment, index: int = 0, hidden_model_ids: tuple[int, ...] = ()
+) -> Iterator[FieldEquipment]:
+    serve_client = functools.partial(equipment.serve_client, hidden_model_ids=hidden_model_ids)
+    server = run_coroutine(asyncio.start_server(serve_client, HOST, FIRST_PORT + index))
     try:
         yield equipment
     finally:
