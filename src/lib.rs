@@ -35,16 +35,23 @@ pub mod operations {
     /// The operator's Ed25519 key signs this message. Numbers are little-endian, and values are `f32`.
     ///
     /// ```text
-    /// frame   = u64 sequence + i64 activation period + i64 expiry period + u8 has fallback + values + fallback values
-    /// message = "quorumloop command 2" + cluster id + u32 loop + u64 binding + frame
+    /// frame   = u64 sequence + i48 activation period + i48 expiry period + i32 lead time + u8 flags
+    ///           + values + fallback values
+    /// message = "quorumloop command 3" + cluster id + u32 loop + u64 binding + i64 signing time + u8 is resubmission
+    ///           + frame
     /// ```
     ///
-    /// Without a fallback, its values are zeros. The binding comes from `Cluster::get_loop_binding`, and is a hash of
-    /// the loop's name, the controller and the period. A sequence number counts only up to the activation time of its
-    /// command in microseconds, so none can lock out a command with the default number.
+    /// The highest expiry means never. The lead time is the microseconds from the time of issue to the activation's
+    /// tick. The flags are 2, plus 1 with a fallback, 4 for an explicit sequence number and 8 for a repetition. Without
+    /// a fallback, its values are zeros. The binding comes from `Cluster::get_loop_binding`, and is a hash of the loop's
+    /// name, the controller and the period.
+    ///
+    /// Take the time of issue from [`LoopClocks::read_time`](dispatch::LoopClocks::read_time), and pass it to
+    /// [`Command::set_issue_time`](crate::Command::set_issue_time).
     pub mod dispatch {
         pub use quorumloop_operations::dispatch::{
-            DispatchResult, LoopClocks, Outcome, SignedCommand, dispatch_command, dispatch_commands, read_period,
+            DispatchResult, LoopClocks, Outcome, RunningController, SignedCommand, dispatch_command, dispatch_commands,
+            read_period,
         };
     }
 

@@ -3,17 +3,21 @@
 use super::deployment::OperatorArguments;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumloop_controller::{Command, CommandField, CommandIssue, CommandValues, Description, Registry};
+use quorumloop_controller::{Command, CommandIssue, CommandValues, Registry};
 use quorumloop_engine::Timing;
-use quorumloop_operations::Configuration;
-use quorumloop_operations::dispatch::{LoopClocks, Outcome, SignedCommand, describe_loops, dispatch_commands};
+use quorumloop_operations::dispatch::{
+    LoopClocks, Outcome, RunningController, SignedCommand, describe_loops, dispatch_commands,
+};
+use quorumloop_operations::{Configuration, Site};
 use quorumloop_wire::{LoopId, Period, SecretKey, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
 
 /// A replica must have the command before the period of its activation starts.
 const DELAY_PERIODS_MIN: Period = 4;
+const DEFAULT_DELAY_MS: u32 = 250;
 const RETRY_DELAYS_MS: [u32; 4] = [1000, 2000, 4000, 8000];
 /// Above the error with which the replicas' answers give their time.
 const CLOCK_TOLERANCE: Time = 100_000_000;
@@ -42,7 +46,7 @@ pub struct DispatchArguments {
     #[command(flatten)]
     targets: Targets,
     /// From now until the activation; at least 4 periods
-    #[arg(long, default_value_t = 250, conflicts_with = "activation_period")]
+    #[arg(long, default_value_t = DEFAULT_DELAY_MS, conflicts_with = "activation_period")]
     delay_ms: u32,
     /// The activation as a period number
     #[arg(long, value_name = "K")]
@@ -53,7 +57,7 @@ pub struct DispatchArguments {
     /// The values after the expiry [default: the previous command]
     #[arg(long, value_name = "FIELD=VALUE,...", value_parser = parse_assignment, value_delimiter = ',', requires = "duration_ms")]
     fallback: Option<Vec<Assignment>>,
-    /// Must exceed that of the loop's last command [default: the activation time in microseconds]
+    /// Must exceed those of the loop's earlier commands [default: the activation time in microseconds]
     #[arg(long)]
     sequence: Option<u64>,
     #[command(flatten)]
@@ -65,13 +69,12 @@ fn parse_assignment(text: &str) -> Result<Assignment> {
     Ok((name.into(), value.parse()?))
 }
 
-/// Returns the values in the order of `fields`. The replicas check their ranges.
-fn order_values(assignments: &[Assignment], fields: &[CommandField]) -> Result<CommandValues> {
-    let names: Vec<_> = fields.iter().map(|field| field.name.as_str()).collect();
-    if let Some((name, _)) = assignments.iter().find(|(name, _)| !names.contains(&name.as_str())) {
+/// Returns the values in the order of `names`. The replicas check their ranges.
+fn order_values(assignments: &[Assignment], names: &[String]) -> Result<CommandValues> {
+    if let Some((name, _)) = assignments.iter().find(|(name, _)| !names.contains(name)) {
         bail!("the field {name:?} is unknown, expected one of: {}", names.join(", "));
     }
-    let find_value = |&name: &&str| match assignments.iter().filter(|(key, _)| key == name).collect::<Vec<_>>()[..] {
+    let find_value = |name: &String| match assignments.iter().filter(|(key, _)| key == name).collect::<Vec<_>>()[..] {
         [&(_, value)] => Ok(value),
         _ => bail!("expected exactly one value for {name}; the fields are: {}", names.join(", ")),
     };
@@ -79,23 +82,40 @@ fn order_values(assignments: &[Assignment], fields: &[CommandField]) -> Result<C
 }
 
 impl DispatchArguments {
+    fn select_sites<'a>(&self, configuration: &'a Configuration) -> Result<Vec<&'a Site>> {
+        let find_site = |name: &String| {
+            let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
+            site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))
+        };
+        self.targets.sites.iter().map(find_site).collect()
+    }
+
+    /// Returns a line for `--all` and for each `--site` of which the replicas run more loops than `configuration` has.
+    fn describe_omitted_loops(&self, configuration: &Configuration, clocks: &LoopClocks) -> Result<Vec<String>> {
+        let targets = self.select_sites(configuration)?.into_iter().map(Some).chain(self.targets.all.then_some(None));
+        let describe_target = |site: Option<&Site>| {
+            let (count, path) = (clocks.find_larger_loop_count(site)?, configuration.path.display());
+            let subject = site.map_or("the cluster", |site| &site.name);
+            Some(format!(
+                "The command was not sent to every loop: {subject} has {count} loops, but {path} lists fewer."
+            ))
+        };
+        Ok(targets.filter_map(describe_target).collect())
+    }
+
     /// Returns the addressed loops in ascending order.
     fn select_loops(&self, configuration: &Configuration) -> Result<Vec<LoopId>> {
-        let Targets { loops, sites, all } = &self.targets;
+        let Targets { loops, all, .. } = &self.targets;
         let mut selected = loops.iter().map(|text| configuration.find_loop(text)).collect::<Result<BTreeSet<_>>>()?;
-        for name in sites {
-            let site = configuration.sites.iter().find(|site| site.name == *name || site.id == *name);
-            let site = site.with_context(|| format!("the site {name:?} is not in {}", configuration.path.display()))?;
-            selected.extend(site.loops.clone());
-        }
+        selected.extend(self.select_sites(configuration)?.iter().flat_map(|site| site.loops.clone()));
         selected.extend((0..configuration.cluster.get_loop_count()).filter(|_| *all));
         Ok(selected.into_iter().collect())
     }
 
     /// Returns the command with its periods counted from the activation.
-    fn create_template(&self, configuration: &Configuration) -> Result<Command> {
+    fn create_template(&self, configuration: &Configuration, controller: &RunningController) -> Result<Command> {
         let (program, timing) = (&configuration.cluster.program, configuration.cluster.settings.timing);
-        let Description { name, command_fields: fields, .. } = program.get_description();
+        let RunningController { name, field_names: fields, .. } = controller;
         ensure!(!fields.is_empty(), "controller {name:?} declares no command fields");
         let fallback = self.fallback.as_ref().map(|values| order_values(values, fields).context("--fallback"));
         let mut command = Command {
@@ -106,25 +126,42 @@ impl DispatchArguments {
             fallback: fallback.transpose()?,
             issue: Some(CommandIssue { has_explicit_sequence: self.sequence.is_some(), ..CommandIssue::default() }),
         };
-        if command.remove_latch_expiry(program) {
-            eprintln!("These values are latching: they stay in force until the next command, without an expiry.");
+        let has_same_fields = program.get_description().command_fields.iter().map(|field| &field.name).eq(fields);
+        if has_same_fields && command.remove_latch_expiry(program) {
+            print_failure(
+                "These values are latching: they stay in force until the next command, without an expiry.",
+                &[],
+            );
         }
         Ok(command)
     }
 
-    /// Returns the command for a loop whose time is `now`.
-    fn create_command(&self, template: &Command, timing: Timing, now: Time, delay_ms: u32) -> Command {
-        let delay_periods = count_periods(timing, delay_ms.into()).max(DELAY_PERIODS_MIN);
-        let activation_period = self.activation_period.unwrap_or(timing.get_period(now) + delay_periods);
-        // The phase within the period orders the commands of one activation by the time at which they were issued.
-        let activation_time = now.max(timing.get_tick(activation_period) + now % timing.period_ns);
+    /// Returns the command for a loop whose time is `now`, or the repetition of `previous`.
+    fn create_command(
+        &self,
+        template: &Command,
+        previous: Option<&Command>,
+        timing: Timing,
+        now: Time,
+        delay_ms: u32,
+    ) -> Command {
+        let count_delay_periods = |delay_ms: u32| count_periods(timing, delay_ms.into()).max(DELAY_PERIODS_MIN);
+        let activation_period =
+            (self.activation_period.unwrap_or(timing.get_period(now) + count_delay_periods(delay_ms)))
+                .max(previous.map_or(0, |previous| previous.activation_period));
+        let issue_time = previous.and_then(|previous| previous.find_issue_time(timing.period_ns)).unwrap_or(now);
+        // Within one activation period, a later issue never has a lower number. It also wins among equal numbers.
+        let tick = activation_period.saturating_mul(timing.period_ns);
+        let activation_time = (issue_time + timing.get_tick(count_delay_periods(DEFAULT_DELAY_MS)))
+            .clamp(tick, tick.saturating_add(timing.period_ns - 1));
         let mut command = Command {
             sequence: self.sequence.unwrap_or(activation_time as u64 / 1000),
             activation_period,
             expiry_period: activation_period.saturating_add(template.expiry_period),
+            issue: template.issue.map(|issue| CommandIssue { is_repetition: previous.is_some(), ..issue }),
             ..template.clone()
         };
-        command.set_issue_time(now, timing.period_ns);
+        command.set_issue_time(issue_time, timing.period_ns);
         command
     }
 }
@@ -151,7 +188,10 @@ fn read_loop_times(clocks: &LoopClocks, loops: &[LoopId]) -> Vec<Result<Time, Ve
 fn print_outcome(sequence: u64, outcome: &Outcome, loops: &str) {
     let (summary, replies) = match outcome {
         Outcome::InEffect { period } => {
-            return println!("Command {sequence} took effect on {loops} in period {period}.");
+            // The exit status tells what became of the command, whether or not this can be written.
+            let line = format!("Command {sequence} took effect on {loops} in period {period}.");
+            return writeln!(stdout(), "{line}")
+                .unwrap_or_else(|error| print_failure(&line, &[format!("cannot write to standard output: {error}")]));
         }
         Outcome::Unsaved { period, replies } => {
             (format!("is in force since period {period}, but is not saved: a power loss can undo it"), replies)
@@ -163,8 +203,8 @@ fn print_outcome(sequence: u64, outcome: &Outcome, loops: &str) {
 }
 
 fn print_failure(summary: &str, replies: &[String]) {
-    eprintln!("{summary}");
-    replies.iter().for_each(|reply| eprintln!("  {reply}"));
+    _ = writeln!(stderr(), "{summary}");
+    replies.iter().for_each(|reply| _ = writeln!(stderr(), "  {reply}"));
 }
 
 /// What became of the command on each loop.
@@ -174,36 +214,74 @@ struct Results {
     sent: BTreeMap<(Outcome, u64), Vec<LoopId>>,
     /// By the replicas' failures.
     unreachable: BTreeMap<Vec<String>, Vec<LoopId>>,
+    /// From [`DispatchArguments::describe_omitted_loops`].
+    omissions: Vec<String>,
+}
+
+/// The attempts to command one loop.
+#[derive(Default)]
+struct Attempts {
+    commands: Vec<Command>,
+    /// One of them was not refused.
+    may_take_effect: bool,
+}
+
+impl Attempts {
+    /// Returns the outcome of all attempts, given that of the last, and the sequence number of the attempt concerned.
+    fn combine_outcomes(&self, outcome: Outcome) -> (Outcome, u64) {
+        let (outcome, effect_period) = match outcome {
+            Outcome::Refused { replies } if self.may_take_effect => (Outcome::Unconfirmed { replies }, Period::MAX),
+            Outcome::InEffect { period } | Outcome::Unsaved { period, .. } => (outcome, period),
+            _ => (outcome, Period::MAX),
+        };
+        let command = self.commands.iter().rfind(|command| command.activation_period <= effect_period);
+        (outcome, command.unwrap_or(&self.commands[0]).sequence)
+    }
 }
 
 impl DispatchArguments {
     /// Sends the command to `loops`. Where it arrives late, it is sent again with each of [`RETRY_DELAYS_MS`].
     fn send_commands(&self, configuration: &Configuration, key: &SecretKey, mut loops: Vec<LoopId>) -> Result<Results> {
-        let (template, cluster) = (self.create_template(configuration)?, &configuration.cluster);
+        let mut clocks = LoopClocks::read_from_replicas(configuration, &loops)?;
+        let controller = clocks.get_running_controller();
+        let template = self.create_template(configuration, &controller)?;
+        let cluster = configuration.cluster.bind_to_controller(controller.fingerprint);
         let retry_delays_ms = RETRY_DELAYS_MS.into_iter().filter(|_| self.activation_period.is_none());
-        let (mut delays_ms, mut results) =
-            ([self.delay_ms].into_iter().chain(retry_delays_ms).peekable(), Results::default());
+        let mut delays_ms = [self.delay_ms].into_iter().chain(retry_delays_ms).peekable();
+        let mut results =
+            Results { omissions: self.describe_omitted_loops(configuration, &clocks)?, ..Results::default() };
+        let mut attempts_by_loop = BTreeMap::<LoopId, Attempts>::new();
         while !loops.is_empty()
             && let Some(delay_ms) = delays_ms.next()
         {
-            let (clocks, mut commands) = (LoopClocks::read_from_replicas(configuration, &loops)?, Vec::new());
-            let times = read_loop_times(&clocks, &loops);
+            let (times, mut commands) = (read_loop_times(&clocks, &loops), Vec::new());
             for (loop_id, time) in loops.drain(..).zip(times) {
-                match time {
-                    Ok(now) => {
-                        commands.push((loop_id, self.create_command(&template, cluster.settings.timing, now, delay_ms)))
+                match (time, attempts_by_loop.get(&loop_id)) {
+                    (Ok(now), attempts) => {
+                        let previous = attempts.and_then(|attempts| attempts.commands.last());
+                        let command = self.create_command(&template, previous, cluster.settings.timing, now, delay_ms);
+                        commands.push((loop_id, command, now));
                     }
-                    Err(replies) => results.unreachable.entry(replies).or_default().push(loop_id),
+                    (Err(replies), Some(attempts)) => {
+                        let outcome = attempts.combine_outcomes(Outcome::Unconfirmed { replies });
+                        results.sent.entry(outcome).or_default().push(loop_id);
+                    }
+                    (Err(replies), None) => results.unreachable.entry(replies).or_default().push(loop_id),
                 }
             }
-            let signed = SignedCommand::sign_all(cluster, commands.iter().map(|(id, command)| (*id, command)), key)?;
-            for ((loop_id, command), result) in commands.into_iter().zip(dispatch_commands(&clocks, signed)?) {
+            let unsigned = commands.iter().map(|(loop_id, command, now)| (*loop_id, command, *now));
+            let signed = SignedCommand::sign_attempts(&cluster, unsigned, key)?;
+            for ((loop_id, command, _), result) in commands.into_iter().zip(dispatch_commands(&clocks, signed)?) {
+                let attempts = attempts_by_loop.entry(loop_id).or_default();
+                attempts.commands.push(command);
+                attempts.may_take_effect |= !matches!(result.outcome, Outcome::Refused { .. });
                 if result.is_late && delays_ms.peek().is_some() {
                     loops.push(loop_id);
                 } else {
-                    results.sent.entry((result.outcome, command.sequence)).or_default().push(loop_id);
+                    results.sent.entry(attempts.combine_outcomes(result.outcome)).or_default().push(loop_id);
                 }
             }
+            clocks = LoopClocks::read_from_replicas(configuration, &loops)?;
         }
         Ok(results)
     }
@@ -212,7 +290,7 @@ impl DispatchArguments {
 pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result<ExitCode> {
     let (configuration, key) = arguments.operator.read_files(registry)?;
     let loops = arguments.select_loops(&configuration)?;
-    let Results { sent, unreachable } = arguments.send_commands(&configuration, &key, loops)?;
+    let Results { sent, unreachable, omissions } = arguments.send_commands(&configuration, &key, loops)?;
     let is_saved = unreachable.is_empty() && sent.keys().all(|key| matches!(key.0, Outcome::InEffect { .. }));
     let describe_sorted = |mut loops: Vec<LoopId>| {
         loops.sort_unstable();
@@ -223,5 +301,6 @@ pub fn run_dispatch(arguments: DispatchArguments, registry: &Registry) -> Result
     for (replies, loops) in unreachable {
         print_failure(&format!("No replica of {} can be reached.", describe_sorted(loops)), &replies);
     }
-    Ok(if is_saved { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    omissions.iter().for_each(|omission| print_failure(omission, &[]));
+    Ok(if is_saved && omissions.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

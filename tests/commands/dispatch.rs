@@ -87,7 +87,7 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
 
     let activation_period = read_period(configuration, 0).unwrap() + 100;
     let values = [value].into_iter().collect();
-    let command = OperatorCommand {
+    let mut command = OperatorCommand {
         sequence: 6,
         activation_period,
         expiry_period: i64::MAX,
@@ -95,6 +95,8 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
         fallback: None,
         issue: None,
     };
+    let timing = configuration.cluster.settings.timing;
+    command.set_issue_time(timing.get_tick(activation_period - 100), timing.period_ns);
     let key =
         read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
     let sign = |cluster, key| SignedCommand::new(cluster, 0, &command, key).unwrap();

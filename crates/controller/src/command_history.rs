@@ -157,7 +157,7 @@ impl CommandHistory {
 
     /// An explicit number must exceed the explicit ones that were issued before it, and the default number of the command
     /// that was the last at its time of issue.
-    fn check_sequence(&self, command: &Command, period: i64, period_ns: i64) -> Result<(), OrderError> {
+    pub fn check_sequence(&self, command: &Command, period: i64, period_ns: i64) -> Result<(), OrderError> {
         let Some(own) = command.find_explicit_sequence(period_ns) else { return Ok(()) };
         let last = self.list_commands().find(|last| last.get_activation_time(period_ns) <= own.issue_time);
         let last_default = last.filter(|last| last.find_explicit_sequence(period_ns).is_none());

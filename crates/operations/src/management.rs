@@ -19,7 +19,7 @@ use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const SIGNATURE_CONTEXT: &[u8] = b"quorumloop management 1";
 const REQUEST_SIZE_MAX: usize = 256 << 10;
@@ -121,5 +121,49 @@ pub fn send_requests<R: Request<Response: Send> + Sync>(
     request: &R,
     timeout: Duration,
 ) -> Vec<Result<R::Response>> {
-    map_in_parallel(nodes, CLIENT_THREAD_COUNT, |node| send_request(configuration, node, request, timeout))
+    map_in_parallel(nodes, CLIENT_THREAD_COUNT, |node| {
+        repeat_request_while_busy(configuration, node, request, timeout, timeout)
+    })
+}
+
+/// As [`send_request`], but repeats `request` for `busy_timeout` while `node` closes the connection.
+pub(crate) fn repeat_request_while_busy<R: Request>(
+    configuration: &Configuration,
+    node: &NodeConfiguration,
+    request: &R,
+    timeout: Duration,
+    busy_timeout: Duration,
+) -> Result<R::Response> {
+    let (deadline, mut backoff) = (Instant::now() + busy_timeout, Backoff::default());
+    loop {
+        match send_request(configuration, node, request, timeout) {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => backoff.wait_for_next_attempt(true),
+            result => return result,
+        }
+    }
+}
+
+/// True if a replica has closed the connection, as it does when it has too many.
+pub(crate) fn is_busy(error: &anyhow::Error) -> bool {
+    let kinds = [io::ErrorKind::ConnectionReset, io::ErrorKind::BrokenPipe, io::ErrorKind::UnexpectedEof];
+    error.downcast_ref::<io::Error>().is_some_and(|error| kinds.contains(&error.kind()))
+}
+
+/// The intervals between requests to one replica. They are random and grow with each failure, so that many clients in
+/// parallel share its connections.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+}
+
+impl Backoff {
+    const FIRST_INTERVAL_US: u64 = 4000;
+    const DOUBLING_COUNT_MAX: u32 = 6;
+
+    pub fn wait_for_next_attempt(&mut self, has_failed: bool) {
+        self.failure_count = if has_failed { self.failure_count + 1 } else { self.failure_count / 2 };
+        let [random] = draw_random_bytes().unwrap_or_default();
+        let interval_us = Self::FIRST_INTERVAL_US << self.failure_count.min(Self::DOUBLING_COUNT_MAX);
+        std::thread::sleep(Duration::from_micros(interval_us + interval_us * u64::from(random) / 256));
+    }
 }

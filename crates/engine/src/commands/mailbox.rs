@@ -30,6 +30,14 @@ impl CommandStatus {
 }
 
 impl Cluster {
+    /// Returns a cluster with which to sign commands for replicas whose controller has `fingerprint`.
+    pub fn bind_to_controller(&self, fingerprint: u64) -> Self {
+        let (bindings, mut cluster) =
+            (self.get_sites().compute_bindings(fingerprint, self.settings.timing.period_ns), self.clone());
+        cluster.program = self.program.with_bindings(bindings);
+        cluster
+    }
+
     pub fn get_command_rules(&self) -> CommandRules<impl Fn(&[f32]) -> bool> {
         self.program.get_command_rules(self.settings.timing.period_ns)
     }

@@ -4,6 +4,7 @@
 //! A worker never waits for those threads, and while there is no command a visit reads only two fields.
 
 mod mailbox;
+mod offer_queue;
 mod offers;
 
 pub use mailbox::{CommandMailbox, CommandRefusal, CommandStatus};

@@ -1,18 +1,17 @@
 //! The workers' side of the mailbox, for one shard.
 
 use super::mailbox::ShardMailbox;
-use crate::constants::PENDING_COMMAND_COUNT_MAX;
+use super::offer_queue::OfferQueue;
 use crate::replica::VisitEffects;
 use crate::{Cluster, Host, Node, Record, Shard};
-use quorumloop_controller::{COMMAND_SOURCE, Command};
-use quorumloop_protocol::{Clock, LoopSet, Replica};
+use quorumloop_controller::COMMAND_SOURCE;
+use quorumloop_protocol::{Clock, LoopSet, Replica, StepJob};
 use quorumloop_wire::{LoopId, Period, Sample};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 struct LoopCommands {
-    /// A copy of the mailbox's list, so that a thread that holds its lock cannot delay an offer.
-    pending: Vec<Command>,
+    pending: OfferQueue,
     /// The effect period of the newest certified command.
     certified_period: Option<Period>,
     /// The effect period and the sequence number of the newest saved command.
@@ -33,11 +32,7 @@ pub(crate) struct CommandOffers {
 impl CommandOffers {
     pub fn new(node: &Node, shard: &Shard) -> Self {
         let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
-        let create_loop = |_| LoopCommands {
-            pending: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1),
-            certified_period: None,
-            saved_command: None,
-        };
+        let create_loop = |_| LoopCommands { pending: OfferQueue::new(), certified_period: None, saved_command: None };
         Self {
             cluster: node.cluster.clone(),
             mailbox: mailbox.clone(),
@@ -57,7 +52,15 @@ impl CommandOffers {
         self.mailbox.loops.start + index as LoopId
     }
 
-    /// Once per period, appends each loop's first due command to `frames`, which become part of its local value.
+    /// Keeps a command on which the finished step `job` has crashed or timed out from ending one epoch after another.
+    pub fn note_step_result(&mut self, index: usize, job: &mut StepJob) {
+        if job.failure.is_some_and(|failure| failure.is_abort()) {
+            let period = job.period;
+            self.loops[index].pending.note_aborted_step(job.get_arguments().0.frames[COMMAND_SOURCE], period);
+        }
+    }
+
+    /// Once per period, appends one due command of each loop to `frames`, which become part of its local value.
     #[cold]
     pub fn offer_commands(&mut self, replica: &Replica, clock: Clock, frames: &mut Vec<u8>) {
         let period = self.cluster.settings.timing.get_period(clock.now);
@@ -70,17 +73,17 @@ impl CommandOffers {
         for index in self.pending_loops {
             let (loop_id, program) = (self.get_loop_id(index), &self.cluster.program);
             let pending = &mut self.loops[index].pending;
-            pending.retain(|command| period < command.get_entry_periods().end);
+            pending.drop_expired_commands(period);
             self.pending_loops.set_member(index, !pending.is_empty());
-            if pending.first().is_none_or(|command| period < command.activation_period) {
+            if !pending.has_due_command(period) {
                 continue;
             }
             // An executed command stays pending until it is certified, because a new epoch may drop its slot.
             let history = program.get_command_history(replica.get_state(index));
             let rules = self.cluster.get_command_rules();
-            if let Some(command) =
-                pending.iter().find(|command| rules.apply_command(&history, command, period).is_some())
-            {
+            pending.note_progress(replica.get_head(index).1, history.find_newest().map(|newest| newest.effect_period));
+            let is_acceptable = |command: &_| rules.apply_command(&history, command, period).is_some();
+            if let Some(command) = pending.select_command(program, period, is_acceptable) {
                 Sample { loop_id, period, source: COMMAND_SOURCE, values: &command.encode()[..] }.encode(frames);
             }
         }
@@ -95,7 +98,7 @@ impl CommandOffers {
         has_change.store(false, SeqCst);
         status.drop_finished_commands(&self.cluster, period);
         let commands = &mut self.loops[index];
-        commands.pending.clone_from(&status.pending);
+        commands.pending.replace_commands(&status.pending);
         self.pending_loops.set_member(index, !commands.pending.is_empty());
         let saved = status.saved.find_newest().map(|saved| (saved.effect_period, saved.command.sequence));
         if std::mem::replace(&mut commands.saved_command, saved) != saved {

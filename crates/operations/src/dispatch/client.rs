@@ -1,16 +1,19 @@
 //! The operator's side of dispatch: one thread per replica node submits the commands and polls their progress.
 
 use super::clock::find_shard;
-use super::messages::{BATCH_SIZE_MAX, Progress, ProgressRequest, SignedCommand, SubmitRequest};
+use super::messages::{
+    BATCH_SIZE_MAX, INVALID_SIGNATURE_COUNT_MAX, Progress, ProgressRequest, SignedCommand, SubmitRequest,
+};
 use super::outcome::{DispatchResult, Outcome, ReplicaView, Tracker};
-use super::{Backoff, LoopClocks, REQUEST_TIMEOUT, is_busy};
+use super::{LoopClocks, REQUEST_TIMEOUT};
 use crate::Configuration;
-use crate::management::{Request, send_request};
+use crate::management::{Backoff, Request, is_busy, send_request};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use quorumloop_controller::Command;
-use quorumloop_wire::{LoopId, NodeId};
+use quorumloop_wire::{NodeId, Time};
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,7 +46,7 @@ pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> R
     let configuration = clocks.configuration.clone();
     let (mut trackers, mut deliveries) = (Vec::new(), BTreeMap::<NodeId, Vec<Delivery>>::new());
     for (index, signed) in commands.iter().enumerate() {
-        trackers.push(create_tracker(clocks, signed.loop_id, &signed.frame)?);
+        trackers.push(create_tracker(clocks, signed)?);
         for (replica, &node_id) in find_shard(&configuration, signed.loop_id)?.replicas.iter().enumerate() {
             deliveries.entry(node_id).or_default().push((index, replica));
         }
@@ -57,10 +60,16 @@ pub fn dispatch_commands(clocks: &LoopClocks, commands: Vec<SignedCommand>) -> R
     Ok(session.wait_for_results())
 }
 
-fn create_tracker(clocks: &LoopClocks, loop_id: LoopId, frame: &[u8]) -> Result<Tracker> {
+fn create_tracker(clocks: &LoopClocks, signed: &SignedCommand) -> Result<Tracker> {
+    let SignedCommand { loop_id, ref frame, signing_time, .. } = *signed;
     let (configuration, command) =
         (&clocks.configuration, Command::decode(frame).context("the command has no values")?);
     let time = clocks.read_time(loop_id).ok().with_context(|| format!("the time of loop {loop_id} is unknown"))?;
+    // A refusal would be forgotten before such a command becomes valid.
+    ensure!(
+        signing_time <= time + REQUEST_TIMEOUT.as_nanos() as Time,
+        "signing_time is {signing_time}, expected at most {time}, the time of loop {loop_id}"
+    );
     let create_view = |&id| ReplicaView { name: configuration.get_node(id).name.clone(), ..ReplicaView::default() };
     let views = find_shard(configuration, loop_id)?.replicas.iter().map(create_view).collect();
     Ok(Tracker::new(&command, configuration.cluster.settings.timing, time, Instant::now(), views))
@@ -82,21 +91,28 @@ impl Session {
     /// Returns once each of `deliveries` has an outcome or is saved on the node.
     fn serve_node(&self, node_id: NodeId, mut deliveries: Vec<Delivery>) {
         let (mut resubmit_at, mut backoff) = (Instant::now() + RESUBMIT_INTERVAL, Backoff::default());
+        let mut has_resubmitted = false;
         while !deliveries.is_empty() {
             let (trackers, now) = (self.trackers.lock(), Instant::now());
             let (mut submissions, mut polls) = (Vec::new(), Vec::new());
+            let mut is_resubmitting = false;
             deliveries.retain(|&(index, replica)| {
                 let (tracker, view) = (&trackers[index], &trackers[index].views[replica]);
                 let (is_open, is_due) = (tracker.result.is_none(), now >= tracker.activates_at);
-                let may_have_restarted = view.has_accepted && (now >= resubmit_at || view.failure.is_some());
-                if is_open && (!view.has_answered() || (may_have_restarted && !is_due)) {
+                let is_accepted = tracker.has_acceptance();
+                let needs_resubmission = (view.has_accepted && view.failure.is_some())
+                    || (view.has_restarted() && !has_resubmitted)
+                    || ((view.has_accepted || view.has_restarted()) && now >= resubmit_at);
+                if is_open && (!view.has_answered() || (is_accepted && needs_resubmission && !is_due)) {
+                    is_resubmitting |= view.has_restarted();
                     submissions.push((index, replica));
-                } else if is_open && is_due && tracker.views.iter().any(|view| view.has_accepted) {
+                } else if is_open && is_accepted && (is_due || tracker.is_repetition) {
                     polls.push((index, replica));
                 }
                 is_open && !matches!(view.progress, Progress::Saved(_))
             });
             drop(trackers);
+            has_resubmitted |= is_resubmitting;
             if now >= resubmit_at {
                 resubmit_at = now + RESUBMIT_INTERVAL;
             }
@@ -122,11 +138,17 @@ impl Session {
     ) -> bool {
         let mut is_answered = true;
         for batch in deliveries.chunks(BATCH_SIZE_MAX) {
-            let request = create_request(batch.iter().map(|&(index, _)| self.commands[index].clone()).collect());
+            let trackers = self.trackers.lock();
+            let select_signature = |&(index, _): &Delivery| {
+                let tracker = &trackers[index];
+                self.commands[index].select_signature(tracker.has_acceptance() && tracker.result.is_none())
+            };
+            let request = create_request(batch.iter().map(select_signature).collect());
+            drop(trackers);
             let node = self.configuration.get_node(node_id);
             let response = send_request(&self.configuration, node, &request, REQUEST_TIMEOUT).and_then(|items| {
                 ensure!(
-                    items.len() == batch.len(),
+                    (batch.len().min(INVALID_SIGNATURE_COUNT_MAX)..=batch.len()).contains(&items.len()),
                     "the response has {} entries, expected {}",
                     items.len(),
                     batch.len()
@@ -135,11 +157,13 @@ impl Session {
             });
             let failure = response.as_ref().err().map(|error| format!("{error:#}"));
             let is_busy = response.as_ref().is_err_and(is_busy);
+            let error_kind = response.as_ref().err().and_then(|error| error.downcast_ref().map(io::Error::kind));
             is_answered &= response.is_ok();
             let (mut items, mut trackers) = (response.into_iter().flatten(), self.trackers.lock());
             for &(index, replica) in batch {
                 let view = &mut trackers[index].views[replica];
                 items.next().into_iter().for_each(|item| store(view, item));
+                view.is_running |= error_kind != Some(io::ErrorKind::ConnectionRefused);
                 (view.failure, view.is_busy) = (failure.clone(), is_busy);
             }
             self.has_news.notify_one();

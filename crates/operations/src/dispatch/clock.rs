@@ -1,18 +1,18 @@
 //! The time of each loop as its replicas have it. The operator's own clock has no influence on a command.
 
-use super::messages::ClockRequest;
-use super::{BUSY_TIMEOUT, Backoff, REQUEST_TIMEOUT, is_busy};
-use crate::Configuration;
-use crate::management::{Request, send_request};
+use super::messages::{ClockRequest, ClockResponse, RunningController};
+use super::{BUSY_TIMEOUT, REQUEST_TIMEOUT};
+use crate::management::repeat_request_while_busy;
+use crate::{Configuration, Site};
 use anyhow::{Result, anyhow};
 use quorumloop_engine::Shard;
-use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time};
+use quorumloop_wire::{LoopId, NUMBER_MAX, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::Instant;
 
-type Response = Result<(<ClockRequest as Request>::Response, Instant)>;
+type Response = Result<(ClockResponse, Instant)>;
 
 /// The answers of the replicas of some loops, each with the time of its arrival.
 pub struct LoopClocks {
@@ -43,10 +43,39 @@ impl LoopClocks {
         Ok(clocks)
     }
 
+    /// Returns a value that `find_value` finds in the responses of 2 replicas of one shard.
+    fn find_agreed_value<T: PartialEq>(&self, find_value: impl Fn(&ClockResponse) -> Option<T>) -> Option<T> {
+        self.configuration.cluster.shards.iter().find_map(|shard| {
+            let values = shard.replicas.iter().filter_map(|id| find_value(&self.responses.get(id)?.as_ref().ok()?.0));
+            values.clone().find(|value| values.clone().filter(|other| other == value).count() >= WEAK_QUORUM_SIZE)
+        })
+    }
+
+    /// Returns the number of loops that the replicas run in `site`, or in all sites, if the configuration has fewer.
+    pub fn find_larger_loop_count(&self, site: Option<&Site>) -> Option<usize> {
+        let configured_count =
+            site.map_or(self.configuration.cluster.get_loop_count() as usize, |site| site.loops.len());
+        self.find_agreed_value(|response| {
+            let count = site.map_or(Some(response.loop_count), |site| response.site_loop_counts.get(&site.id).copied());
+            count.filter(|&count| count > configured_count)
+        })
+    }
+
+    /// Returns the configuration's controller, or the build of it that the replicas still run if its library file has
+    /// been replaced.
+    pub fn get_running_controller(&self) -> RunningController {
+        let configured = RunningController::new(&self.configuration.cluster);
+        let is_other_build = |running: &RunningController| {
+            self.configuration.controller_library.is_some() && running.name == configured.name && *running != configured
+        };
+        self.find_agreed_value(|response| Some(response.controller.clone()).filter(is_other_build))
+            .unwrap_or(configured)
+    }
+
     /// Returns the current time on each replica of `shard` that has answered, in ascending order.
     fn list_times(&self, shard: &Shard) -> Vec<Time> {
         let find_time = |node_id| {
-            let (times, received_at) = self.responses.get(node_id)?.as_ref().ok()?;
+            let (ClockResponse { times, .. }, received_at) = self.responses.get(node_id)?.as_ref().ok()?;
             Some((*times.get(&shard.id)?).clamp(0, NUMBER_MAX) + received_at.elapsed().as_nanos() as Time)
         };
         let mut times: Vec<_> = shard.replicas.iter().filter_map(find_time).collect();
@@ -80,13 +109,9 @@ pub(super) fn find_shard(configuration: &Configuration, loop_id: LoopId) -> Resu
 }
 
 fn request_times(configuration: &Configuration, node_id: NodeId) -> Response {
-    let (deadline, mut backoff) = (Instant::now() + BUSY_TIMEOUT, Backoff::default());
-    loop {
-        match send_request(configuration, configuration.get_node(node_id), &ClockRequest, REQUEST_TIMEOUT) {
-            Err(error) if is_busy(&error) && Instant::now() < deadline => backoff.wait_for_next_attempt(true),
-            result => return result.map(|times| (times, Instant::now())),
-        }
-    }
+    let node = configuration.get_node(node_id);
+    let response = repeat_request_while_busy(configuration, node, &ClockRequest, REQUEST_TIMEOUT, BUSY_TIMEOUT)?;
+    Ok((response, Instant::now()))
 }
 
 /// Returns the current period of a loop, from its replicas.

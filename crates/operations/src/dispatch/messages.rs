@@ -1,19 +1,22 @@
 //! The requests and responses of dispatch on the management channel.
 
 use crate::management::Request;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use quorumloop_controller::Command;
 use quorumloop_engine::Cluster;
 use quorumloop_wire::{Keyring, LoopId, Period, SecretKey, ShardId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 2";
+const SIGNATURE_CONTEXT: &[u8] = b"quorumloop command 3";
 /// The most commands in one request, which keeps it below the size limit of the management channel.
 pub(super) const BATCH_SIZE_MAX: usize = 512;
+/// After this many invalid signatures, a replica leaves the rest of a request unanswered. They cost about as much as
+/// parsing the largest request.
+pub(super) const INVALID_SIGNATURE_COUNT_MAX: usize = 8;
 
 /// A command for one loop.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SignedCommand {
     /// The loop's number.
     #[serde(rename = "loop")]
@@ -24,10 +27,19 @@ pub struct SignedCommand {
     /// The operator's Ed25519 signature.
     #[serde(with = "hex", default)]
     pub signature: Vec<u8>,
+    /// In nanoseconds on the replicas' timeline. A replica that started later does not accept `signature`, because it
+    /// may have refused the command before.
+    #[serde(default)]
+    pub signing_time: Time,
+    /// A second signature, which a restarted replica accepts too. Keep it secret until a replica has accepted the
+    /// command, so that nobody can put a refused one in force.
+    #[serde(with = "hex", default)]
+    pub resubmission_signature: Vec<u8>,
 }
 
 impl SignedCommand {
-    /// Signs `command` for `loop_id`. The signature also covers the loop's name, the controller and the period.
+    /// Signs `command` for `loop_id` at its time of issue. The signature also covers the loop's name, the controller
+    /// and the period.
     pub fn new(cluster: &Cluster, loop_id: LoopId, command: &Command, operator_key: &SecretKey) -> Result<Self> {
         Ok(Self::sign_all(cluster, [(loop_id, command)], operator_key)?.remove(0))
     }
@@ -38,32 +50,94 @@ impl SignedCommand {
         commands: impl IntoIterator<Item = (LoopId, &'a Command)>,
         operator_key: &SecretKey,
     ) -> Result<Vec<Self>> {
+        let add_time = |(loop_id, command): (LoopId, &'a Command)| {
+            let time = command.find_issue_time(cluster.settings.timing.period_ns);
+            Ok((loop_id, command, time.context("the command has no time of issue: call Command::set_issue_time")?))
+        };
+        Self::sign_attempts(cluster, commands.into_iter().map(add_time).collect::<Result<Vec<_>>>()?, operator_key)
+    }
+
+    /// As [`Self::sign_all`], with each loop's current time. A repetition needs that, since it keeps its time of issue.
+    pub fn sign_attempts<'a>(
+        cluster: &Cluster,
+        commands: impl IntoIterator<Item = (LoopId, &'a Command, Time)>,
+        operator_key: &SecretKey,
+    ) -> Result<Vec<Self>> {
         let keyring = Keyring::new(cluster.id, 0, operator_key, [(0, operator_key.derive_public_key())])?;
-        let sign_command = |(loop_id, command): (LoopId, &Command)| {
-            let unsigned = Self { loop_id, frame: command.encode().to_vec(), signature: Vec::new() };
-            Ok(Self { signature: keyring.sign_bytes(&unsigned.get_signed_bytes(cluster)?).to_vec(), ..unsigned })
+        let sign_command = |(loop_id, command, signing_time): (LoopId, &Command, Time)| {
+            let unsigned = Self { loop_id, frame: command.encode().to_vec(), signing_time, ..Self::default() };
+            let signature = keyring.sign_bytes(&unsigned.get_signed_bytes(cluster, false)?).to_vec();
+            let resubmission_signature = keyring.sign_bytes(&unsigned.get_signed_bytes(cluster, true)?).to_vec();
+            Ok(Self { signature, resubmission_signature, ..unsigned })
         };
         commands.into_iter().map(sign_command).collect()
     }
 
-    pub(super) fn get_signed_bytes(&self, cluster: &Cluster) -> Result<Vec<u8>> {
+    /// Returns a copy with only one of the signatures.
+    pub(super) fn select_signature(&self, is_resubmission: bool) -> Self {
+        match is_resubmission && self.is_resubmission() {
+            true => Self { signature: Vec::new(), ..self.clone() },
+            false => Self { resubmission_signature: Vec::new(), ..self.clone() },
+        }
+    }
+
+    pub(super) fn is_resubmission(&self) -> bool {
+        !self.resubmission_signature.is_empty()
+    }
+
+    pub(super) fn get_signed_bytes(&self, cluster: &Cluster, is_resubmission: bool) -> Result<Vec<u8>> {
         let (loop_id, loop_count) = (self.loop_id, cluster.get_loop_count());
         ensure!(loop_id < loop_count, "loop {loop_id} is not in the configuration: expected below {loop_count}");
         let binding = cluster.get_loop_binding(loop_id).to_le_bytes();
-        Ok([SIGNATURE_CONTEXT, &cluster.id, &loop_id.to_le_bytes(), &binding, &self.frame].concat())
+        let (time, kind) = (self.signing_time.to_le_bytes(), [is_resubmission.into()]);
+        Ok([SIGNATURE_CONTEXT, &cluster.id, &loop_id.to_le_bytes(), &binding, &time, &kind, &self.frame].concat())
     }
 }
 
-/// The response has the current time of each of the node's shards.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ClockRequest;
 
 impl Request for ClockRequest {
     const NAME: &'static str = "shard_times";
-    type Response = BTreeMap<ShardId, Time>;
+    type Response = ClockResponse;
 }
 
-/// The response has, for each command, a refusal, or `None` if the replica will offer the command.
+/// The times of a replica, and the settings in which an operator's files may be outdated or ahead.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ClockResponse {
+    /// The current time of each of the node's shards.
+    pub times: BTreeMap<ShardId, Time>,
+    /// Of the whole cluster.
+    pub loop_count: usize,
+    /// By the id of each site of which the node has a loop.
+    pub site_loop_counts: BTreeMap<String, usize>,
+    pub controller: RunningController,
+}
+
+/// What a command needs of the controller that the replicas execute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunningController {
+    /// The name in its description.
+    pub name: String,
+    /// A command's signature covers it.
+    pub fingerprint: u64,
+    /// In the order of a command's values.
+    pub field_names: Vec<String>,
+}
+
+impl RunningController {
+    pub(super) fn new(cluster: &Cluster) -> Self {
+        let description = cluster.program.get_description();
+        Self {
+            name: description.name.clone(),
+            fingerprint: cluster.program.get_fingerprint(),
+            field_names: description.command_fields.iter().map(|field| field.name.clone()).collect(),
+        }
+    }
+}
+
+/// The response has, for each command, a refusal, or `None` if the replica offers the command or an attempt of it has
+/// taken effect. It ends early after [`INVALID_SIGNATURE_COUNT_MAX`] invalid signatures.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SubmitRequest(pub Vec<SignedCommand>);
 
@@ -72,14 +146,26 @@ impl Request for SubmitRequest {
     type Response = Vec<Option<Refusal>>;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Refusal {
     pub reason: String,
-    /// The command arrived after its activation, and has no other defect.
+    /// The command arrived after its activation or after a restart, so a repetition can succeed.
     pub is_late: bool,
-    /// The repetition of a command that has taken effect is refused too. This tells the two cases apart.
     #[serde(default)]
-    pub progress: Progress,
+    pub scope: RefusalScope,
+}
+
+/// The replicas of which a refusal says that they never put the command in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum RefusalScope {
+    /// An earlier process of the replica may have accepted it.
+    Process,
+    /// The reason is its time of arrival or the replica's pending commands.
+    #[default]
+    Replica,
+    /// The reason is the command itself or the replicated state.
+    Cluster,
 }
 
 /// The response has the progress of each command.
@@ -97,7 +183,7 @@ impl Request for ProgressRequest {
 pub(super) enum Progress {
     #[default]
     Absent,
-    /// The certified state does not hold it, but holds one with a later activation.
+    /// The certified state does not hold it, but holds one that it cannot follow.
     Replaced,
     /// The certified state holds it, with this effect period.
     InEffect(Period),

@@ -1,6 +1,6 @@
 //! Derives a command's outcome from what its 4 replicas say, one of which may lie.
 
-use super::messages::{Progress, Refusal};
+use super::messages::{Progress, Refusal, RefusalScope};
 use super::{BUSY_TIMEOUT, LEAD_TIME_MAX_S, REQUEST_TIMEOUT};
 use quorumloop_controller::Command;
 use quorumloop_engine::Timing;
@@ -11,6 +11,10 @@ use std::time::{Duration, Instant};
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The periods that a certificate and its transfer to a replica can add to either timeout.
 const CERTIFICATE_PERIOD_COUNT: Period = 32;
+/// From the second refusal as late until a command that some replica may have accepted is given up for a repetition.
+const LATE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The periods that the decision and its certificate add to that.
+const LATE_PERIOD_COUNT: Period = 8;
 
 /// Each `replies` has one line per replica that has not saved the command, if there is anything to say about it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +32,7 @@ pub enum Outcome {
         /// What the replicas that have not saved it said.
         replies: Vec<String>,
     },
-    /// At least 3 replicas refused it, and none accepted it.
+    /// It is not in force and never will be: no replica accepted it, and no 2 can.
     Refused {
         /// What the replicas that have not saved it said.
         replies: Vec<String>,
@@ -45,7 +49,8 @@ pub enum Outcome {
 pub struct DispatchResult {
     /// What became of the command.
     pub outcome: Outcome,
-    /// The command reached the replicas after its activation, so one with a later activation can succeed.
+    /// The command reached the replicas after its activation, so a repetition can succeed. That must keep the time of
+    /// issue and set `is_repetition`, because this attempt may still take effect unless it was refused.
     pub is_late: bool,
 }
 
@@ -58,6 +63,8 @@ pub(super) struct ReplicaView {
     /// Why the last request failed.
     pub failure: Option<String>,
     pub is_busy: bool,
+    /// Some request did not find its port closed.
+    pub is_running: bool,
     pub progress: Progress,
 }
 
@@ -66,16 +73,15 @@ impl ReplicaView {
         self.has_accepted || self.refusal.is_some()
     }
 
-    /// Stores the answer to a submission. If the previous one has failed, the replica may have accepted that, and
-    /// refuses this one only as its repetition.
+    /// True if it needs the resubmission signature.
+    pub fn has_restarted(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|refusal| refusal.scope == RefusalScope::Process)
+    }
+
+    /// Stores the answer to a submission.
     pub fn store_answer(&mut self, refusal: Option<Refusal>) {
-        match refusal {
-            None => self.has_accepted = true,
-            Some(Refusal { progress, .. }) if self.failure.is_some() && progress != Progress::Absent => {
-                (self.has_accepted, self.progress) = (true, self.progress.max(progress));
-            }
-            refusal => self.refusal = refusal,
-        }
+        self.has_accepted |= refusal.is_none();
+        self.refusal = refusal;
     }
 
     fn describe_state(&self) -> Option<String> {
@@ -84,7 +90,8 @@ impl ReplicaView {
             (_, Some(failure), _) => format!("did not answer: {}", failure.escape_debug()),
             (Progress::InEffect(_), ..) => "has not saved it; `status` shows whether its disk has failed".into(),
             (_, _, Some(refusal)) if !self.has_accepted => format!("refused: {}", refusal.reason.escape_debug()),
-            (Progress::Replaced, ..) => "has a later command in effect".into(),
+            (_, _, Some(refusal)) => format!("refused its resubmission: {}", refusal.reason.escape_debug()),
+            (Progress::Replaced, ..) => "has a command with a later activation or a higher sequence in effect".into(),
             _ if self.has_accepted => "accepted it, but has not reported it in effect".into(),
             _ => "did not answer".into(),
         };
@@ -95,6 +102,8 @@ impl ReplicaView {
 /// One command on its way.
 pub(super) struct Tracker {
     pub activates_at: Instant,
+    /// An earlier attempt may take effect before the activation.
+    pub is_repetition: bool,
     /// False if no correct replica accepts the command, because its activation is too far ahead.
     is_within_lead_time: bool,
     accept_deadline: Instant,
@@ -102,6 +111,9 @@ pub(super) struct Tracker {
     save_timeout: Duration,
     /// Set once 2 replicas report the effect.
     save_deadline: Option<Instant>,
+    late_timeout: Duration,
+    /// Set once the command is late and 3 replicas have answered.
+    late_deadline: Option<Instant>,
     pub views: Vec<ReplicaView>,
     pub result: Option<DispatchResult>,
 }
@@ -123,6 +135,9 @@ impl Tracker {
             effect_deadline: now + effect_timeout,
             save_timeout: SAVE_TIMEOUT + Duration::from_nanos(slack),
             save_deadline: None,
+            is_repetition: command.issue.is_some_and(|issue| issue.is_repetition),
+            late_timeout: LATE_TIMEOUT + Duration::from_nanos(timing.get_tick(LATE_PERIOD_COUNT) as u64),
+            late_deadline: None,
             views,
             result: None,
         }
@@ -149,10 +164,30 @@ impl Tracker {
         self.views.iter().filter(|view| is_counted(view)).count()
     }
 
-    /// True if a correct replica found the command late, and too few have accepted it.
+    /// Once this is true, the outcome is never [`Outcome::Refused`]. Even one acceptance counts, because a faulty
+    /// replica can refuse a command and then offer it.
+    pub fn has_acceptance(&self) -> bool {
+        self.is_within_lead_time && self.count_views(|view| view.has_accepted) > 0
+    }
+
+    fn count_refusals(&self, scope_min: RefusalScope) -> usize {
+        self.count_views(|view| view.refusal.as_ref().is_some_and(|refusal| refusal.scope >= scope_min))
+    }
+
+    /// A replica that has not refused may offer the command together with a faulty one. That is ruled out if its process
+    /// is down, which makes it the faulty one, or if a correct replica has given a reason that holds for all.
+    fn is_refused(&self) -> bool {
+        let refusal_count = self.count_refusals(RefusalScope::Replica);
+        let down_count = self.count_views(|view| view.failure.is_some() && !view.is_running);
+        !self.has_acceptance()
+            && refusal_count >= QUORUM_SIZE
+            && (refusal_count + down_count == self.views.len()
+                || self.count_refusals(RefusalScope::Cluster) >= WEAK_QUORUM_SIZE)
+    }
+
+    /// True if a correct replica found the command late, and too few report its effect.
     fn is_late(&self) -> bool {
         self.count_views(|view| view.refusal.as_ref().is_some_and(|refusal| refusal.is_late)) >= WEAK_QUORUM_SIZE
-            && self.count_views(|view| view.has_accepted) < WEAK_QUORUM_SIZE
             && self.count_views(|view| matches!(view.progress, Progress::InEffect(_) | Progress::Saved(_)))
                 < WEAK_QUORUM_SIZE
     }
@@ -162,10 +197,9 @@ impl Tracker {
         if let Some(period) = self.find_agreed_period(QUORUM_SIZE, true) {
             return Some(Outcome::InEffect { period });
         }
-        // Even one acceptance is worth waiting for, because a faulty replica can refuse a command and then offer it.
-        let is_accepted = self.is_within_lead_time && self.count_views(|view| view.has_accepted) > 0;
+        let is_accepted = self.has_acceptance();
         let is_complete = self.views.iter().all(|view| view.has_answered() || view.failure.is_some());
-        if !is_accepted && is_complete && self.count_views(|view| view.refusal.is_some()) >= QUORUM_SIZE {
+        if is_complete && self.is_refused() {
             return Some(Outcome::Refused { replies: list_replies(&self.views) });
         }
         if !is_accepted {
@@ -174,7 +208,14 @@ impl Tracker {
         }
         // A replica that has not answered may have accepted the command, and the offers of two can make it take effect.
         let may_take_effect = self.count_views(|view| view.has_accepted || view.refusal.is_none()) >= WEAK_QUORUM_SIZE;
-        if (is_complete && self.is_late() && !may_take_effect) || (!is_accepted && now >= self.accept_deadline) {
+        let is_given_up = self.is_late()
+            && self.count_views(ReplicaView::has_answered) >= QUORUM_SIZE
+            && ((is_complete && !may_take_effect) || now >= *self.late_deadline.get_or_insert(now + self.late_timeout));
+        let is_replaced = self.count_views(|view| view.progress == Progress::Replaced) >= QUORUM_SIZE;
+        let is_unaccepted = !is_accepted
+            && (now >= self.accept_deadline
+                || (is_complete && self.count_refusals(RefusalScope::Process) >= QUORUM_SIZE));
+        if is_given_up || (is_complete && is_replaced) || is_unaccepted {
             return Some(Outcome::Unconfirmed { replies: list_replies(&self.views) });
         }
         // A busy replica may have more to report.
@@ -214,7 +255,7 @@ mod tests {
     fn a_command_is_late_only_if_a_correct_replica_says_so() {
         let mut tracker = create_tracker([Absent; 4], Instant::now());
         for (late_count, is_late) in [(1, false), (2, false), (3, true)] {
-            let refusal = Some(Refusal { reason: "late".into(), is_late: true, progress: Absent });
+            let refusal = Some(Refusal { reason: "late".into(), is_late: true, ..Refusal::default() });
             tracker.views[late_count] = ReplicaView { refusal, ..ReplicaView::default() };
             tracker.update_result(Instant::now());
             assert_eq!(tracker.result.as_ref().map(|result| result.is_late), is_late.then_some(true));
@@ -225,17 +266,43 @@ mod tests {
     fn a_command_that_two_silent_replicas_may_have_accepted_is_not_late_and_can_succeed() {
         let now = Instant::now();
         let mut tracker = create_tracker([Absent; 4], now);
-        let create_refusal = |progress| Some(Refusal { reason: "late".into(), is_late: true, progress });
-        tracker.views[..2].fill(ReplicaView { refusal: create_refusal(Absent), ..ReplicaView::default() });
+        let refusal = Some(Refusal { reason: "late".into(), is_late: true, ..Refusal::default() });
+        tracker.views[..2].fill(ReplicaView { refusal, ..ReplicaView::default() });
         tracker.views[2..].fill(ReplicaView { failure: Some("timeout".into()), ..ReplicaView::default() });
         let later = now + Duration::from_secs(5);
         assert_eq!(tracker.find_outcome(later), None);
         for index in [2, 3] {
-            tracker.views[index].store_answer(create_refusal(Saved(7)));
+            tracker.views[index].store_answer(None);
+            tracker.views[index].progress = Saved(7);
             assert_eq!(tracker.find_outcome(later), None);
         }
         tracker.views[0].progress = Saved(7);
         assert_eq!(tracker.find_outcome(later), Some(Outcome::InEffect { period: 7 }));
+    }
+
+    #[test]
+    fn three_refusals_are_final_only_if_the_fourth_replica_cannot_put_the_command_in_force() {
+        for (scope, is_running, is_refused) in [
+            (RefusalScope::Replica, true, false),
+            (RefusalScope::Replica, false, true),
+            (RefusalScope::Cluster, true, true),
+            (RefusalScope::Process, false, false),
+        ] {
+            let mut tracker = create_tracker([Absent; 4], Instant::now());
+            let refusal = Some(Refusal { scope, ..Refusal::default() });
+            tracker.views.fill(ReplicaView { refusal, is_running: true, ..ReplicaView::default() });
+            tracker.views[3] = ReplicaView { failure: Some("failed".into()), is_running, ..ReplicaView::default() };
+            let outcome = tracker.find_outcome(Instant::now()).unwrap();
+            assert_eq!(matches!(outcome, Outcome::Refused { .. }), is_refused, "{scope:?}, is_running={is_running}");
+        }
+    }
+
+    #[test]
+    fn the_refusal_of_a_resubmission_is_reported() {
+        let mut view = ReplicaView { name: "replica0".into(), ..ReplicaView::default() };
+        view.store_answer(None);
+        view.store_answer(Some(Refusal { reason: "nested too deeply".into(), ..Refusal::default() }));
+        assert_eq!(view.describe_state().unwrap(), "replica0 refused its resubmission: nested too deeply");
     }
 
     #[test]

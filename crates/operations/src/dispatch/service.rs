@@ -1,39 +1,69 @@
 //! A replica's side of dispatch. It runs on the management threads, and never waits for a worker or the disk.
 
 use super::LEAD_TIME_MAX_S;
-use super::messages::{ClockRequest, Progress, ProgressRequest, Refusal, SignedCommand, SubmitRequest};
+use super::answers::Answers;
+use super::messages::{
+    BATCH_SIZE_MAX, ClockRequest, ClockResponse, INVALID_SIGNATURE_COUNT_MAX, Progress, ProgressRequest, Refusal,
+    RefusalScope, RunningController, SignedCommand, SubmitRequest,
+};
 use crate::keys::OperatorKey;
 use crate::management::Handlers;
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::FairMutex;
 use quorumloop_controller::{Command, OrderError};
 use quorumloop_engine::{Node, Shard};
 use quorumloop_node::read_system_clock;
-use quorumloop_wire::{LoopId, Period, Time, VerifyingKey};
+use quorumloop_wire::{Digest, LoopId, Period, Time, VerifyingKey};
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
-
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct LateCommand(String);
 
 struct Service {
     node: Node,
-    /// The lock lets one request at a time verify signatures, so that clients can occupy only one core.
-    operator_key: Mutex<OperatorKey>,
+    operator_key: OperatorKey,
+    /// Locked for one command at a time and in turn, so that clients can occupy only one core, and no request waits
+    /// for the whole of another.
+    answers: FairMutex<Answers>,
 }
 
 /// Makes a replica node answer the requests of [`dispatch_commands`](super::dispatch_commands).
 pub fn add_handlers(handlers: &mut Handlers, node: &Node, operator_key: OperatorKey) {
-    let service = Arc::new(Service { node: node.clone(), operator_key: operator_key.into() });
-    let (clock_service, progress_service) = (service.clone(), service.clone());
+    let answers = Answers::new(*operator_key.lock()).into();
+    let service = Arc::new(Service { node: node.clone(), operator_key, answers });
+    let (progress_service, site_loop_counts, node) = (service.clone(), count_site_loops(node), node.clone());
     handlers.add_handler(move |ClockRequest| {
-        let read_time = |shard: &Shard| (shard.id, read_loop_time(&clock_service.node, shard.loops.start));
-        Ok(clock_service.node.get_shards().map(read_time).collect())
+        let read_time = |shard: &Shard| (shard.id, read_loop_time(&node, shard.loops.start));
+        Ok(ClockResponse {
+            times: node.get_shards().map(read_time).collect(),
+            loop_count: node.cluster.get_loop_count() as usize,
+            site_loop_counts: site_loop_counts.clone(),
+            controller: RunningController::new(&node.cluster),
+        })
     });
     handlers.add_handler(move |ProgressRequest(commands)| {
+        check_batch_size(&commands)?;
         Ok(commands.iter().map(|signed| progress_service.find_progress(signed).unwrap_or_default()).collect())
     });
     handlers.add_handler(move |SubmitRequest(commands)| service.submit_commands(&commands));
+}
+
+fn count_site_loops(node: &Node) -> BTreeMap<String, usize> {
+    let sites = node.cluster.get_sites().0.iter().filter(|(_, loops)| {
+        node.get_shards().any(|shard| shard.loops.start < loops.end && loops.start < shard.loops.end)
+    });
+    sites.map(|(site_id, loops)| (site_id.clone(), loops.len())).collect()
+}
+
+fn check_batch_size(commands: &[SignedCommand]) -> Result<()> {
+    let count = commands.len();
+    ensure!(count <= BATCH_SIZE_MAX, "the request has {count} commands, expected at most {BATCH_SIZE_MAX}");
+    Ok(())
+}
+
+impl RefusalScope {
+    fn create_refusal(self, reason: impl Display) -> Refusal {
+        Refusal { reason: format!("{reason:#}"), is_late: false, scope: self }
+    }
 }
 
 /// The published shift would be wrong from a step of the wall clock until a worker's next visit.
@@ -52,53 +82,106 @@ impl Service {
         let (command, status) =
             (Command::decode(&signed.frame)?, self.node.command_mailbox.read_status(signed.loop_id)?);
         let period_ns = self.node.cluster.settings.timing.period_ns;
-        let is_replaced = status.certified.find_newest()?.command.activation_period > command.activation_period;
+        let period = read_loop_period(&self.node, signed.loop_id);
+        // The request is not authenticated, so its values must not reach the controller, as in `check_order`.
+        let is_replaced = status.certified.find_newest()?.command.activation_period > command.activation_period
+            || status.certified.check_sequence(&command, period, period_ns).is_err();
         (status.saved.find_effect_period(&command, period_ns).map(Progress::Saved))
             .or(status.certified.find_effect_period(&command, period_ns).map(Progress::InEffect))
             .or(is_replaced.then_some(Progress::Replaced))
     }
 
     fn submit_commands(&self, commands: &[SignedCommand]) -> Result<Vec<Option<Refusal>>> {
-        let operator_key = self.operator_key.lock();
-        let key = VerifyingKey::new(0, &operator_key.lock())?;
-        let verified: Vec<_> = commands.iter().map(|signed| self.verify_command(signed, &key)).collect();
-        drop(operator_key);
-        let find_refusal = |(signed, command): (&SignedCommand, Result<Command>)| {
-            let error = command.and_then(|command| self.submit_command(signed.loop_id, &command)).err()?;
-            tracing::debug!("refused a command for loop {}: {error:#}", signed.loop_id);
-            let progress = self.find_progress(signed).unwrap_or_default();
-            Some(Refusal { reason: format!("{error:#}"), is_late: error.is::<LateCommand>(), progress })
-        };
-        Ok(commands.iter().zip(verified).map(find_refusal).collect())
+        check_batch_size(commands)?;
+        let (mut response, mut invalid_count) = (Vec::new(), 0);
+        for signed in commands {
+            let answer = self.answer_submission(signed).unwrap_or_else(|error| {
+                invalid_count += 1;
+                Some(RefusalScope::Cluster.create_refusal(error))
+            });
+            if let Some(Refusal { reason, .. }) = &answer {
+                tracing::debug!("refused a command for loop {}: {reason}", signed.loop_id);
+            }
+            response.push(answer);
+            if invalid_count == INVALID_SIGNATURE_COUNT_MAX {
+                break;
+            }
+        }
+        Ok(response)
     }
 
-    fn verify_command(&self, signed: &SignedCommand, key: &VerifyingKey) -> Result<Command> {
-        let cluster = &self.node.cluster;
-        let signature = signed.signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
-        ensure!(
-            key.verify_signature(&signed.get_signed_bytes(cluster)?, signature),
-            "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
-        );
+    /// Fails if the signature is invalid.
+    fn answer_submission(&self, signed: &SignedCommand) -> Result<Option<Refusal>> {
+        let is_resubmission = signed.is_resubmission();
+        let message = signed.get_signed_bytes(&self.node.cluster, is_resubmission)?;
+        let signature = if is_resubmission { &signed.resubmission_signature } else { &signed.signature };
+        let digest = Digest::compute(&[signature, &message]);
+        let signature = signature[..].try_into().ok().context("unsigned: expected a signature of 64 bytes")?;
+        let mut answers = self.answers.lock();
+        let operator_key = *self.operator_key.lock();
+        answers.set_operator_key(operator_key);
+        match answers.find_answer(&digest) {
+            Some(answer) if answer.is_none() || !is_resubmission => return Ok(answer.clone()),
+            Some(_) => {}
+            None => ensure!(
+                VerifyingKey::new(0, &operator_key)?.verify_signature(&message, signature),
+                "the signature does not verify: the operator key, cluster_id, controller, period_us or numbering of loops differs"
+            ),
+        }
+        let uptime = answers.complete_since.elapsed().as_nanos() as Time;
+        let may_be_forgotten =
+            !is_resubmission && signed.signing_time < read_loop_time(&self.node, signed.loop_id) - uptime;
+        let answer = self.submit_command(signed, may_be_forgotten).err();
+        answers.store_answer(digest, answer.clone());
+        Ok(answer)
+    }
+
+    /// Makes the checks whose result depends only on what is signed.
+    fn validate_command(&self, signed: &SignedCommand) -> Result<Command> {
         let command = Command::decode(&signed.frame).context("the frame does not have the size of a command")?;
-        command.validate(&cluster.program.get_description().command_fields)?;
+        command.validate(&self.node.cluster.program.get_description().command_fields)?;
+        let Command { sequence, activation_period, expiry_period, issue, .. } = command;
+        ensure!(issue.is_some(), "the command has no time of issue");
+        self.check_lead_time(&command, self.node.cluster.settings.timing.get_period(signed.signing_time))?;
+        ensure!(sequence != 0, "sequence is 0, expected at least 1");
+        ensure!(
+            expiry_period > activation_period,
+            "the expiry is period {expiry_period}, expected after the activation in period {activation_period}"
+        );
         Ok(command)
     }
 
-    fn submit_command(&self, loop_id: LoopId, command: &Command) -> Result<()> {
-        let (mailbox, period) = (&self.node.command_mailbox, read_loop_period(&self.node, loop_id));
+    fn submit_command(&self, signed: &SignedCommand, may_be_forgotten: bool) -> Result<(), Refusal> {
+        let command = &self.validate_command(signed).map_err(|error| RefusalScope::Cluster.create_refusal(error))?;
+        let (cluster, mailbox, loop_id) = (&self.node.cluster, &self.node.command_mailbox, signed.loop_id);
+        let (status, period) =
+            (mailbox.read_status(loop_id).unwrap_or_default(), read_loop_period(&self.node, loop_id));
         // Someone else may have forwarded the operator's command first. That must not turn it into a refusal.
-        if mailbox.read_status(loop_id).is_some_and(|status| status.pending.contains(command)) {
+        if status.pending.contains(command)
+            || status.certified.find_effect_period(command, cluster.settings.timing.period_ns).is_some()
+        {
             return Ok(());
         }
-        let certified = mailbox.read_status(loop_id).unwrap_or_default().certified;
-        // An overtaken command is also late, and can be repeated.
-        match certified.check_order(command, period, &self.node.cluster.get_command_rules()) {
-            Ok(()) | Err(OrderError::Overtaken) => {}
-            Err(error) => return Err(error.into()),
+        if may_be_forgotten {
+            let reason = "late: it was signed before this replica started or got the operator key";
+            return Err(Refusal { is_late: true, ..RefusalScope::Process.create_refusal(reason) });
         }
-        self.check_periods(command, period)?;
-        mailbox.submit_command(loop_id, command, period)?;
-        let loop_name = self.node.cluster.get_loop_name(loop_id);
+        // An overtaken command is also late, and can be repeated.
+        match status.certified.check_order(command, period, &cluster.get_command_rules()) {
+            Ok(()) | Err(OrderError::Overtaken) => {}
+            Err(error) => return Err(RefusalScope::Cluster.create_refusal(error)),
+        }
+        for (cause, due_period) in
+            [("expired: the expiry", command.expiry_period), ("late: the activation", command.activation_period)]
+        {
+            if due_period <= period {
+                let reason = format!("{cause} is period {due_period}, and it is period {period}");
+                return Err(Refusal { is_late: true, ..RefusalScope::Replica.create_refusal(reason) });
+            }
+        }
+        (self.check_lead_time(command, period).and_then(|()| Ok(mailbox.submit_command(loop_id, command, period)?)))
+            .map_err(|error| RefusalScope::Replica.create_refusal(error))?;
+        let loop_name = cluster.get_loop_name(loop_id);
         tracing::info!("accepted a command for loop {loop_id} ({loop_name}): {}", self.describe_command(command));
         Ok(())
     }
@@ -120,16 +203,8 @@ impl Service {
         )
     }
 
-    fn check_periods(&self, command: &Command, period: Period) -> Result<()> {
-        let Command { activation_period, expiry_period, .. } = *command;
-        ensure!(
-            expiry_period > activation_period,
-            "the expiry is period {expiry_period}, expected after the activation in period {activation_period}"
-        );
-        let create_error =
-            |cause, due_period| LateCommand(format!("{cause} is period {due_period}, and it is period {period}"));
-        ensure!(expiry_period > period, create_error("expired: the expiry", expiry_period));
-        ensure!(activation_period > period, create_error("late: the activation", activation_period));
+    fn check_lead_time(&self, command: &Command, period: Period) -> Result<()> {
+        let activation_period = command.activation_period;
         ensure!(
             activation_period - period <= self.node.cluster.settings.timing.get_period(LEAD_TIME_MAX_S * 1_000_000_000),
             "the activation is period {activation_period}, expected at most {LEAD_TIME_MAX_S} s ahead of period {period}"

@@ -1,0 +1,98 @@
+//! Chooses which of a loop's pending commands a replica offers.
+//!
+//! A slot takes one command, and only if 2 replicas offer it. A replica does not know which of its commands its peers
+//! hold, so it passes over one without which several slots have been decided, and then tries those in turn.
+
+use crate::constants::PENDING_COMMAND_COUNT_MAX;
+use quorumloop_controller::{Command, Program};
+use quorumloop_wire::Period;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Slots that are decided without any command before a due one is passed over.
+const IDLE_SLOT_COUNT_MAX: usize = 4;
+
+struct Entry {
+    command: Command,
+    /// The slots that were decided since it became due, and since the last command took effect.
+    idle_slot_count: usize,
+    /// The periods in which a step with it has crashed or timed out.
+    abort_count: usize,
+    abort_period: Option<Period>,
+}
+
+/// A copy of the mailbox's pending commands, so that a thread that holds its lock cannot delay an offer.
+pub(super) struct OfferQueue {
+    entries: Vec<Entry>,
+    decided_period: Period,
+    effect_period: Option<Period>,
+}
+
+impl OfferQueue {
+    pub fn new() -> Self {
+        Self { entries: Vec::with_capacity(PENDING_COMMAND_COUNT_MAX + 1), decided_period: 0, effect_period: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_due_command(&self, period: Period) -> bool {
+        self.entries.first().is_some_and(|entry| period >= entry.command.activation_period)
+    }
+
+    /// Keeps the counts of the commands that stay. Those have the same order in `pending`.
+    pub fn replace_commands(&mut self, pending: &[Command]) {
+        self.entries.retain(|entry| pending.contains(&entry.command));
+        for (index, command) in pending.iter().enumerate() {
+            if self.entries.get(index).is_none_or(|entry| entry.command != *command) {
+                let entry = Entry { command: command.clone(), idle_slot_count: 0, abort_count: 0, abort_period: None };
+                self.entries.insert(index, entry);
+            }
+        }
+    }
+
+    pub fn drop_expired_commands(&mut self, period: Period) {
+        self.entries.retain(|entry| period < entry.command.get_entry_periods().end);
+    }
+
+    /// The step of `period` with the command `frame` has crashed or timed out.
+    pub fn note_aborted_step(&mut self, frame: &[u8], period: Period) {
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.command.encode()[..] == *frame) {
+            entry.abort_count += usize::from(entry.abort_period.replace(period) != Some(period));
+        }
+    }
+
+    /// `decided_period` is that of the loop's last decided slot, and `effect_period` that of its newest command.
+    pub fn note_progress(&mut self, decided_period: Period, effect_period: Option<Period>) {
+        let has_decided = std::mem::replace(&mut self.decided_period, decided_period) != decided_period;
+        let has_new_command = std::mem::replace(&mut self.effect_period, effect_period) != effect_period;
+        for entry in &mut self.entries {
+            let is_idle = has_decided && decided_period >= entry.command.activation_period;
+            entry.idle_slot_count = if has_new_command { 0 } else { entry.idle_slot_count + usize::from(is_idle) };
+        }
+    }
+
+    /// Returns the command to offer in `period`, of those for which `is_acceptable` holds.
+    pub fn select_command(
+        &self,
+        program: &Program,
+        period: Period,
+        is_acceptable: impl Fn(&Command) -> bool,
+    ) -> Option<&Command> {
+        let is_latching = |entry: &Entry| program.is_latching_command(&entry.command.values);
+        // Each abort costs the loop an epoch. A latching command gets a second one, in case it was not the cause.
+        let candidates = self.entries.iter().filter(|entry| {
+            (entry.abort_count == 0 || (entry.abort_count == 1 && is_latching(entry))) && is_acceptable(&entry.command)
+        });
+        let select_passed_command = || {
+            // The hash makes replicas choose a command that they share in the same period. The window starts with the
+            // earliest commands, which a later one would overtake.
+            let window_size = 1 + candidates.clone().next()?.idle_slot_count / IDLE_SLOT_COUNT_MAX;
+            let hash_command = |entry: &&Entry| xxh3_64_with_seed(&entry.command.encode(), period as u64);
+            (candidates.clone().find(|entry| period % 3 == 0 && is_latching(entry)))
+                .or_else(|| candidates.clone().take(window_size).min_by_key(hash_command))
+        };
+        let next = candidates.clone().find(|entry| entry.idle_slot_count < IDLE_SLOT_COUNT_MAX);
+        next.or_else(select_passed_command).map(|entry| &entry.command)
+    }
+}
