@@ -4,6 +4,12 @@
 mod commands;
 #[path = "deployment/device_nodes.rs"]
 mod device_nodes;
+#[path = "deployment/dispatch_faults.rs"]
+mod dispatch_faults;
+#[path = "deployment/dispatch_model.rs"]
+mod dispatch_model;
+#[path = "deployment/dispatch_proxy.rs"]
+mod dispatch_proxy;
 #[path = "deployment/dispatch_races.rs"]
 mod dispatch_races;
 #[path = "deployment/failed_replicas.rs"]

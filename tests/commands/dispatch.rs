@@ -96,10 +96,12 @@ fn a_signed_command_takes_effect_and_every_invalid_one_is_refused_with_its_reaso
         issue: None,
     };
     let timing = configuration.cluster.settings.timing;
-    command.set_issue_time(timing.get_tick(activation_period - 100), timing.period_ns);
+    let issue_time = timing.get_tick(activation_period - 100);
+    command.set_issue_time(issue_time, timing.period_ns);
     let key =
         read_key_file(&directory.join("keys/operator.key"), "operator", &configuration.operator_public_key).unwrap();
-    let sign = |cluster, key| SignedCommand::new(cluster, 0, &command, key).unwrap();
+    let sign =
+        |cluster, key| SignedCommand::sign_attempts(cluster, [(0, &command, issue_time)], key).unwrap().remove(0);
     let (cluster, other_key) = (&*configuration.cluster, draw_secret_key().unwrap());
     let (signed, mut other_cluster) = (sign(cluster, &key), cluster.clone());
     other_cluster.id = [0; 16];

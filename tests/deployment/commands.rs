@@ -8,31 +8,31 @@ use serde_json::Value;
 use std::fs;
 use std::process::Stdio;
 
-const RUN: u32 = 1;
-const TRIP: u32 = 3;
+pub(crate) const RUN: u32 = 1;
+pub(crate) const TRIP: u32 = 3;
 
-fn format_dispatch(options: &str, power_kw: i32, mode: u32) -> String {
+pub(crate) fn format_dispatch(options: &str, power_kw: i32, mode: u32) -> String {
     format!("dispatch {options} active_power_kw={power_kw} reactive_power_kvar=0 mode={mode}")
 }
 
 /// Returns the number at the end of a successful `dispatch`'s output.
-fn parse_effect_period(output: &str) -> i64 {
+pub(crate) fn parse_effect_period(output: &str) -> i64 {
     output.trim_end().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap()
 }
 
 impl Site {
     /// Signals all replicas before it waits for any.
-    fn stop_replicas(&mut self, signal: Signal) {
+    pub(crate) fn stop_replicas(&mut self, signal: Signal) {
         let mut processes = NODE_NAMES[2..].iter().filter_map(|name| self.processes.remove(name)).collect::<Vec<_>>();
         processes.iter().for_each(|process| kill_process(Pid::from_child(process), signal).unwrap());
         processes.iter_mut().for_each(|process| _ = process.wait().unwrap());
     }
 
-    fn start_replicas(&mut self) {
+    pub(crate) fn start_replicas(&mut self) {
         NODE_NAMES[2..].iter().for_each(|name| self.start_node(name));
     }
 
-    fn fetch_commands(&self) -> Value {
+    pub(crate) fn fetch_commands(&self) -> Value {
         let output = self.create_command("status --json").output().unwrap();
         serde_json::from_slice::<Value>(&output.stdout).unwrap()["commands"].take()
     }

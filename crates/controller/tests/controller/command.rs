@@ -2,6 +2,7 @@
 
 use quorumloop_controller::*;
 
+const PERIOD_NS: i64 = 2_000_000;
 const LATCHING_POWER: f32 = 99.0;
 
 /// Outputs the command in force, or -1. A mode of 2 is a trip, which a miss keeps.
@@ -48,7 +49,8 @@ fn execute_steps<const COUNT: usize>(steps: [(i64, Option<Command>); COUNT]) -> 
     program.write_initial_state(0, &mut state);
     steps.map(|(period, command)| {
         let frame = command.map(|command| command.encode()).unwrap_or_default();
-        let (context, mut setpoints) = (StepContext { period, ..StepContext::default() }, [0.0; 2]);
+        let (context, mut setpoints) =
+            (StepContext { period, period_ns: PERIOD_NS, ..StepContext::default() }, [0.0; 2]);
         program.execute_step(&context, &[&[], &[], &[], &[], &frame], &mut state, &mut setpoints).unwrap();
         setpoints[0]
     })
@@ -154,4 +156,98 @@ fn a_latching_command_is_ordered_after_the_others_of_its_activation() {
     let (latching, other) = (Some(create_command(1, LATCHING_POWER)), Some(create_command(2, 50.0)));
     assert_eq!(execute_steps([(10, latching.clone()), (11, other.clone())]), [LATCHING_POWER; 2]);
     assert_eq!(execute_steps([(10, other), (11, latching)]), [50.0, LATCHING_POWER]);
+}
+
+/// A permanent command that is issued in `periods.start` and activates in `periods.end`, with the step that gets it.
+fn create_issued_step(periods: std::ops::Range<i64>, sequence: Option<u64>, power: f32) -> (i64, Option<Command>) {
+    let mut command = Command {
+        activation_period: periods.end,
+        expiry_period: i64::MAX,
+        issue: Some(CommandIssue { has_explicit_sequence: sequence.is_some(), ..CommandIssue::default() }),
+        ..create_command(sequence.unwrap_or((periods.end * PERIOD_NS / 1000) as u64), power)
+    };
+    command.set_issue_time(periods.start * PERIOD_NS, PERIOD_NS);
+    assert_eq!(Command::decode(&command.encode()).as_ref(), Some(&command));
+    (periods.end, Some(command))
+}
+
+fn create_repetition_step(periods: std::ops::Range<i64>, power: f32) -> (i64, Option<Command>) {
+    let mut step = create_issued_step(periods, None, power);
+    step.1.as_mut().unwrap().issue.as_mut().unwrap().is_repetition = true;
+    step
+}
+
+const NANOSECOND_SEQUENCE: u64 = 1_800_000_000_000_000_000;
+
+#[test]
+fn a_step_ignores_an_outdated_or_repeated_sequence_of_any_size() {
+    for newest in [10, NANOSECOND_SEQUENCE, u64::MAX - 1] {
+        for (sequence, expected) in [(newest - 1, 1.0), (newest, 1.0), (1, 1.0), (newest + 1, 2.0)] {
+            let steps = [create_issued_step(0..10, Some(newest), 1.0), create_issued_step(5..15, Some(sequence), 2.0)];
+            assert_eq!(execute_steps(steps), [1.0, expected], "newest={newest}, sequence={sequence}");
+        }
+    }
+}
+
+#[test]
+fn the_highest_sequence_outlasts_its_record_and_locks_out_no_other_numbering() {
+    let microsecond_sequence = NANOSECOND_SEQUENCE / 1000;
+    let outputs = execute_steps::<11>(std::array::from_fn(|index| {
+        let sequence = match index {
+            0 => Some(NANOSECOND_SEQUENCE),
+            6 => Some(NANOSECOND_SEQUENCE - 1),
+            7 => Some(5),
+            8 | 9 => Some(microsecond_sequence),
+            10 => Some(microsecond_sequence + 1),
+            _ => None,
+        };
+        create_issued_step(10 * index as i64..10 * index as i64 + 5, sequence, index as f32)
+    }));
+    assert_eq!(outputs, [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 5.0, 5.0, 8.0, 8.0, 10.0]);
+}
+
+#[test]
+fn a_command_that_is_issued_later_does_not_cancel_a_pending_sequence() {
+    for later_sequence in [Some(11), None] {
+        let steps = [create_issued_step(5..10, later_sequence, 1.0), create_issued_step(0..50, Some(10), 2.0)];
+        assert_eq!(execute_steps(steps), [1.0, 2.0], "{later_sequence:?}");
+    }
+}
+
+#[test]
+fn a_command_without_a_time_of_issue_keeps_its_sequence_and_expiry_beside_new_ones() {
+    let stored = Command { activation_period: 5000, expiry_period: 6000, ..create_command(100, 1.0) };
+    let mut timed = create_issued_step(5020..5030, Some(101), 3.0);
+    timed.1.as_mut().unwrap().expiry_period = 5040;
+    let steps = [(5000, Some(stored)), create_issued_step(5005..5010, Some(5), 2.0), timed, (5999, None), (6000, None)];
+    assert_eq!(execute_steps(steps), [1.0, 1.0, 3.0, 1.0, -1.0]);
+}
+
+#[test]
+fn only_a_latching_repetition_passes_a_command_that_was_issued_after_its_first_attempt() {
+    for (issue_period, power, expected) in [(0, 2.0, 1.0), (0, LATCHING_POWER, LATCHING_POWER), (6, 2.0, 2.0)] {
+        let steps = [create_issued_step(5..10, None, 1.0), create_repetition_step(issue_period..50, power)];
+        assert_eq!(execute_steps(steps), [1.0, expected]);
+    }
+}
+
+#[test]
+fn only_one_attempt_of_a_command_takes_effect() {
+    let first = create_issued_step(0..10, None, LATCHING_POWER);
+    let steps = [first, create_issued_step(15..20, None, 1.0), create_repetition_step(0..50, LATCHING_POWER)];
+    assert_eq!(execute_steps(steps), [LATCHING_POWER, 1.0, 1.0]);
+}
+
+#[test]
+fn a_loop_returns_neither_to_an_ended_latching_command_nor_to_one_before_it() {
+    for is_fallback in [false, true] {
+        let (mut latching, mut timed) =
+            (create_issued_step(15..20, None, LATCHING_POWER), create_issued_step(25..30, None, 2.0));
+        if let Some(command) = latching.1.as_mut().filter(|_| is_fallback) {
+            (command.expiry_period, command.fallback, command.values[0]) = (22, Some(command.values.clone()), 3.0);
+        }
+        timed.1.as_mut().unwrap().expiry_period = 40;
+        let outputs = execute_steps([create_issued_step(0..10, None, 1.0), latching, (22, None), timed, (40, None)]);
+        assert_eq!(outputs[2..], [LATCHING_POWER, 2.0, -1.0], "is_fallback={is_fallback}");
+    }
 }

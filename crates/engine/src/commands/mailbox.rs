@@ -164,6 +164,17 @@ impl CommandMailbox {
         }
     }
 
+    /// Publishes the commands of a stored `certificate` that was converted to `state`. The workers publish only those of
+    /// certificates that need no conversion.
+    pub(crate) fn note_loaded_certificate(&self, loop_id: LoopId, certificate: &[u8], state: &[u8]) {
+        if !self.cluster.is_current_certificate(loop_id, certificate)
+            && let Some((shard, index)) = self.find_shard(loop_id)
+        {
+            let (history, mut status) = (self.cluster.program.get_command_history(state), shard.lock_status(index));
+            (status.saved, status.certified) = (history.clone(), history);
+        }
+    }
+
     /// Call it after each completed write. `find_certificate` returns a loop's certificate as the disk now holds it.
     pub fn note_saved_certificates<'a>(&self, find_certificate: impl Fn(LoopId) -> Option<&'a [u8]>) {
         for shard in &self.shards {

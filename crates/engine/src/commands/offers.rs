@@ -32,7 +32,15 @@ pub(crate) struct CommandOffers {
 impl CommandOffers {
     pub fn new(node: &Node, shard: &Shard) -> Self {
         let (mailbox, _) = node.command_mailbox.find_shard(shard.loops.start).expect("the node is a replica");
-        let create_loop = |_| LoopCommands { pending: OfferQueue::new(), certified_period: None, saved_command: None };
+        let has_commands = |loop_id| {
+            node.command_mailbox.read_status(loop_id).is_some_and(|status| status.certified.find_newest().is_some())
+        };
+        let create_loop = |loop_id| LoopCommands {
+            pending: OfferQueue::new(),
+            // The first certificate must replace converted commands, even if it has none.
+            certified_period: has_commands(loop_id).then_some(Period::MIN),
+            saved_command: None,
+        };
         Self {
             cluster: node.cluster.clone(),
             mailbox: mailbox.clone(),

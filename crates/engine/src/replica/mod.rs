@@ -64,7 +64,9 @@ pub fn create_replica_workers<'a>(
                     opener.open_certificate(&node, loop_id, bytes, &mut stored_state, may_verify)
             {
                 let certificate = OpenedCertificate { checkpoint, state: &stored_state, signers, bytes };
-                _ = state.replica.store_certificate(None, certificate);
+                if state.replica.store_certificate(None, certificate).is_ok() {
+                    node.command_mailbox.note_loaded_certificate(loop_id, bytes, &stored_state);
+                }
             }
         }
         ShardCopies::new(&node, shard, state)

@@ -1,10 +1,11 @@
 //! The command in force on each loop, from the replicas' reports.
 
+use super::verdict::NodeReports;
 use crate::Configuration;
 use crate::dispatch::{CommandReport, describe_loops};
 use crate::report::{NodeReport, fetch_reports};
 use quorumloop_engine::Shard;
-use quorumloop_wire::{LoopId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
+use quorumloop_wire::{LoopId, NodeId, Period, QUORUM_SIZE, Time, WEAK_QUORUM_SIZE};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +23,7 @@ pub struct CommandGroup {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum CommandState {
-    /// No 2 replicas report the same.
+    /// No 2 replicas report the same command, and those that report none may lag.
     Unknown,
     None,
     InForce {
@@ -76,6 +77,12 @@ fn find_agreed_state(
     reports: &[Option<&NodeReport>],
     names: &[String],
 ) -> CommandState {
+    // A replica that has not rejoined may lack a command that its peers have stored.
+    let votes_without_command = |&&node_id: &&NodeId| {
+        NodeReports(reports).claims_to_vote(shard, node_id)
+            && reports[usize::from(node_id)].is_some_and(|report| !report.commands.contains_key(&loop_id))
+    };
+    let voting_absent_count = shard.replicas.iter().filter(votes_without_command).count();
     let reports = shard.replicas.iter().filter_map(|&node_id| reports[usize::from(node_id)]);
     let claims: Vec<_> = reports.map(|report| report.commands.get(&loop_id)).collect();
     let list_matching = |claim: &CommandReport| -> Vec<_> {
@@ -85,8 +92,9 @@ fn find_agreed_state(
     let agreed =
         claims.iter().flatten().map(|claim| list_matching(claim)).filter(|same| same.len() >= WEAK_QUORUM_SIZE);
     let Some(matching) = agreed.max_by_key(|matching| matching[0].command.effect_period) else {
-        let absent_count = claims.iter().filter(|claim| claim.is_none()).count();
-        return if absent_count >= WEAK_QUORUM_SIZE { CommandState::None } else { CommandState::Unknown };
+        let is_absent = voting_absent_count >= WEAK_QUORUM_SIZE
+            || (claims.len() >= QUORUM_SIZE && claims.iter().all(Option::is_none));
+        return if is_absent { CommandState::None } else { CommandState::Unknown };
     };
     let command = &matching[0].command;
     let mut remaining_ms: Vec<_> = matching.iter().map(|claim| claim.remaining_ms).collect();

@@ -204,3 +204,32 @@ fn no_sequence_number_locks_out_a_command_without_one() {
     let commands = ["at_ms = 20, sequence = 9223372036854775807, values = [0, 0, 0]", "at_ms = 40, values = [0, 0, 1]"];
     assert_eq!(find_mode_changes(60, &[], &commands), [(0, RUN), (10, STANDBY), (20, RUN)]);
 }
+
+#[test]
+fn an_outdated_sequence_does_not_replace_a_command_that_was_pending_at_its_arrival() {
+    // The second command reaches only replicas that do not have the first.
+    let commands = [
+        "at_ms = 40, sequence = 10, values = [0, 0, 0], to = ['replica0', 'replica1']",
+        "at_ms = 42, sequence = 9, values = [100, 0, 1], to = ['replica2', 'replica3']",
+    ];
+    assert_eq!(find_mode_changes(100, &[], &commands), [(0, RUN), (20, STANDBY)]);
+}
+
+#[test]
+fn commands_that_reached_one_replica_each_do_not_hold_back_another() {
+    // The other command is after all of them, after those of its own activation, or between them.
+    for (activations_ms, mode, delay_max) in [([20, 22], TRIP, 0), ([40, 40], TRIP, 7), ([40, 42], STANDBY, 16)] {
+        for (faults, replica_count) in [(&[][..], 4), (&["kind = 'crash', node = 'replica3'"], 3)] {
+            let format_command = |index: usize| {
+                let (at_ms, sequence, replica) = (activations_ms[index % 2], 1 + index, index / 2);
+                format!("at_ms = {at_ms}, sequence = {sequence}, values = [{index}, 0, 1], to = ['replica{replica}']")
+            };
+            let mut commands: Vec<_> = (0..2 * replica_count).map(format_command).collect();
+            commands.push(format!("at_ms = 40, values = [0, 0, {mode}]"));
+            let changes = find_mode_changes(100, faults, &Vec::from_iter(commands.iter().map(String::as_str)));
+            let is_on_time =
+                matches!(changes[..], [_, (period, new_mode)] if new_mode == mode && period <= 20 + delay_max);
+            assert!(is_on_time, "{activations_ms:?}, {faults:?}: {changes:?}");
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! `dispatch` and `status` beside replayed, late and unsigned requests, outdated files and replicas that lag.
+
+use crate::commands::{RUN, TRIP, format_dispatch, parse_effect_period};
+use crate::dispatch_proxy::ProxiedRequest;
+use crate::{Site, wait_until};
+use rustix::process::Signal;
+use serde_json::json;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, Once, mpsc};
+
+/// Its step crashes for `active_power_kw` = 13.
+const FRAGILE_CONTROLLER: &str = r#"
+#include "quorumloop.h"
+static void execute_step(void *state, const quorumloop_input *input, float *setpoints) {
+    if (input->command && input->command[0] == 13) __builtin_trap();
+    if (input->command) setpoints[0] = GAIN * input->command[0];
+}
+static const quorumloop_channel CHANNELS[] = {{.name = "voltage"}};
+static const uint32_t INDEXES[] = {0};
+static const quorumloop_source SOURCES[] = {{"meter", INDEXES, 1}};
+static const quorumloop_setpoint SETPOINTS[] = {{"power", "kW", 0}};
+static const quorumloop_command_field FIELDS[] = {
+    {"active_power_kw", -2500, 2500}, {"reactive_power_kvar", -1, 1}, {"mode", 0, 3}};
+static const quorumloop_controller CONTROLLER = {
+    .abi_version = QUORUMLOOP_ABI_VERSION, .version = 1, .name = "fragile", .channels = CHANNELS, .channel_count = 1,
+    .sources = SOURCES, .source_count = 1, .setpoints = SETPOINTS, .setpoint_count = 1,
+    .command_fields = FIELDS, .command_field_count = 3, .state_size = 8, .step = execute_step};
+const quorumloop_controller *quorumloop_get_controller(void) { return &CONTROLLER; }
+bool quorumloop_is_latching_command(const float *values) { return values[2] == 3; }
+"#;
+
+fn start_site(loop_count: usize) -> Site {
+    let mut site = Site::new(loop_count);
+    site.start_nodes();
+    site
+}
+
+fn start_fragile_site() -> Site {
+    let mut site = Site::new(1);
+    site.compile_library("fragile", &FRAGILE_CONTROLLER.replace("GAIN", "1"));
+    site.edit_configuration("\"inverter\"", "'fragile'\ncontroller_library = 'libfragile.so'");
+    site.start_nodes();
+    site
+}
+
+#[test]
+fn a_command_on_which_the_step_crashes_does_not_drop_the_trip_after_it() {
+    let site = start_fragile_site();
+    let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 900, RUN), 0)) + 150;
+    let arguments = format_dispatch(&format!("--all --activation-period {period}"), 13, RUN);
+    let mut crashing = site.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    site.run_command(&format_dispatch(&format!("--all --activation-period {}", period + 1), 0, TRIP), 0);
+    assert_eq!(crashing.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_replaced_library_blocks_no_command() {
+    let site = start_fragile_site();
+    site.compile_library("new", &FRAGILE_CONTROLLER.replace("GAIN", "2"));
+    fs::rename(site.get_path("libnew.so"), site.get_path("libfragile.so")).unwrap();
+    site.run_command(&format_dispatch("--all", 0, TRIP), 0);
+}
+
+#[test]
+fn a_late_command_is_repeated_over_a_newer_one_only_if_it_is_latching() {
+    for (late_mode, newer_mode, expected_status) in [(RUN, TRIP, 1), (TRIP, RUN, 0)] {
+        let site = start_site(1);
+        let (newer, once) = (Mutex::new(site.create_command(&format_dispatch("--all", 0, newer_mode))), Once::new());
+        site.start_proxies(move |request| {
+            // The newer command is confirmed before the first submission arrives, or before its refusal returns.
+            let confirm_newer = || once.call_once(|| assert!(newer.lock().unwrap().output().unwrap().status.success()));
+            if !request.is_submission() || once.is_completed() {
+                return request.forward_to_replica();
+            }
+            match late_mode {
+                TRIP => confirm_newer(),
+                _ => std::thread::sleep(std::time::Duration::from_millis(400)),
+            }
+            request.forward_to_replica().inspect(|_| confirm_newer())
+        });
+        site.run_command(&format_dispatch("--config proxied.toml --all", 0, late_mode), expected_status);
+        wait_until("status shows the trip", || site.fetch_commands()[0]["values"][2][1] == f64::from(TRIP));
+    }
+}
+
+#[test]
+fn a_refused_request_stays_refused_when_its_reason_has_gone() {
+    let mut site = start_site(1);
+    let (sender, requests) = mpsc::channel();
+    site.start_proxies(move |request| {
+        if request.is_submission() {
+            _ = sender.send(request.clone());
+        }
+        request.forward_to_replica()
+    });
+    site.run_command(&format_dispatch("--all --sequence 100", 0, RUN), 0);
+    for options in ["--delay-ms 61000", "--delay-ms 59000 --sequence 5"] {
+        let output = site.run_command(&format_dispatch(&format!("--config proxied.toml --all {options}"), 900, RUN), 1);
+        assert!(output.contains("was refused"), "{output}");
+    }
+    // After this, both activations are less than 60 s ahead.
+    site.run_command(&format_dispatch("--all --delay-ms 1500", 0, TRIP), 0);
+    let requests = Vec::from_iter(requests.try_iter());
+    assert!(requests.len() >= 6);
+    let expect_refusals = || {
+        for request in &requests {
+            wait_until("the replica answers", || request.forward_to_replica().is_ok());
+            assert!(request.fetch_answers()[0]["reason"].is_string());
+        }
+    };
+    expect_refusals();
+    site.stop_replicas(Signal::KILL);
+    (0..4).for_each(|replica| fs::remove_dir_all(site.get_path(&format!("data/replica{replica}"))).unwrap());
+    site.start_replicas();
+    expect_refusals();
+}
+
+#[test]
+fn a_request_gets_only_a_few_verifications_of_invalid_signatures() {
+    let site = start_site(20);
+    let submit_unsigned = |count| {
+        let commands = vec![json!({ "loop": 0, "frame": "", "signature": "00".repeat(64) }); count];
+        let envelope = json!({ "name": "submit_commands", "nonce": "00".repeat(16), "arguments": commands });
+        ProxiedRequest { subnet: site.subnet.clone(), replica: 0, bytes: envelope.to_string().into() }.fetch_answers()
+    };
+    assert_eq!(submit_unsigned(512).as_array().map(Vec::len), Some(8));
+    assert!(submit_unsigned(513).is_null());
+    // `dispatch` submits the unanswered ones again.
+    site.edit_configuration("name = \"site0\"", "name = \"other\"");
+    let output = site.run_command(&format_dispatch("--all", 0, RUN), 1);
+    assert!(output.contains("19 was refused") && !output.contains("not confirmed"), "{output}");
+}
+
+#[test]
+fn a_correction_with_the_same_activation_stays_in_force() {
+    const LOOP_COUNT: usize = 6;
+    let site = start_site(LOOP_COUNT);
+    let period = parse_effect_period(&site.run_command(&format_dispatch("--all", 0, RUN), 0)) + 400;
+    let mut processes = Vec::new();
+    for power_kw in [2000, 200] {
+        for loop_id in 0..LOOP_COUNT {
+            let arguments = format_dispatch(&format!("--loop {loop_id} --activation-period {period}"), power_kw, RUN);
+            processes.push(site.create_command(&arguments).stdout(Stdio::null()).spawn().unwrap());
+        }
+        for loop_id in 0..LOOP_COUNT {
+            site.wait_for_log("replica0", &format!("(site0/{loop_id}): active_power_kw={power_kw} "));
+        }
+    }
+    assert!(processes.into_iter().all(|mut process| process.wait().unwrap().success()));
+    let commands = site.fetch_commands();
+    assert!(commands.as_array().unwrap().iter().all(|group| group["values"][0][1] == 200.0), "{commands}");
+}
+
+#[test]
+fn a_command_for_all_loops_fails_if_the_configuration_lists_too_few() {
+    let site = start_site(8);
+    site.edit_configuration("loop_count = 8", "loop_count = 2");
+    for (target, expected_status) in [("--all", 1), ("--site site0", 1), ("--loop 0,1", 0)] {
+        let output = site.run_command(&format_dispatch(target, 0, TRIP), expected_status);
+        assert!(output.contains("took effect on loops 0 to 1"), "{output}");
+        assert_eq!(output.contains("has 8 loops"), expected_status == 1, "{output}");
+    }
+}
+
+#[test]
+fn status_does_not_take_the_word_of_replicas_that_lag_for_the_absence_of_a_command() {
+    let mut site = start_site(1);
+    site.stop_node("replica3", Signal::KILL);
+    site.run_command(&format_dispatch("--all", 0, TRIP), 0);
+    site.stop_replicas(Signal::KILL);
+    fs::remove_dir_all(site.get_path("data/replica1")).unwrap();
+    for name in ["replica1", "replica3"] {
+        site.start_node(name);
+        wait_until("the replica answers", || site.fetch_node_status(name)["version"].is_string());
+    }
+    assert_eq!(site.fetch_commands()[0]["state"], "unknown");
+}
+
+#[test]
+fn status_shows_a_converted_command_before_the_loop_resumes() {
+    let mut site = start_site(1);
+    site.stop_node("replica3", Signal::KILL);
+    site.run_command(&format_dispatch("--all --sequence 100", 0, TRIP), 0);
+    let issue_time = site.fetch_commands()[0]["issue_time"].as_i64().unwrap();
+    site.stop_replicas(Signal::KILL);
+    site.edit_configuration("period_us = 20000", "period_us = 33000");
+    // Two replicas cannot start an epoch.
+    ["replica0", "replica1"].into_iter().for_each(|name| site.start_node(name));
+    wait_until("status shows the trip", || site.fetch_commands()[0]["issue_time"] == issue_time);
+}
+
+#[test]
+fn a_full_standard_output_does_not_change_the_exit_status_of_dispatch() {
+    let (site, full_device) = (start_site(1), File::options().write(true).open("/dev/full").unwrap());
+    let output = site.create_command(&format_dispatch("--all", 0, RUN)).stdout(full_device).output().unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("took effect"), "{output:?}");
+}
+
+#[test]
+fn status_asks_again_when_a_busy_replica_closes_the_connection() {
+    let (site, has_closed) = (start_site(1), <[AtomicBool; 4]>::default());
+    site.start_proxies(move |request| match has_closed[request.replica].swap(true, Relaxed) {
+        true => request.forward_to_replica(),
+        false => Err(ErrorKind::ConnectionReset.into()),
+    });
+    let output = site.create_command("status --config proxied.toml").output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("replica3") && !text.contains("no answer"), "{text}");
+}
