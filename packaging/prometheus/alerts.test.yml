@@ -169,3 +169,77 @@ tests:
       - { series: 'quorumloop_alarmed_loops{instance="b",role="replica",site="east",alarm="stale_input"}', values: 1 1 }
     promql_expr_test:
       - { eval_time: 15s, expr: count(ALERTS), exp_samples: [{ labels: "{}", value: 1 }] }
+  - name: samples of one replica that differ only in a label of alerts silence no rule
+    interval: 15s
+    input_series:
+      - { series: 'up{job="quorumloop",instance="a",role="replica",alertname="x"}', values: 0x4 }
+      - { series: 'up{job="quorumloop",instance="a",role="replica",alertname="y"}', values: 0x4 }
+      - { series: 'up{job="quorumloop",instance="a",role="replica",severity="z"}', values: 0x4 }
+      - { series: 'up{job="quorumloop",instance="b"}', values: 0x4 }
+      - { series: 'quorumloop_disk_alarm{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_disk_alarm{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_disk_alarm{instance="a",role="replica",severity="z"}', values: 1+1x4 }
+      - { series: 'quorumloop_disk_alarm{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",alertname="x",alarm="clock_unsynchronized"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",alertname="y",alarm="clock_unsynchronized"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",severity="z",alarm="clock_unsynchronized"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="b",alarm="clock_unsynchronized"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",alertname="x",alarm="reload_incomplete"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",alertname="y",alarm="reload_incomplete"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="a",role="replica",severity="z",alarm="reload_incomplete"}', values: 1+1x4 }
+      - { series: 'quorumloop_node_alarm{instance="b",alarm="reload_incomplete"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_absent_loops{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_absent_loops{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_absent_loops{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_disagreeing_loops{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_disagreeing_loops{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_replica_disagreeing_loops{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_distrusted{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_distrusted{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_distrusted{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_distrusted{instance="c"}', values: 1+1x4 }
+      - { series: 'quorumloop_missed_periods_total{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_missed_periods_total{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_missed_periods_total{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_applied_periods_total{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_applied_periods_total{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_applied_periods_total{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_actuation_latency_seconds_bucket{instance="a",role="replica",alertname="x",le="1"}', values: 1+1x4 }
+      - { series: 'quorumloop_actuation_latency_seconds_bucket{instance="a",role="replica",alertname="y",le="1"}', values: 1+1x4 }
+      - { series: 'quorumloop_period_seconds{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_period_seconds{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_stalled_loops{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_stalled_loops{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_stalled_loops{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_stalled_loops{instance="c"}', values: 1+1x4 }
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_stale_loops{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_stale_loops{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_stale_loops{instance="c"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="latched"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="latched"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",alarm="latched"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="device_failed"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="device_failed"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",alarm="device_failed"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="x",alarm="state_lost"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="a",role="replica",alertname="y",alarm="state_lost"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="b",alarm="state_lost"}', values: 1+1x4 }
+      - { series: 'quorumloop_alarmed_loops{instance="c",alarm="state_lost"}', values: 1+1x4 }
+      - { series: 'quorumloop_device_errors_total{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_device_errors_total{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_device_errors_total{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_condition_loops{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_condition_loops{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_condition_loops{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_condition_loops{instance="c"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_refused{instance="a",role="replica",alertname="x"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_refused{instance="a",role="replica",alertname="y"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_refused{instance="b"}', values: 1+1x4 }
+      - { series: 'quorumloop_peer_refused{instance="c"}', values: 1+1x4 }
+      - { series: 'quorumloop_dropped_total{instance="a",role="replica",alertname="x",reason="devices_differ"}', values: 1+1x4 }
+      - { series: 'quorumloop_dropped_total{instance="a",role="replica",alertname="y",reason="devices_differ"}', values: 1+1x4 }
+      - { series: 'quorumloop_dropped_total{instance="b",reason="devices_differ"}', values: 1+1x4 }
+    promql_expr_test:
+      # All but QuorumloopDeadlineMarginLow. A rule that cannot be evaluated also fails the test.
+      - { eval_time: 60s, expr: 'count(ALERTS{instance!="a",alertstate="firing"})', exp_samples: [{ labels: "{}", value: 17 }] }

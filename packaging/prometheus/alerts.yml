@@ -5,7 +5,8 @@
 # the label role="replica". The other rules are a node's claims about itself, and name its `instance`.
 #
 # The rules that count replicas keep the labels deployment and site. If a target has a label site of its own, Prometheus
-# renames the node's to exported_site, and they keep that too. All other rules keep every label.
+# renames the node's to exported_site, and they keep that too. The other rules keep every label but those
+# that an alert overwrites: two samples that differ only in such a label would make the rule fail for all nodes.
 groups:
   - name: quorumloop
     rules:
@@ -42,7 +43,7 @@ groups:
       - alert: QuorumloopDeadlineMarginLow
         expr: >
           histogram_quantile(0.999, rate(quorumloop_actuation_latency_seconds_bucket{role!="replica"}[5m]))
-          > 0.8 * quorumloop_period_seconds
+          > 0.8 * quorumloop_period_seconds{role!="replica"}
         for: 5m
         labels:
           severity: warning
@@ -104,13 +105,15 @@ groups:
         annotations:
           summary: "Loops of {{ $labels.site }} have the alarm {{ $labels.alarm }}. `quorumloop status` lists them."
       - alert: QuorumloopClockUnsynchronized
-        expr: quorumloop_node_alarm{alarm="clock_unsynchronized"} > 0
+        expr: max without (alertname, alertstate, severity) (quorumloop_node_alarm{alarm="clock_unsynchronized"} > 0)
         labels:
           severity: critical
         annotations:
           summary: "The clock of {{ $labels.node }} at {{ $labels.instance }} differs from the replicas' by over half the delay bound."
       - alert: QuorumloopNodeAlarm
-        expr: quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|recording_failed"} > 0
+        expr: >
+          max without (alertname, alertstate)
+          (quorumloop_node_alarm{alarm!~"clock_unsynchronized|checkpoints_unsaved|recording_failed"} > 0)
         annotations:
           summary: "{{ $labels.node }} at {{ $labels.instance }} has the alarm {{ $labels.alarm }}. `quorumloop status` gives the cause."
       - alert: QuorumloopPeerRefused
@@ -130,13 +133,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refuses {{ $labels.peer }}, because only one of them is simulated."
       - alert: QuorumloopDiskAlarm
-        expr: quorumloop_disk_alarm > 0
+        expr: max without (alertname, alertstate, severity) (quorumloop_disk_alarm > 0)
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} at {{ $labels.instance }} cannot write its {{ $labels.data }}."
       - alert: QuorumloopNodeDown
-        expr: up{job="quorumloop"} == 0
+        expr: max without (alertname, alertstate, severity) (up{job="quorumloop"} == 0)
         for: 30s
         labels:
           severity: critical
