@@ -164,6 +164,8 @@ pub struct Deadlines {
     pub latency_counts: [u64; LATENCY_BUCKET_COUNT],
     pub latency_sum_s: f64,
     pub recent_missed_count: u64,
+    /// The share of the recent periods that were missed by a loop that had recently resumed after earlier misses.
+    pub recurring_miss_ppm: u64,
     /// The least time that a recent application had left before its deadline.
     pub recent_margin_us: Option<i64>,
 }

@@ -1,7 +1,8 @@
 //! Counts an actuator node's applications and misses, in total and over the last seconds.
 
 use crate::report::{Deadlines, LATENCY_BUCKET_COUNT};
-use quorumloop_wire::Time;
+use quorumloop_wire::{LoopId, Time};
+use std::collections::BTreeMap;
 
 /// The number of seconds that the recent figures cover.
 pub const RECENT_DURATION_S: usize = 10;
@@ -9,7 +10,9 @@ pub const RECENT_DURATION_S: usize = 10;
 #[derive(Clone, Copy, Default)]
 struct Second {
     index: i64,
+    applied_count: u64,
     missed_count: u64,
+    recurring_miss_count: u64,
     latency_max: Option<Time>,
 }
 
@@ -17,6 +20,8 @@ struct Second {
 pub struct DeadlineCounter {
     totals: Deadlines,
     seconds: [Second; RECENT_DURATION_S],
+    /// The monotonic time of each loop's last application that ended an interruption.
+    resumption_times: BTreeMap<LoopId, Time>,
 }
 
 impl DeadlineCounter {
@@ -35,18 +40,30 @@ impl DeadlineCounter {
         self.totals.latency_sum_s += latency as f64 / 1e9;
         self.totals.latency_counts[(latency * LATENCY_BUCKET_COUNT as Time / period_ns) as usize] += 1;
         let second = self.open_second(monotonic);
+        second.applied_count += 1;
         second.latency_max = second.latency_max.max(Some(latency));
     }
 
-    pub fn count_misses(&mut self, count: u64, monotonic: Time) {
+    pub fn note_resumption(&mut self, loop_id: LoopId, monotonic: Time) {
+        self.resumption_times.insert(loop_id, monotonic);
+    }
+
+    pub fn count_misses(&mut self, loop_id: LoopId, count: u64, monotonic: Time) {
         self.totals.missed_count += count;
-        self.open_second(monotonic).missed_count += count;
+        let is_recent = |resumed_at: &Time| monotonic - resumed_at < RECENT_DURATION_S as Time * 1_000_000_000;
+        let is_recurring = self.resumption_times.get(&loop_id).is_some_and(is_recent);
+        let second = self.open_second(monotonic);
+        second.missed_count += count;
+        second.recurring_miss_count += if is_recurring { count } else { 0 };
     }
 
     pub fn summarize_deadlines(&self, period_ns: Time, monotonic: Time) -> Deadlines {
         let recent =
             self.seconds.iter().filter(|second| monotonic / 1_000_000_000 - second.index < RECENT_DURATION_S as i64);
+        let period_count: u64 = recent.clone().map(|second| second.applied_count + second.missed_count).sum();
+        let recurring_miss_count: u64 = recent.clone().map(|second| second.recurring_miss_count).sum();
         Deadlines {
+            recurring_miss_ppm: recurring_miss_count.saturating_mul(1_000_000) / period_count.max(1),
             recent_missed_count: recent.clone().map(|second| second.missed_count).sum(),
             recent_margin_us: recent
                 .filter_map(|second| second.latency_max)

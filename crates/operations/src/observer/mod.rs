@@ -134,6 +134,9 @@ impl Observer {
             self.loop_values.store_setpoints(loop_id, setpoints);
             let votes = &mut state.loops[(loop_id - state.shard.loops.start) as usize];
             state.punctuality.note_last_application(votes, clock.monotonic);
+            if (1..period - 1).contains(&votes.applied_period) {
+                self.deadlines.note_resumption(loop_id, clock.monotonic);
+            }
             votes.note_application(&OutputStatement { loop_id, epoch, period, early_slot: None, setpoints });
             let latency = clock.now + delay - timing.get_tick(period);
             self.deadlines.count_application(latency, timing.period_ns, clock.monotonic);
@@ -173,7 +176,7 @@ impl Observer {
             }
             Record::Missed { loop_id, period_count, setpoints, .. } => {
                 self.loop_values.store_setpoints(loop_id, setpoints);
-                self.deadlines.count_misses(period_count as u64, clock.monotonic)
+                self.deadlines.count_misses(loop_id, period_count as u64, clock.monotonic)
             }
             Record::Heard { peer } => state.links.entry(peer).or_default().heard_at = Some(clock.monotonic),
             Record::LateHop { peer, .. } => {

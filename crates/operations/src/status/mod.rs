@@ -23,9 +23,12 @@ use std::collections::BTreeMap;
 use stop_hazard::find_stop_hazard;
 use verdict::NodeReports;
 
+/// The threshold of the alert `QuorumloopDeadlinesMissed`.
+const MISS_PPM_MAX: u64 = 1000;
+
 #[derive(Debug, Serialize)]
 pub struct FleetStatus {
-    /// Every replica is voting, every loop is controlled, and no node or site has a warning or an alarm.
+    /// Every replica is voting, every loop is controlled, no site keeps missing deadlines, and no node or site has a warning or an alarm.
     pub is_healthy: bool,
     /// By node id.
     pub nodes: Vec<NodeStatus>,
@@ -67,6 +70,8 @@ pub struct SiteStatus {
     pub applied_count: Option<u64>,
     pub missed_count: Option<u64>,
     pub recent_missed_count: Option<u64>,
+    /// Over 1,000 ppm of the recent deadlines were missed, apart from each loop's first interruption.
+    pub has_recurring_misses: bool,
     pub recent_margin_us: Option<i64>,
     /// The time that defines the site's periods minus its actuator's wall clock; of several shards, the largest.
     pub timeline_shift_s: Option<f64>,
@@ -102,7 +107,8 @@ impl FleetStatus {
         let create_site = |site: &Site| SiteStatus::new(site, reports[usize::from(site.actuator)], &alarms);
         let sites: Vec<_> = configuration.sites.iter().map(create_site).collect();
         let is_healthy = nodes.iter().all(|node| node.state <= State::Voting && node.warnings.is_empty())
-            && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty());
+            && sites.iter().all(|site| site.controlled_loop_count == Some(site.loop_count) && site.alarms.is_empty())
+            && !sites.iter().any(|site| site.has_recurring_misses);
         let commands = commands::group_commands(configuration, &reports);
         Self {
             is_healthy,
@@ -218,6 +224,7 @@ impl SiteStatus {
             applied_count: deadlines.map(|deadlines| deadlines.applied_count),
             missed_count: deadlines.map(|deadlines| deadlines.missed_count),
             recent_missed_count: deadlines.map(|deadlines| deadlines.recent_missed_count),
+            has_recurring_misses: deadlines.is_some_and(|deadlines| deadlines.recurring_miss_ppm > MISS_PPM_MAX),
             recent_margin_us: deadlines.and_then(|deadlines| deadlines.recent_margin_us),
             timeline_shift_s: report
                 .and_then(|report| report.shards.values().map(|shard| shard.shift_ns).max())

@@ -74,9 +74,16 @@ impl Stop<'_> {
                 ));
             }
         }
-        // A sensor node that no replica hears is no reason against the stop.
+        // A sensor node is no reason against the stop only if each replica is down or reports that it does not hear it.
+        let may_be_heard = |sensor| {
+            let may_hear = |&replica: &NodeId| match self.reports.find_link(shard, replica, sensor) {
+                Some(link) => link.is_heard,
+                None => shard.replicas.iter().any(|&peer| is_heard(peer, replica)),
+            };
+            shard.replicas.iter().any(may_hear)
+        };
         let mut sensors = shard.devices.iter().flat_map(|device| &device.sources);
-        let sensor = sensors.find(|&&sensor| is_heard(self.stopped, sensor) && !is_heard(node_id, sensor))?;
+        let sensor = sensors.find(|&&sensor| may_be_heard(sensor) && !is_heard(node_id, sensor))?;
         Some(format!("{name} does not confirm that it hears {}", self.get_name(*sensor)))
     }
 }

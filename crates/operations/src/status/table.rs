@@ -109,6 +109,9 @@ impl Display for FleetStatus {
             _ => write!(formatter, " Simulated: {}.", simulated.join(", "))?,
         }
         // An overloaded fleet misses deadlines although every replica votes.
+        if let count @ 1.. = self.sites.iter().filter(|site| site.has_recurring_misses).count() {
+            write!(formatter, " {count} of {} sites keep missing deadlines.", self.sites.len())?;
+        }
         match self.sites.iter().filter_map(|site| site.recent_missed_count).fold(0, u64::saturating_add) {
             0 => Ok(()),
             count => write!(formatter, " Missed loop periods in the last {RECENT_DURATION_S} s: {count}."),
@@ -128,6 +131,7 @@ mod tests {
             applied_count: Some(100),
             missed_count: Some(70),
             recent_missed_count,
+            has_recurring_misses: false,
             recent_margin_us: None,
             timeline_shift_s: None,
             alarms: Vec::new(),

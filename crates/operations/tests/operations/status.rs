@@ -265,3 +265,28 @@ fn one_replica_cannot_raise_an_alarm_for_a_site_whose_name_stays_text() {
     fleet.configuration.sites[0].name = "a\"b\\\n".into();
     assert!(fleet.format_node_metrics(ACTUATOR).contains(r#"{node="actuator0",site="a\"b\\\n"}"#));
 }
+
+#[test]
+fn recurring_misses_degrade_a_fleet_whose_replicas_all_vote() {
+    let format_outage = |at_ms: &u32| {
+        format!("[[fault]]\nat_ms = {at_ms}\nduration_ms = 20\nkind = 'link'\nto = ['actuators']\nloss = 1\n")
+    };
+    for (outage_times_ms, is_healthy) in [(&[100][..], true), (&[100, 200, 300], false)] {
+        let fleet = simulate_fleet(&String::from_iter(outage_times_ms.iter().map(format_outage)));
+        let status = fleet.judge_fleet();
+        assert_eq!((fleet.get_states(), status.is_healthy), ([State::Voting; 4], is_healthy), "{status}");
+        assert_eq!(status.to_string().contains("1 of 1 sites keep missing deadlines"), !is_healthy);
+    }
+}
+
+#[test]
+fn a_replica_that_votes_but_does_not_report_may_be_the_one_that_hears_the_sensor_node() {
+    let mut fleet = get_healthy_fleet();
+    for &node in &REPLICAS[1..] {
+        fleet.reports[node].shards.get_mut(&0).unwrap().links.get_mut(&0).unwrap().is_heard = false;
+    }
+    let mut responses = Vec::from_iter(fleet.reports.iter().cloned().map(Ok));
+    responses[REPLICAS[0]] = Err(anyhow::anyhow!("connection refused"));
+    let hazard = FleetStatus::new(&fleet.configuration, &responses).nodes.swap_remove(REPLICAS[0]).stop_hazard;
+    assert_eq!(hazard.as_deref(), Some("replica1 does not confirm that it hears sensor0"));
+}
