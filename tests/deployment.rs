@@ -38,6 +38,9 @@ mod throttled_replica;
 mod timeline;
 #[path = "deployment/trips.rs"]
 mod trips;
+#[cfg(target_arch = "x86_64")]
+#[path = "deployment/wall_clock.rs"]
+mod wall_clock;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -46,9 +49,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
 const NODE_NAMES: [&str; 6] = ["actuator0", "sensor0", "replica0", "replica1", "replica2", "replica3"];
 
 struct Site {
@@ -66,6 +71,18 @@ fn wait_until(subject: &str, mut is_done: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timeout: {subject}");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+/// Kills a process that does not end, such as a node that should have refused to start.
+fn run_with_timeout(command: &mut Command) -> Output {
+    let process = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (process_id, (_exit_sender, exit)) = (Pid::from_child(&process), mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        if exit.recv_timeout(COMMAND_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout) {
+            _ = kill_process(process_id, Signal::KILL);
+        }
+    });
+    process.wait_with_output().unwrap()
 }
 
 impl Site {
@@ -129,7 +146,7 @@ impl Site {
 
     #[track_caller]
     fn run_command(&self, arguments: &str, expected_status: i32) -> String {
-        let output = self.create_command(arguments).output().unwrap();
+        let output = run_with_timeout(&mut self.create_command(arguments));
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         assert_eq!(output.status.code(), Some(expected_status), "{arguments}: {text}");
         text
@@ -208,9 +225,10 @@ fn a_site_survives_a_rolling_restart_and_a_host_replacement() {
     site.stop_node("replica2", Signal::KILL);
     assert!(site.run_command("status --safe-to-stop replica1", 1).contains("It is not safe to stop replica1"));
     site.wait_for_alarm("actuator0", "redundancy lost without replica2", true);
-    assert!(
+    // The alarm starts with the first loop, and the metric counts a loop only at its next application.
+    wait_until("replica2 is absent on 3 loops", || {
         site.scrape_metrics(6).contains("absent_loops{node=\"actuator0\",site=\"site0\",replica=\"replica2\"} 3\n")
-    );
+    });
     site.run_command(&format!("replace replica2 --address {}.7", site.subnet), 0);
     site.reload_nodes();
     site.start_node("replica2");

@@ -84,7 +84,11 @@ impl Source {
     fn read_chunk(&mut self) -> Result<()> {
         let Some(mut reader) = self.reader.take() else {
             let Some(path) = self.segments.pop_front() else { return Ok(()) };
-            if IncidentFile::read_from(&path)?.is_some_and(|file| file.interval_s.start > self.last_block_s + 1) {
+            let follows_gap = |file: IncidentFile| {
+                let last_s = if file.is_on_timeline() { self.last_block_at / 1_000_000_000 } else { self.last_block_s };
+                file.interval_s.start > last_s + 1
+            };
+            if IncidentFile::read_from(&path)?.is_some_and(follows_gap) {
                 self.end_process();
             }
             self.reader = Some(RecordingReader::open(&path)?);

@@ -156,6 +156,85 @@ fn a_trip_replaces_lesser_incidents_and_one_that_finds_no_room_keeps_an_alarm_ra
 }
 
 #[test]
+fn a_reload_applies_a_raised_budget_to_a_waiting_request() {
+    let mut site = Site::with_flight_recorder(1);
+    site.edit_configuration("recording_budget_mib = 1024", "recording_budget_mib = 1");
+    site.plant_incident("sensor0", 0, Severity::Trip, 1 << 20);
+    site.start_node("sensor0");
+    site.wait_for_log("sensor0", "is running");
+    assert!(site.run_command("save-recording", 1).contains("recording_budget_mib is used up"));
+    site.edit_configuration("recording_budget_mib = 1", "recording_budget_mib = 8");
+    site.reload_nodes();
+    let has_request = || site.read_incidents("sensor0").iter().any(|file| file.severity == Severity::Request);
+    wait_until("the request is saved", has_request);
+}
+
+/// Makes the next `fdatasync` of a recording fail once the file `sync-fails` exists, and every thread start while `threads-fail` does.
+const FAILING_CALLS_SOURCE: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", descriptor);
+    readlink(link, path, sizeof path - 1);
+    /* The kernel may drop the pages whose write has failed. */
+    if (strstr(path, "recording.bin") && unlink("sync-fails") == 0) return truncate(path, 12), errno = EIO, -1;
+    return fsync(descriptor);
+}
+int pthread_create(void *thread, void *attributes, void *function, void *argument) {
+    if (access("threads-fail", F_OK) == 0) return close(creat("thread-failed", 0600)), EAGAIN;
+    return ((int (*)(void *, void *, void *, void *))dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, function, argument);
+}
+"#;
+
+impl Site {
+    fn start_actuator_with_failing_calls(&mut self) {
+        self.compile_library("failing", FAILING_CALLS_SOURCE);
+        let mut command = self.create_command("actuator actuator0");
+        command.env("LD_PRELOAD", self.get_path("libfailing.so"));
+        command.stderr(fs::File::create(self.get_path("actuator0.log")).unwrap());
+        self.processes.insert("actuator0", command.spawn().unwrap());
+        NODE_NAMES[1..].iter().for_each(|name| self.start_node(name));
+        self.run_command("status --wait-s 60", 0);
+    }
+}
+
+#[test]
+fn records_whose_synchronization_failed_are_written_again_and_read_once() {
+    let mut site = Site::with_flight_recorder(1);
+    site.start_actuator_with_failing_calls();
+    site.run_command("dispatch --loop 0 --delay-ms 1000 active_power_kw=0 reactive_power_kvar=0 mode=1", 0);
+    let time = read_utc_time().strftime("%FT%T%.9f%:z");
+    std::thread::sleep(std::time::Duration::from_millis(1200));
+    fs::write(site.get_path("sync-fails"), "").unwrap();
+    site.run_command("save-recording", 0);
+    assert!(!site.get_path("sync-fails").exists());
+    assert!(site.run_command(&format!("replay data --loop 0 --time {time}"), 0).contains("loop 0, period"));
+    assert!(site.run_command("check data", 0).contains("violations 0"));
+}
+
+#[test]
+fn a_notice_is_sent_although_a_thread_could_not_start() {
+    let mut site = Site::with_flight_recorder(1);
+    site.start_actuator_with_failing_calls();
+    fs::write(site.get_path("threads-fail"), "").unwrap();
+    // An alarm that only this node has. It must follow the 2 s that an incident of the start may still cover.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    site.edit_configuration("delay_bound_us = 2500", "delay_bound_us = 2400");
+    site.send_signal("actuator0", Signal::HUP);
+    let time_s = read_utc_time().as_second();
+    wait_until("a thread start fails", || site.get_path("thread-failed").exists());
+    fs::remove_file(site.get_path("threads-fail")).unwrap();
+    let has_incident = || site.read_incidents("replica0").iter().any(|file| file.interval_s.contains(&time_s));
+    wait_until("replica0 saves the incident", has_incident);
+}
+
+#[test]
 #[ignore = "needs root, to mount a small file system"]
 fn a_disk_that_another_file_fills_costs_no_incident() {
     struct Mount(PathBuf);

@@ -4,14 +4,15 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
 /// Returns the result of `function` for each of `items`, in order. Up to `thread_count_max` calls run at once, on new
-/// threads. It panics if those cannot be started.
+/// threads. If those cannot be started, the calls run one after another.
 pub fn map_in_parallel<Item: Sync, Output: Send>(
     items: &[Item],
     thread_count_max: usize,
     function: impl Fn(&Item) -> Output + Sync,
 ) -> Vec<Output> {
     let pool = ThreadPoolBuilder::new().num_threads(items.len().clamp(1, thread_count_max)).build();
-    pool.expect("the threads start").install(|| items.par_iter().with_max_len(1).map(&function).collect())
+    let Ok(pool) = pool else { return items.iter().map(function).collect() };
+    pool.install(|| items.par_iter().with_max_len(1).map(&function).collect())
 }
 
 #[cfg(test)]

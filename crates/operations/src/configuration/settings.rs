@@ -14,6 +14,7 @@ use toml::{Table, Value};
 
 /// The keys of a node's table that the other nodes either apply while running or do not use.
 const PEER_KEYS: [&str; 7] = ["address", "public_key", "metrics_address", "worker_count", "polling", "cores", "device"];
+const RECORDING_BUDGET_KEY: &str = "recording_budget_mib";
 /// Longer values are keys or hashes, whose start identifies them.
 const SHOWN_LENGTH_MAX: usize = 40;
 
@@ -133,7 +134,7 @@ impl SettingsFile {
             ("sites_per_shard", 1.into()),
             ("early_votes", false.into()),
             ("data_directory", DEFAULT_DATA_DIRECTORY.into()),
-            ("recording_budget_mib", (DEFAULT_RECORDING_BUDGET_MIB as i64).into()),
+            (RECORDING_BUDGET_KEY, (DEFAULT_RECORDING_BUDGET_MIB as i64).into()),
         ];
         defaults.into_iter().for_each(|(key, value)| _ = remainder.entry(key).or_insert(value));
         if let Some(table) = remainder.get_mut("ride_through") {
@@ -158,6 +159,11 @@ impl SettingsFile {
         self.root.get("controller")?.as_str()
     }
 
+    pub fn get_recording_budget_mib(&self) -> u64 {
+        let budget_mib = self.root.get(RECORDING_BUDGET_KEY).and_then(Value::as_integer);
+        budget_mib.map_or(DEFAULT_RECORDING_BUDGET_MIB, |budget_mib| budget_mib.clamp(0, 1 << 30) as u64)
+    }
+
     pub fn list_settings(&self, node: &NodeConfiguration) -> NodeSettings {
         let mut settings = self.common_settings.clone();
         self.node_tables
@@ -172,6 +178,10 @@ impl SettingsFile {
     pub fn merge_reloadable_settings(&self, revision: &Self, node: &NodeConfiguration) -> Result<String> {
         let mut root = self.root.clone();
         copy_keys(&revision.root, &mut root, list_reloadable_keys(node.kind));
+        // Only turning the recording on or off needs a restart.
+        if self.get_recording_budget_mib() > 0 && revision.get_recording_budget_mib() > 0 {
+            copy_keys(&revision.root, &mut root, &[RECORDING_BUDGET_KEY]);
+        }
         for table in list_node_tables(&mut root) {
             let name = get_name(table);
             if let Some(revised) = revision.node_tables.get(&name).filter(|_| name != node.name) {

@@ -310,8 +310,7 @@ impl Daemon {
         handlers.add_handler(move |ReportRequest| {
             Ok(NodeReport { commands: list_commands_in_force(&engine_node), ..observer.create_report() })
         });
-        let notices = telemetry.notices.clone();
-        handlers.add_handler(move |notice| notices.receive_notice(notice));
+        telemetry.notices.add_handlers(&mut handlers);
         handlers.start_serving(self.management_listener, host.get_node().keyring.clone())?;
         let (name, address, worker_count) = (node.name.clone(), node.address.clone(), host.get_node().worker_count);
         let (observer, metrics_address) = (telemetry.observer.clone(), self.metrics_listener.local_addr()?);

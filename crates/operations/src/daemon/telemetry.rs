@@ -3,7 +3,7 @@
 use crate::alarm::AlarmKind;
 use crate::configuration::settings::NodeSettings;
 use crate::observer::Observer;
-use crate::recording::{NoticeExchange, Recorder, RecorderInput, Severity, Trigger, TriggerDetector, read_unix_time_s};
+use crate::recording::{NoticeExchange, Recorder, RecorderInput, RecordingClock, Severity, Trigger, TriggerDetector};
 use crate::report::{NodeReport, SharedSettings};
 use crate::{Configuration, NodeKind};
 use quorumloop_engine::Block;
@@ -45,6 +45,7 @@ impl SharedObserver {
 
 struct Drain {
     host: SystemHost,
+    clock: RecordingClock,
     observer: SharedObserver,
     recorder: Option<SyncSender<RecorderInput>>,
     /// By lane: blocks that are missing from the recording since its last entry.
@@ -61,7 +62,7 @@ impl Drain {
         encode_entry(&Entry::Process { node: self.host.get_node().get_id(), change, at }, &mut bytes);
         self.recorder
             .iter()
-            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), read_unix_time_s())));
+            .for_each(|recorder| _ = recorder.send(RecorderInput::Entries(bytes.clone(), self.clock.read_time_s())));
     }
 
     /// Returns the lane index, the shard and the bytes of each new block, in order of time.
@@ -95,7 +96,7 @@ impl Drain {
         let blocks = self.read_blocks();
         blocks.iter().flat_map(|(.., bytes)| Block::parse(bytes)).for_each(|block| self.detector.observe_block(block));
         self.save_trips();
-        let (node, time_s) = (self.host.get_node(), read_unix_time_s());
+        let (node, time_s) = (self.host.get_node(), self.clock.read_time_s());
         let mut observer = self.observer.lock_observer();
         for (_, shard, bytes) in &blocks {
             observer.observe_block(*shard, bytes).expect("this process encoded the block");
@@ -128,8 +129,10 @@ fn run_recorder(
     observer: SharedObserver,
     notices: NoticeExchange,
     is_replica: bool,
+    clock: RecordingClock,
 ) {
     for input in inputs {
+        recorder.set_confirmed_time(clock.read_confirmed_time_s());
         // Every node has replicas as peers, so only those need to pass a notice on.
         let is_announced = is_replica || !matches!(input, RecorderInput::Trigger { is_from_peer: true, .. });
         if let Some(trigger) = recorder.record_input(input).filter(|_| is_announced) {
@@ -160,9 +163,11 @@ impl Telemetry {
         let observer = SharedObserver(Arc::new(Observer::new(host.get_node()).into()));
         let (sender, inputs) = sync_channel(QUEUE_CAPACITY);
         let (node, recorder) = (host.get_node(), (configuration.recording_budget_mib > 0).then_some(sender));
-        let notices = NoticeExchange::start_thread(configuration.clone(), node.keyring.clone(), recorder.clone())?;
+        let clock = RecordingClock(node.clone());
+        let notices = NoticeExchange::start_thread(configuration.clone(), clock.clone(), recorder.clone())?;
         let mut drain = Drain {
             host: host.clone(),
+            clock: clock.clone(),
             observer: observer.clone(),
             recorder: recorder.clone(),
             lost_counts: vec![0; node.get_shards().count()],
@@ -175,7 +180,7 @@ impl Telemetry {
             let (observer, notices) = (telemetry.observer.clone(), telemetry.notices.clone());
             let is_replica = configuration.get_node(node.get_id()).kind == NodeKind::Replica;
             let recorder = Recorder::new(configuration.clone(), data_directory);
-            let run = move || run_recorder(recorder, inputs, observer, notices, is_replica);
+            let run = move || run_recorder(recorder, inputs, observer, notices, is_replica, clock);
             telemetry.threads.push(Builder::new().name("recorder".into()).spawn(run)?);
         }
         let is_stopping = telemetry.is_stopping.clone();
@@ -193,7 +198,7 @@ impl Telemetry {
 
     /// Saves the recording around an alarm. It does not block.
     pub fn trigger_incident(&self, severity: Severity, cause: String) {
-        let trigger = Trigger { severity, cause, time_s: read_unix_time_s() };
+        let trigger = Trigger { severity, cause, time_s: self.notices.read_time_s() };
         let input = RecorderInput::Trigger { trigger, is_from_peer: false };
         _ = self.recorder.as_ref().map(|recorder| recorder.try_send(input));
     }

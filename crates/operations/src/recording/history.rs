@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// The entries that were drained in one second of the wall clock, or in a part of it. So all nodes cut at the same times.
+/// The entries that were drained in one second of the timeline, or in a part of it. So all nodes cut at the same times.
 pub struct Second {
     /// Consecutive seconds have consecutive numbers.
     pub number: u64,
     pub time_s: i64,
     pub configuration: Arc<Configuration>,
-    /// Empty once they are saved.
+    /// Empty once they are synchronized.
     pub chunks: Vec<Vec<u8>>,
     /// The most severe incident that covers it.
     pub incident: Option<Arc<IncidentFile>>,
@@ -38,9 +38,9 @@ impl Second {
         self.get_severity() > self.saved.as_ref().map(|&(_, severity)| severity)
     }
 
-    /// Pending seconds are written in descending order of this, and dropped in ascending order.
+    /// Pending seconds are dropped in ascending order of this.
     fn get_priority(&self) -> impl Ord + use<> {
-        (self.get_severity(), self.saved.is_none(), Reverse(self.number))
+        (self.get_severity(), Reverse(self.number))
     }
 }
 
@@ -128,9 +128,11 @@ impl History {
         self.seconds.iter().filter(|second| second.is_pending())
     }
 
-    /// Returns the second to write next.
-    pub fn find_pending_second(&mut self) -> Option<&mut Second> {
-        self.seconds.iter_mut().filter(|second| second.is_pending()).max_by_key(|second| second.get_priority())
+    /// Returns the seconds to write: the most severe first, and among those the oldest.
+    pub fn sort_pending_seconds(&mut self) -> Vec<&mut Second> {
+        let mut seconds: Vec<_> = self.seconds.iter_mut().filter(|second| second.is_pending()).collect();
+        seconds.sort_by_key(|second| Reverse(second.get_priority()));
+        seconds
     }
 
     /// The earliest time in memory.

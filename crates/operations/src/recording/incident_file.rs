@@ -10,9 +10,10 @@ use std::ops::Range;
 use std::path::Path;
 
 const FILE_NAME: &str = "incident.json";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+const FIRST_TIMELINE_VERSION: u32 = 3;
 
-/// Times are Unix times on the node's wall clock.
+/// Times are Unix times on the timeline, or before version 3 on the node's wall clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncidentFile {
     version: u32,
@@ -41,6 +42,10 @@ impl IncidentFile {
 
     pub(super) fn write_to(&self, segment: &Path) -> io::Result<()> {
         write_atomically(&segment.join(FILE_NAME), &serde_json::to_vec(self)?)
+    }
+
+    pub fn is_on_timeline(&self) -> bool {
+        self.version >= FIRST_TIMELINE_VERSION
     }
 
     pub fn overlaps_incident(&self, other: &Self) -> bool {

@@ -3,6 +3,7 @@
 //! A segment is a directory, named by its sequence number, that holds a recording file, the configuration in force and
 //! the controller's description and fingerprint. By default only the seconds around an incident are saved.
 
+mod clock;
 mod controller_file;
 mod history;
 mod incident_file;
@@ -14,10 +15,11 @@ mod segments;
 mod settings;
 mod triggers;
 
+pub(crate) use clock::RecordingClock;
 pub use controller_file::ControllerFile;
 pub use incident_file::IncidentFile;
+pub(crate) use notices::NoticeExchange;
 pub use notices::request_recordings;
-pub(crate) use notices::{NoticeExchange, read_unix_time_s};
 pub use recorder::{Recorder, RecorderInput};
 pub use settings::FlightRecorderSettings;
 pub use triggers::{Severity, Trigger, TriggerDetector};

@@ -3,21 +3,22 @@
 //! A node tells its peers, and a replica passes that on to its own. The operator tells every node. A repeated notice saves
 //! nothing more, and a faulty replica's notices cannot replace a trip or a request.
 
-use super::{RecorderInput, Severity, Trigger};
-use crate::management::{Request, send_requests};
+use super::{RecorderInput, RecordingClock, Severity, Trigger};
+use crate::management::{Handlers, Request, send_request, send_requests};
+use crate::parallel::map_in_parallel;
 use crate::{Configuration, NodeConfiguration, NodeKind};
 use anyhow::{Context, Result, anyhow, ensure};
-use quorumloop_node::read_system_clock;
 use quorumloop_wire::{ClusterId, Keyring, NodeId, SecretKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-const SIGNATURE_CONTEXT: &[u8] = b"quorumloop incident 1";
+const SIGNATURE_CONTEXT: &[u8] = b"quorumloop incident 2";
 const CAUSE_LENGTH_MAX: usize = 200;
-/// How far a sender's clock may be ahead.
+/// How far a sender's time may be ahead.
 const CLOCK_TOLERANCE_S: i64 = 5;
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between notices, which is also that between attempts.
@@ -30,6 +31,7 @@ const PENDING_NOTICE_COUNT_MAX: usize = 8;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_ATTEMPT_COUNT: usize = 20;
+const REQUEST_THREAD_COUNT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Notice {
@@ -46,18 +48,41 @@ impl Request for Notice {
     type Response = bool;
 }
 
-fn get_signed_bytes(cluster_id: &ClusterId, trigger: &Trigger) -> Vec<u8> {
-    [SIGNATURE_CONTEXT, cluster_id, &[trigger.severity as u8], &trigger.time_s.to_le_bytes(), trigger.cause.as_bytes()]
-        .concat()
+/// Asks for the time of a node's [`RecordingClock`].
+#[derive(Serialize, Deserialize)]
+struct RecordingTimeRequest;
+
+impl Request for RecordingTimeRequest {
+    const NAME: &'static str = "recording_time";
+    type Response = i64;
+}
+
+/// `clock_node` is the node whose clock gave the trigger's time: the signer, or the recipient of the operator's request. So a
+/// faulty node cannot get the operator to sign a request that is valid on another.
+fn get_signed_bytes(cluster_id: &ClusterId, trigger: &Trigger, clock_node: NodeId) -> Vec<u8> {
+    let Trigger { severity, cause, time_s } = trigger;
+    [
+        SIGNATURE_CONTEXT,
+        cluster_id,
+        &clock_node.to_le_bytes(),
+        &[*severity as u8],
+        &time_s.to_le_bytes(),
+        cause.as_bytes(),
+    ]
+    .concat()
 }
 
 impl Notice {
-    fn new(mut trigger: Trigger, signer: Option<NodeId>, keyring: &Keyring) -> Self {
+    fn new(mut trigger: Trigger, signer: Option<NodeId>, clock_node: NodeId, keyring: &Keyring) -> Self {
         trigger.cause = trigger.cause.chars().filter(|letter| !letter.is_control()).take(CAUSE_LENGTH_MAX).collect();
-        Self { signature: keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &trigger)), trigger, signer }
+        Self {
+            signature: keyring.sign_bytes(&get_signed_bytes(&keyring.cluster_id, &trigger, clock_node)),
+            trigger,
+            signer,
+        }
     }
 
-    fn verify_notice(&self, configuration: &Configuration, now_s: i64) -> Result<()> {
+    fn verify_notice(&self, configuration: &Configuration, recipient: NodeId, now_s: i64) -> Result<()> {
         let Trigger { severity, ref cause, time_s } = self.trigger;
         let public_key = match self.signer {
             Some(signer) => &configuration.nodes.get(usize::from(signer)).context("the signer is unknown")?.public_key,
@@ -69,17 +94,13 @@ impl Notice {
         let latest_s = now_s + CLOCK_TOLERANCE_S;
         ensure!(
             (0..=latest_s).contains(&time_s),
-            "the time is {time_s}, expected at most {latest_s}: check the clocks"
+            "the time is {time_s}, expected at most {latest_s}: the node has not joined the timeline"
         );
-        let signed_bytes = get_signed_bytes(&configuration.cluster.id, &self.trigger);
+        let signed_bytes = get_signed_bytes(&configuration.cluster.id, &self.trigger, self.signer.unwrap_or(recipient));
         let is_signed = VerifyingKey::new(0, public_key)?.verify_signature(&signed_bytes, &self.signature);
         ensure!(is_signed, "the signature does not verify: the key or cluster_id differs");
         Ok(())
     }
-}
-
-pub fn read_unix_time_s() -> i64 {
-    read_system_clock().now / 1_000_000_000
 }
 
 struct PendingNotice {
@@ -93,6 +114,7 @@ struct State {
     /// `None` if the node does not record, or is stopping.
     recorder: Option<SyncSender<RecorderInput>>,
     new_triggers: Vec<Trigger>,
+    clock: RecordingClock,
 }
 
 /// Sends and receives one node's notices.
@@ -103,12 +125,13 @@ impl NoticeExchange {
     /// Its thread ends when all clones are dropped.
     pub fn start_thread(
         configuration: Arc<Configuration>,
-        keyring: Arc<Keyring>,
+        clock: RecordingClock,
         recorder: Option<SyncSender<RecorderInput>>,
     ) -> io::Result<Self> {
-        let state = Arc::new(Mutex::new(State { configuration, recorder, new_triggers: Vec::new() }));
+        let state =
+            Arc::new(Mutex::new(State { configuration, recorder, new_triggers: Vec::new(), clock: clock.clone() }));
         let weak_state = Arc::downgrade(&state);
-        std::thread::Builder::new().name("notices".into()).spawn(move || send_notices(&weak_state, &keyring))?;
+        std::thread::Builder::new().name("notices".into()).spawn(move || send_notices(&weak_state, &clock))?;
         Ok(Self(state))
     }
 
@@ -129,12 +152,24 @@ impl NoticeExchange {
         self.lock_state().new_triggers.push(trigger);
     }
 
-    pub fn receive_notice(&self, mut notice: Notice) -> Result<bool> {
-        let (configuration, recorder) = {
+    pub fn read_time_s(&self) -> i64 {
+        self.lock_state().clock.read_time_s()
+    }
+
+    pub fn add_handlers(&self, handlers: &mut Handlers) {
+        let (exchange, clock) = (self.clone(), self.lock_state().clock.clone());
+        handlers.add_handler(move |notice| exchange.receive_notice(notice));
+        handlers.add_handler(move |RecordingTimeRequest| Ok(clock.read_time_s()));
+    }
+
+    fn receive_notice(&self, mut notice: Notice) -> Result<bool> {
+        let (configuration, recorder, clock) = {
             let state = self.lock_state();
-            (state.configuration.clone(), state.recorder.clone())
+            (state.configuration.clone(), state.recorder.clone(), state.clock.clone())
         };
-        notice.verify_notice(&configuration, read_unix_time_s())?;
+        let shift_s = notice.signer.map_or(0, |signer| clock.get_shared_shift_s(signer));
+        notice.verify_notice(&configuration, clock.0.get_id(), clock.read_time_s() + shift_s)?;
+        notice.trigger.time_s -= shift_s;
         if notice.signer.is_some_and(|signer| configuration.get_node(signer).kind == NodeKind::Replica) {
             notice.trigger.severity = notice.trigger.severity.min(Severity::Major);
         }
@@ -153,20 +188,29 @@ impl NoticeExchange {
     }
 }
 
-fn send_notices(state: &Weak<Mutex<State>>, keyring: &Keyring) {
+fn send_notices(state: &Weak<Mutex<State>>, clock: &RecordingClock) {
+    let keyring = &clock.0.keyring;
     let mut pending_notices = Vec::<PendingNotice>::new();
     while let Some(exchange) = state.upgrade().map(NoticeExchange) {
         let configuration = exchange.lock_state().configuration.clone();
         for trigger in std::mem::take(&mut exchange.lock_state().new_triggers) {
-            let recipients = configuration.get_peers(keyring.node_id).map(|peer| peer.id).collect();
+            let mut recipients_by_shift_s = BTreeMap::<i64, Vec<NodeId>>::new();
+            for peer in configuration.get_peers(keyring.node_id) {
+                recipients_by_shift_s.entry(clock.get_shared_shift_s(peer.id)).or_default().push(peer.id);
+            }
             pending_notices.truncate(PENDING_NOTICE_COUNT_MAX - 1);
-            pending_notices.push(PendingNotice { trigger, recipients, created_at: Instant::now() });
+            for (shift_s, recipients) in recipients_by_shift_s {
+                let trigger = Trigger { time_s: trigger.time_s + shift_s, ..trigger.clone() };
+                pending_notices.push(PendingNotice { trigger, recipients, created_at: Instant::now() });
+            }
         }
         drop(exchange);
         // Concurrently, so that the timeout of an unreachable peer delays the others only once.
         std::thread::scope(|scope| {
             for pending in &mut pending_notices {
-                scope.spawn(|| pending.send_to_recipients(&configuration, keyring));
+                // If the thread does not start, the notice stays pending.
+                _ = std::thread::Builder::new()
+                    .spawn_scoped(scope, || pending.send_to_recipients(&configuration, keyring));
             }
         });
         pending_notices.retain(|pending| !pending.recipients.is_empty());
@@ -184,7 +228,7 @@ impl PendingNotice {
     /// Keeps the recipients that did not accept it.
     fn send_to_recipients(&mut self, configuration: &Configuration, keyring: &Keyring) {
         let nodes: Vec<_> = self.recipients.iter().map(|&node_id| configuration.get_node(node_id)).collect();
-        let notice = Notice::new(self.trigger.clone(), Some(keyring.node_id), keyring);
+        let notice = Notice::new(self.trigger.clone(), Some(keyring.node_id), keyring.node_id, keyring);
         let mut responses = send_requests(configuration, &nodes, &notice, NOTICE_TIMEOUT).into_iter();
         self.recipients.retain(|_| responses.next().is_some_and(|response| response.is_err()));
     }
@@ -197,18 +241,18 @@ pub fn request_recordings<'a>(
     cause: String,
 ) -> Result<Vec<(&'a NodeConfiguration, anyhow::Error)>> {
     let keyring = Keyring::new(configuration.cluster.id, 0, operator_key, [(0, operator_key.derive_public_key())])?;
-    let notice =
-        Notice::new(Trigger { severity: Severity::Request, cause, time_s: read_unix_time_s() }, None, &keyring);
-    let (mut nodes, mut failures) = (configuration.nodes.iter().collect::<Vec<_>>(), Vec::new());
-    for _ in 0..REQUEST_ATTEMPT_COUNT {
-        let responses = send_requests(configuration, &nodes, &notice, REQUEST_TIMEOUT);
-        for (node, response) in std::mem::take(&mut nodes).into_iter().zip(responses) {
-            match response {
-                Ok(is_saved) => nodes.extend((!is_saved).then_some(node)),
-                Err(error) => failures.push((node, error)),
+    let request_recording = |node: &NodeConfiguration| {
+        // The node's own time covers all that it has in memory, and a repetition of the notice saves nothing later.
+        let time_s = send_request(configuration, node, &RecordingTimeRequest, REQUEST_TIMEOUT)?;
+        let trigger = Trigger { severity: Severity::Request, cause: cause.clone(), time_s };
+        let notice = Notice::new(trigger, None, node.id, &keyring);
+        for _ in 0..REQUEST_ATTEMPT_COUNT {
+            if send_request(configuration, node, &notice, REQUEST_TIMEOUT)? {
+                return Ok(());
             }
         }
-    }
-    failures.extend(nodes.into_iter().map(|node| (node, anyhow!("it is still writing"))));
-    Ok(failures)
+        Err(anyhow!("it is still writing"))
+    };
+    let results = map_in_parallel(&configuration.nodes, REQUEST_THREAD_COUNT, request_recording);
+    Ok(configuration.nodes.iter().zip(results).filter_map(|(node, result)| Some((node, result.err()?))).collect())
 }

@@ -2,10 +2,12 @@
 
 use super::history::History;
 use super::retention::DAY_S;
-use super::segments::SegmentWriter;
+use super::segments::{SegmentWriter, measure_seconds};
 use super::{IncidentFile, Severity, Trigger};
 use crate::Configuration;
 use crate::alarm::AlarmKind;
+use crate::configuration::read_text;
+use crate::configuration::settings::SettingsFile;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ const TRAIL_DURATION_S: i64 = 2;
 const MINOR_BUDGET_SHARE: f64 = 0.25;
 
 pub enum RecorderInput {
-    /// Encoded entries, possibly none, and the Unix time at which they were drained.
+    /// Encoded entries, possibly none, and the time on the timeline at which they were drained.
     Entries(Vec<u8>, i64),
     /// A reload has changed the configuration.
     Configuration(Arc<Configuration>),
@@ -56,7 +58,7 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(configuration: Arc<Configuration>, data_directory: PathBuf) -> Self {
         Self {
-            writer: SegmentWriter::new(data_directory),
+            writer: SegmentWriter::new(data_directory, configuration.recording_budget_mib),
             history: History::new(),
             configuration,
             now_s: 0,
@@ -66,6 +68,11 @@ impl Recorder {
             unsaved_incident: None,
             failed_at: None,
         }
+    }
+
+    /// Stored incidents age only by this time. While it is `None`, all count as new.
+    pub fn set_confirmed_time(&mut self, time_s: Option<i64>) {
+        self.writer.now_s = time_s;
     }
 
     /// Returns the cause of each of the recorder's alarms, or `None` if it is not raised.
@@ -97,6 +104,7 @@ impl Recorder {
             }
             RecorderInput::Configuration(configuration) => {
                 self.history.close_second();
+                self.writer.budget_mib = configuration.recording_budget_mib;
                 self.configuration = configuration;
             }
             RecorderInput::Trigger { trigger, .. } if !is_continuous => return self.start_incident(trigger),
@@ -119,10 +127,19 @@ impl Recorder {
         let trigger = Trigger { severity: Severity::Minor, cause: "a node was stopped".into(), time_s: self.now_s };
         let interval_s = self.get_history_interval(self.now_s);
         self.history.mark_incident(IncidentFile::new(trigger, interval_s), self.now_s);
+        // The operator may have raised the budget for a waiting incident, and be restarting the node to apply that.
+        if self.unsaved_incident.is_some() {
+            self.writer.budget_mib = self.writer.budget_mib.max(self.read_configured_budget_mib().unwrap_or(0));
+        }
         self.save_pending_seconds();
         for (kind, cause) in self.list_alarms() {
             cause.inspect(|cause| tracing::warn!("{}: {cause}", kind.get_definition().subject));
         }
+    }
+
+    fn read_configured_budget_mib(&self) -> Option<u64> {
+        let text = read_text(&self.configuration.path).ok()?;
+        Some(SettingsFile::parse_text(&text).ok()?.get_recording_budget_mib())
     }
 
     fn get_history_interval(&self, time_s: i64) -> Range<i64> {
@@ -135,18 +152,21 @@ impl Recorder {
 
     /// Sets the alarms. A second that cannot be written stays in the history.
     fn save_pending_seconds(&mut self) {
-        (self.unsaved_incident, self.writer.now_s) = (None, self.now_s);
-        while let Some(second) = self.history.find_pending_second() {
-            let (incident, size) = (second.incident.clone().expect("it is pending"), second.get_size());
-            if let Err(error) = self.writer.save_second(second) {
-                self.unsaved_incident =
-                    Some((incident.severity, format!("{:?} waits in memory: {error:#}", incident.cause)));
-                break;
+        self.unsaved_incident = None;
+        for seconds in
+            self.history.sort_pending_seconds().chunk_by_mut(|first, second| first.incident == second.incident)
+        {
+            let incident = seconds[0].incident.clone().expect("it is pending");
+            let (size, future_count) = (measure_seconds(seconds), incident.interval_s.end - self.now_s);
+            let result =
+                self.writer.save_seconds(seconds, &incident, future_count.clamp(0, 1 + TRAIL_DURATION_S) as u64);
+            if incident.severity == Severity::Minor {
+                self.minor_size += (size - measure_seconds(seconds)) as f64;
             }
-            self.minor_size += if incident.severity == Severity::Minor { size as f64 } else { 0.0 };
-        }
-        if let Err(error) = self.writer.sync_segment() {
-            self.unsaved_incident = Some((Severity::Trip, format!("{error:#}")));
+            if let Err(error) = result {
+                let cause = format!("{:?} waits in memory: {error:#}", incident.cause);
+                self.unsaved_incident.get_or_insert((incident.severity, cause));
+            }
         }
         self.disk_failure = self.writer.check_directory(&self.configuration).err().map(|error| format!("{error:#}"));
         self.failed_at = self.unsaved_incident.is_some().then(Instant::now);

@@ -19,10 +19,14 @@ pub struct StoredSegment {
 ///
 /// Equally severe incidents replace each other only after a day. That keeps the start of a series, and limits what a node
 /// writes in a day to one budget per severity.
-fn rank_segment(stored: Option<&IncidentFile>, new: Option<&IncidentFile>, now_s: i64) -> Option<Option<Severity>> {
+fn rank_segment(
+    stored: Option<&IncidentFile>,
+    new: Option<&IncidentFile>,
+    now_s: Option<i64>,
+) -> Option<Option<Severity>> {
     let Some((stored, new)) = stored.zip(new) else { return Some(None) };
-    // A segment can seem to be from the future after a clock step.
-    let age_s = now_s.saturating_sub(stored.trigger_s).saturating_abs();
+    // A segment of unknown age, or from the future, counts as new.
+    let age_s = now_s.map_or(0, |now_s| now_s.saturating_sub(stored.trigger_s));
     let is_replaced = match stored.severity.cmp(&new.severity) {
         _ if stored.overlaps_incident(new) => false,
         _ if age_s >= PROTECTION_DURATION_S => return Some(None),
@@ -39,7 +43,7 @@ pub fn select_replaced_segments<'a>(
     segments: &'a [StoredSegment],
     incident: Option<&IncidentFile>,
     mut size: u64,
-    now_s: i64,
+    now_s: Option<i64>,
 ) -> Option<Vec<&'a StoredSegment>> {
     let add_rank =
         |segment: &'a StoredSegment| Some((rank_segment(segment.incident.as_ref(), incident, now_s)?, segment));
@@ -68,7 +72,7 @@ mod tests {
             StoredSegment { path: PathBuf::new(), size: 100, incident: Some(create_file(severity, time_s)) }
         });
         let select = |severity, size| {
-            let selection = select_replaced_segments(&segments, Some(&create_file(severity, 9)), size, 9)?;
+            let selection = select_replaced_segments(&segments, Some(&create_file(severity, 9)), size, Some(9))?;
             Some(Vec::from_iter(selection.iter().map(|segment| segment.incident.as_ref().unwrap().trigger_s)))
         };
         assert_eq!([0, 100, 200].map(|size| select(Severity::Trip, size).unwrap()), [vec![], vec![3], vec![3, 2]]);

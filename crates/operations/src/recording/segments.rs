@@ -9,6 +9,7 @@ use quorumloop_files::recording::{FILE_NAME, RecordingWriter, decode_entries};
 use quorumloop_node::{DiskSpace, write_atomically};
 use quorumloop_wire::Certificate;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,6 +36,15 @@ struct Segment {
     incident: Option<(IncidentFile, u64)>,
 }
 
+#[derive(Clone, Copy)]
+struct IncidentWrite<'a> {
+    incident: &'a IncidentFile,
+    /// The file for a new segment.
+    first_file: &'a IncidentFile,
+    /// What the incident still needs, with this write.
+    remaining_size: u64,
+}
+
 /// After an error, the next write starts a new segment.
 pub struct SegmentWriter {
     data_directory: PathBuf,
@@ -42,8 +52,10 @@ pub struct SegmentWriter {
     has_directory: bool,
     /// Of all segments but the open one, when they were last listed.
     closed_size: u64,
-    /// The Unix time from which the age of an incident is measured.
-    pub now_s: i64,
+    /// The time from which the age of an incident is measured, once the replicas have confirmed it.
+    pub now_s: Option<i64>,
+    /// It also applies to seconds that were recorded under an earlier configuration.
+    pub budget_mib: u64,
 }
 
 fn measure_directory(directory: &Path) -> u64 {
@@ -63,11 +75,45 @@ impl Segment {
         (self.synced_size, self.synced_at) = (self.writer.get_size(), Instant::now());
         Ok(())
     }
+
+    /// Returns once `seconds` are synchronized. `first_file` is that of a new segment.
+    fn append_seconds(&mut self, seconds: &[&mut Second], first_file: IncidentFile) -> Result<()> {
+        let end_s = first_file.interval_s.end;
+        let (file, number) = self.incident.get_or_insert((first_file, 0));
+        if file.interval_s.end < end_s {
+            file.interval_s.end = end_s;
+            file.write_to(&self.directory)?;
+        }
+        for second in seconds {
+            *number = second.number;
+            second.chunks.iter().try_for_each(|chunk| self.writer.write_chunk(chunk))?;
+        }
+        self.sync_file()
+    }
+
+    /// Removes what is not synchronized. It is written again to another segment, and must not be read twice.
+    fn discard_unsynchronized_data(&self) -> io::Result<()> {
+        match self.synced_size {
+            0 => fs::remove_dir_all(&self.directory),
+            size => File::options().write(true).open(self.directory.join(FILE_NAME))?.set_len(size),
+        }
+    }
+}
+
+/// The size of a segment's configuration and controller file.
+fn measure_metadata(configuration: &Configuration) -> Result<u64> {
+    let controller_size = serde_json::to_vec(&ControllerFile::new(&configuration.cluster.program))?.len();
+    Ok((configuration.text.len() + controller_size) as u64)
+}
+
+/// The size of what they still hold in memory.
+pub fn measure_seconds(seconds: &[&mut Second]) -> u64 {
+    seconds.iter().map(|second| second.get_size() as u64).sum()
 }
 
 impl SegmentWriter {
-    pub fn new(data_directory: PathBuf) -> Self {
-        Self { data_directory, segment: None, has_directory: false, closed_size: 0, now_s: 0 }
+    pub fn new(data_directory: PathBuf, budget_mib: u64) -> Self {
+        Self { data_directory, segment: None, has_directory: false, closed_size: 0, now_s: None, budget_mib }
     }
 
     /// Fails if the disk is full or cannot be written, as far as that shows without writing. It deletes nothing.
@@ -87,10 +133,6 @@ impl SegmentWriter {
         Ok(path)
     }
 
-    pub fn sync_segment(&mut self) -> Result<()> {
-        self.segment.as_mut().map_or(Ok(()), Segment::sync_file).inspect_err(|_| self.segment = None)
-    }
-
     /// Appends encoded entries to a continuous recording.
     pub fn write_entries(&mut self, entries: &[u8], configuration: &Arc<Configuration>) -> Result<()> {
         let mut segment = self.take_segment(entries.len() as u64, configuration, None, |_| true)?;
@@ -104,20 +146,53 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Writes a second that has an incident, or raises the severity of the segment that has it already.
-    pub fn save_second(&mut self, second: &mut Second) -> Result<()> {
-        let incident = second.incident.clone().context("the second has no incident")?;
-        let directory = match &second.saved {
-            Some((directory, _)) => self.raise_severity(directory, &incident).map(|()| directory.clone())?,
-            None => self.write_second(second, &incident)?,
+    /// Writes the pending `seconds` of `incident`, or raises the severity of the segments that have them already. A second
+    /// counts as saved only once it is synchronized. `future_count` further seconds of the incident are still to come.
+    pub fn save_seconds(
+        &mut self,
+        seconds: &mut [&mut Second],
+        incident: &IncidentFile,
+        future_count: u64,
+    ) -> Result<()> {
+        let mut unsaved = Vec::new();
+        for second in seconds {
+            if let Some((directory, severity)) = &mut second.saved {
+                self.raise_severity(directory, incident)?;
+                *severity = incident.severity;
+            } else {
+                unsaved.push(&mut **second);
+            }
+        }
+        let Some(first) = unsaved.first() else { return Ok(()) };
+        let (overhead_size, unsaved_count) =
+            (measure_metadata(&first.configuration)? + WRITE_OVERHEAD_SIZE, unsaved.len() as u64);
+        let (size_max, mut size) =
+            (self.measure_segment_size_max(&first.configuration).saturating_sub(overhead_size), 0);
+        let fits_in_batch = |previous: &&mut Second, next: &&mut Second| {
+            size += previous.get_size() as u64;
+            let fits = previous.number + 1 == next.number
+                && previous.time_s <= next.time_s
+                && Arc::ptr_eq(&previous.configuration, &next.configuration)
+                && size + next.get_size() as u64 <= size_max;
+            size *= u64::from(fits);
+            fits
         };
-        (second.saved, second.chunks) = (Some((directory, incident.severity)), Vec::new());
+        let batches: Vec<_> = unsaved.chunk_by_mut(fits_in_batch).collect();
+        let mut remaining_size: u64 = batches.iter().map(|batch| measure_seconds(batch) + overhead_size).sum();
+        remaining_size += remaining_size * future_count / unsaved_count;
+        for batch in batches {
+            let directory = self.write_seconds(batch, incident, remaining_size)?;
+            remaining_size -= measure_seconds(batch) + overhead_size;
+            for second in batch {
+                (second.saved, second.chunks) = (Some((directory.clone(), incident.severity)), Vec::new());
+            }
+        }
         Ok(())
     }
 
     fn raise_severity(&mut self, directory: &Path, incident: &IncidentFile) -> Result<()> {
         // Its file is replaced, so the next second must not continue it.
-        self.segment.take_if(|segment| segment.directory == directory).iter_mut().try_for_each(Segment::sync_file)?;
+        self.segment.take_if(|segment| segment.directory == directory);
         let Some(mut file) = IncidentFile::read_from(directory)?.filter(|file| file.severity < incident.severity)
         else {
             return Ok(());
@@ -127,25 +202,28 @@ impl SegmentWriter {
     }
 
     /// A segment holds only consecutive seconds of one severity, and names the incident of its first.
-    fn write_second(&mut self, second: &Second, incident: &IncidentFile) -> Result<PathBuf> {
+    fn write_seconds(
+        &mut self,
+        seconds: &[&mut Second],
+        incident: &IncidentFile,
+        remaining_size: u64,
+    ) -> Result<PathBuf> {
+        let second = &seconds[0];
         let is_continued = |segment: &Segment| {
             segment.incident.as_ref().is_some_and(|(previous, number)| {
                 (number + 1, previous.severity) == (second.number, incident.severity)
                     && (previous.interval_s.start..=previous.interval_s.end).contains(&second.time_s)
             })
         };
-        let (size, mut first_file) = (second.get_size() as u64, incident.clone());
+        let mut first_file = incident.clone();
         first_file.interval_s.start = second.time_s;
+        let write = IncidentWrite { incident, first_file: &first_file, remaining_size };
         let mut segment =
-            self.take_segment(size, &second.configuration, Some((incident, &first_file)), is_continued)?;
-        let (file, number) = segment.incident.get_or_insert((first_file, 0));
-        *number = second.number;
-        if file.interval_s.end < incident.interval_s.end {
-            file.interval_s.end = incident.interval_s.end;
-            file.write_to(&segment.directory)
-                .with_context(|| format!("cannot write in {}", segment.directory.display()))?;
-        }
-        second.chunks.iter().try_for_each(|chunk| segment.writer.write_chunk(chunk))?;
+            self.take_segment(measure_seconds(seconds), &second.configuration, Some(write), is_continued)?;
+        let result = segment.append_seconds(seconds, first_file);
+        result
+            .inspect_err(|_| _ = segment.discard_unsynchronized_data())
+            .with_context(|| format!("cannot write in {}", segment.directory.display()))?;
         Ok(self.segment.insert(segment).directory.clone())
     }
 
@@ -161,30 +239,40 @@ impl SegmentWriter {
         Ok((reserved_size + size).saturating_sub(space.available))
     }
 
-    /// Deletes what `incident` may replace, if `size` more bytes then fit in the budget and on the disk. Returns the highest
-    /// number that a segment had.
+    /// Deletes replaceable segments until `size` more bytes fit in the budget and on the disk, but none unless the rest of the
+    /// incident can be made to fit too. Returns the highest number that a segment had.
     fn make_room(
         &mut self,
         size: u64,
         configuration: &Configuration,
-        incident: Option<&IncidentFile>,
+        write: Option<IncidentWrite>,
     ) -> Result<Option<u64>> {
         let parent = self.create_directory()?;
         let mut paths = list_segments(&parent).with_context(|| format!("cannot read {}", parent.display()))?;
         let last_number = paths.last().map(|&(number, _)| number);
         paths.retain(|(_, path)| self.segment.as_ref().is_none_or(|segment| segment.directory != *path));
-        let read_segment = |(_, path): (u64, PathBuf)| StoredSegment {
-            size: measure_directory(&path),
-            incident: IncidentFile::read_from(&path).ok().flatten(),
-            path,
+        let (mut segments, mut closed_size) = (Vec::new(), 0);
+        for (_, path) in paths {
+            let size = measure_directory(&path);
+            closed_size += size;
+            // A segment whose file cannot be read may be of a trip, so it is kept.
+            segments.extend(IncidentFile::read_from(&path).map(|incident| StoredSegment { size, incident, path }));
+        }
+        self.closed_size = closed_size;
+        let select_segments = |size| {
+            let (excess_size, missing_size) =
+                (self.get_excess_size(size), self.measure_missing_space(size, configuration)?);
+            let incident = write.map(|write| write.incident);
+            let replaced = select_replaced_segments(&segments, incident, excess_size.max(missing_size), self.now_s);
+            let budget_message =
+                "recording_budget_mib is used up, and too few stored incidents are less severe or old enough";
+            replaced.context(if missing_size > excess_size { DISK_FULL_MESSAGE } else { budget_message })
         };
-        let segments: Vec<_> = paths.into_iter().map(read_segment).collect();
-        self.closed_size = segments.iter().map(|segment| segment.size).sum();
-        let (excess_size, missing_size) =
-            (self.get_excess_size(size, configuration), self.measure_missing_space(size, configuration)?);
-        let replaced = select_replaced_segments(&segments, incident, excess_size.max(missing_size), self.now_s);
-        let budget_message = "recording_budget_mib is used up, and no stored incident is less severe or old enough";
-        for segment in replaced.context(if missing_size > excess_size { DISK_FULL_MESSAGE } else { budget_message })? {
+        let replaced = select_segments(size)?;
+        if let Some(write) = write.filter(|_| !replaced.is_empty()) {
+            select_segments(write.remaining_size)?;
+        }
+        for segment in replaced {
             fs::remove_dir_all(&segment.path).with_context(|| format!("cannot delete {}", segment.path.display()))?;
             self.closed_size -= segment.size;
         }
@@ -192,23 +280,25 @@ impl SegmentWriter {
     }
 
     /// Returns by how much `size` more bytes would exceed the budget.
-    fn get_excess_size(&self, size: u64, configuration: &Configuration) -> u64 {
+    fn get_excess_size(&self, size: u64) -> u64 {
         let open_size = self.segment.as_ref().map_or(0, Segment::get_size);
-        (self.closed_size + open_size + size).saturating_sub(configuration.recording_budget_mib << 20)
+        (self.closed_size + open_size + size).saturating_sub(self.budget_mib << 20)
     }
 
-    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one. `incident` comes with the file
-    /// for a new segment.
+    fn measure_segment_size_max(&self, configuration: &Configuration) -> u64 {
+        let disk_size = DiskSpace::measure_at(&self.data_directory).map_or(0, |space| space.total);
+        disk_size.min(configuration.recording_budget_mib << 20) / SEGMENT_COUNT
+    }
+
+    /// Returns the open segment if `size` more bytes belong in it, and otherwise a new one.
     fn take_segment(
         &mut self,
         size: u64,
         configuration: &Arc<Configuration>,
-        incident: Option<(&IncidentFile, &IncidentFile)>,
+        write: Option<IncidentWrite>,
         is_continued: impl Fn(&Segment) -> bool,
     ) -> Result<Segment> {
-        let ((incident, file), size) = (incident.unzip(), size + WRITE_OVERHEAD_SIZE);
-        let disk_size = DiskSpace::measure_at(&self.data_directory).map_or(0, |space| space.total);
-        let size_max = disk_size.min(configuration.recording_budget_mib << 20) / SEGMENT_COUNT;
+        let (size, size_max) = (size + WRITE_OVERHEAD_SIZE, self.measure_segment_size_max(configuration));
         let is_complete = |segment: &mut Segment| {
             segment.get_size() + size > size_max
                 || !Arc::ptr_eq(&segment.configuration, configuration)
@@ -216,13 +306,12 @@ impl SegmentWriter {
         };
         self.segment.take_if(is_complete).iter_mut().try_for_each(Segment::sync_file)?;
         if self.segment.is_none() {
-            let controller_size = serde_json::to_vec(&ControllerFile::new(&configuration.cluster.program))?.len();
-            let size = size + (configuration.text.len() + controller_size) as u64;
-            let number = self.make_room(size, configuration, incident)?.map_or(0, |number| number.saturating_add(1));
-            return self.create_segment(number, configuration, file);
+            let size = size + measure_metadata(configuration)?;
+            let number = self.make_room(size, configuration, write)?.map_or(0, |number| number.saturating_add(1));
+            return self.create_segment(number, configuration, write.map(|write| write.first_file));
         }
-        if self.get_excess_size(size, configuration) > 0 || self.measure_missing_space(size, configuration)? > 0 {
-            self.make_room(size, configuration, incident).inspect_err(|_| self.segment = None)?;
+        if self.get_excess_size(size) > 0 || self.measure_missing_space(size, configuration)? > 0 {
+            self.make_room(size, configuration, write).inspect_err(|_| self.segment = None)?;
         }
         Ok(self.segment.take().expect("it is open"))
     }
@@ -242,7 +331,8 @@ impl SegmentWriter {
             .and_then(|()| incident.map_or(Ok(()), |incident| incident.write_to(&directory)))
             .and_then(|()| write_atomically(&directory.join(init::FILE_NAME), configuration.text.as_bytes()));
         result.inspect_err(|_| _ = fs::remove_dir_all(&directory)).with_context(describe_failure)?;
-        let writer = RecordingWriter::create(&directory, configuration.recording_budget_mib)?;
+        // `make_room` enforces the budget, which can change while the segment is open.
+        let writer = RecordingWriter::create(&directory, u64::MAX >> 20)?;
         for path in [&directory, &parent] {
             File::open(path).and_then(|file| file.sync_all()).with_context(describe_failure)?;
         }

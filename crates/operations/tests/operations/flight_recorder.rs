@@ -28,13 +28,14 @@ struct Node {
     directory: TempDir,
     recorder: Recorder,
     random_state: u64,
+    is_time_confirmed: bool,
 }
 
 impl Node {
     fn new(keys: &str) -> Self {
         let (directory, configuration) = create_configuration(keys).unwrap();
         let recorder = Recorder::new(Arc::new(configuration), directory.path().join("node"));
-        Self { directory, recorder, random_state: 1 }
+        Self { directory, recorder, random_state: 1, is_time_confirmed: true }
     }
 
     /// Each second has one block that starts with its time, and cannot be compressed.
@@ -47,6 +48,7 @@ impl Node {
                 bytes.extend(self.random_state.to_le_bytes());
             }
             encode_entry(&Entry::Block { node: 0, shard: 0, bytes: &bytes }, &mut entries);
+            self.recorder.set_confirmed_time(self.is_time_confirmed.then_some(time_s));
             self.recorder.record_input(RecorderInput::Entries(entries, time_s));
         }
     }
@@ -216,6 +218,61 @@ fn an_incident_waits_in_memory_for_a_failing_disk() {
     node.recorder.record_input(RecorderInput::Confirmation(sender));
     assert_eq!((confirmation.recv().unwrap(), node.list_saved_seconds()), (None, Vec::from_iter(1005..1013)));
     assert_eq!(node.recorder.list_alarms().map(|(_, cause)| cause), [None, None]);
+}
+
+impl Node {
+    /// Records incidents from `time_s` on until one has to wait, and returns the time of that one.
+    fn fill_budget(&mut self, severity: Severity, time_s: i64) -> i64 {
+        let has_to_wait = |&time_s: &i64| {
+            self.record_incident(severity, time_s);
+            self.find_incident_alarm().is_some()
+        };
+        (time_s..).step_by(20).find(has_to_wait).unwrap()
+    }
+}
+
+#[test]
+fn a_waiting_trip_is_saved_when_the_node_stops_for_a_raised_budget() {
+    // The file has the default budget, and the recorder one of 4 MiB.
+    let mut node = Node::new("");
+    let time_s = node.fill_budget(Severity::Trip, 1000);
+    assert!(!node.has_incident(time_s));
+    std::mem::replace(&mut node.recorder, Node::new("").recorder).finish();
+    assert!(node.has_incident(time_s));
+}
+
+#[test]
+fn a_request_that_cannot_fit_deletes_nothing_and_holds_back_no_other_incident() {
+    let mut node = Node::new("");
+    node.record_incident(Severity::Minor, 900);
+    node.record_incident(Severity::Minor, 920);
+    node.record_incident(Severity::Major, 940);
+    (0..25).for_each(|index| node.record_incident(Severity::Trip, 1000 + 20 * index));
+    node.record_seconds(2000..2100);
+    node.trigger_incident(Severity::Request, 2099);
+    node.retry_saving();
+    assert!(node.find_incident_alarm().unwrap().contains("cause 2099"));
+    assert_eq!([900, 920, 940].map(|time_s| node.has_incident(time_s)), [true; 3]);
+    node.record_incident(Severity::Major, 3000);
+    assert!(node.has_incident(3000) && node.find_incident_alarm().is_some());
+}
+
+#[test]
+fn a_trip_of_unknown_age_or_kind_is_not_replaced_by_a_minor_incident() {
+    const YEAR_S: i64 = 365 * DAY_S;
+    for (time_s, is_time_confirmed, is_readable) in
+        [(1000, true, true), (3 * YEAR_S, false, true), (YEAR_S + 5000, true, false)]
+    {
+        let mut node = Node::new("");
+        node.fill_budget(Severity::Trip, YEAR_S);
+        let segments = find_node_recordings(node.directory.path()).concat();
+        for segment in segments.iter().filter(|_| !is_readable) {
+            std::fs::write(segment.join("incident.json"), "{").unwrap();
+        }
+        node.is_time_confirmed = is_time_confirmed;
+        node.record_incident(Severity::Minor, time_s);
+        assert!(segments.iter().all(|segment| segment.exists()), "time_s = {time_s}");
+    }
 }
 
 #[test]
