@@ -176,16 +176,18 @@ def test_a_rust_device_gets_its_settings_and_reports_errors(cluster):
     path.write_text(text + "[site.sensor.device]\ngain = 0\n")
     sensor = cluster.start_process(STDIO_DEVICES, "sensor", "sensor0", stdin=subprocess.PIPE)
 
-    def wait_for_status(line, is_expected):
-        def check_status(output):
+    def wait_for_status(line: str, expected_valve: float, expected_text: str) -> None:
+        def check_status(output: Output) -> bool:
             print(line, file=sensor.stdin, flush=True)
-            return is_expected(output, run_program(TANK, "status").stdout)
+            # `status` can take longer than a period, so it runs only for the newest output.
+            is_candidate = output.valve == expected_valve and cluster.lines.empty()
+            return is_candidate and expected_text in run_program(TANK, "status").stdout
 
         cluster.wait_until(0, check_status, period_count=1)
 
-    wait_for_status("0 full", lambda _, status: 'device failed on loop 0: the reading "full" is not a number' in status)
+    wait_for_status("0 full", 0, 'device failed on loop 0: the reading "full" is not a number')
     # Without the gain, this level would close the valve. The replicas need no restart for the sensor node's table.
-    wait_for_status("0 4.0", lambda output, status: output.valve == 1 and "Healthy" in status)
+    wait_for_status("0 4.0", 1, "Healthy")
 
 
 def test_a_datagram_matches_the_documented_example_and_cannot_be_altered():

@@ -1,0 +1,12 @@
+# Tests that failed now and then
+
+The project's own runs beside other load showed four.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_site_survives_a_rolling_restart_and_a_host_replacement` | It read a metric once, right after an alarm. The alarm starts when one loop lacks a timely vote, and the metric counts a loop only at a later application. This is from the failing line and the code; the failure was not reproduced | It waits for the same value |
+| `test_a_rust_device_gets_its_settings_and_reports_errors` | It ran `status` once for each queued output. When that took longer than the period of 50 ms, it never reached the outputs after the change. Adding 0.8 s to each `status` reproduced a timeout | It runs `status` only for the newest output, and now also checks the valve in its first wait |
+| The deployment test of changed loop numbers | A node that should have refused to start ran for ever, and `run_command` had no timeout | Each command is killed after 180 s, which fails the test |
+| `two_runs_share_a_machine` | Sleeping workers without real-time priority | None: [launcher-priority](launcher-priority.md) had removed the cause |
+
+None of these changes the product.
