@@ -18,27 +18,27 @@ impl Site {
     }
 
     /// `export` fails and prints no record while a recording has no application.
-    fn export_records(&self, arguments: &str) -> Vec<Value> {
+    pub fn export_records(&self, arguments: &str) -> Vec<Value> {
         let output = self.create_command(&format!("export {arguments}")).output().unwrap();
         String::from_utf8(output.stdout).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    fn list_applications(&self, arguments: &str) -> Vec<Value> {
+    pub fn list_applications(&self, arguments: &str) -> Vec<Value> {
         self.export_records(arguments).into_iter().filter(|record| record["type"] == "applied").collect()
     }
 }
 
-fn get_setpoints(application: &Value) -> Vec<f64> {
+pub fn get_setpoints(application: &Value) -> Vec<f64> {
     serde_json::from_value(application["setpoints"].clone()).unwrap()
 }
 
 #[track_caller]
-fn expect_parts(text: &str, expected_parts: &[&str]) {
+pub fn expect_parts(text: &str, expected_parts: &[&str]) {
     assert!(expected_parts.iter().all(|part| text.contains(part)), "expected {expected_parts:?} in:\n{text}");
 }
 
 #[track_caller]
-fn expect_record_counts(records: &[Value], expected: &[(&str, usize)]) {
+pub fn expect_record_counts(records: &[Value], expected: &[(&str, usize)]) {
     let count_records = |kind| records.iter().filter(|record| record["type"] == kind).count();
     assert_eq!(Vec::from_iter(expected.iter().map(|&(kind, _)| (kind, count_records(kind)))), expected);
 }

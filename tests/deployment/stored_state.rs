@@ -2,6 +2,8 @@
 
 #[path = "release_0_2_0.rs"]
 mod release_0_2_0;
+#[path = "release_0_3_0.rs"]
+mod release_0_3_0;
 
 use super::{Site, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
