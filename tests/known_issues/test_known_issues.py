@@ -1,0 +1,64 @@
+"""Runs the script of each open bug in index.txt, and expects it to show the bug."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+ROOT = DIRECTORY.parents[1]
+BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release/quorumloop"
+FIRST_PORT = 12000
+PORTS_PER_SCRIPT = 250
+TIMEOUT_S = 400
+
+
+class BugShownError(Exception):
+    pass
+
+
+def read_index() -> list[object]:
+    parameters: list[object] = []
+    for line in (DIRECTORY / "index.txt").read_text().splitlines():
+        if not line.startswith("#"):
+            entry, _, attributes = line.partition("|")
+            bug_id, *command = entry.split()
+            marks = [pytest.mark.xfail(reason=bug_id, raises=BugShownError, strict="race" not in attributes.split())]
+            parameters.append(pytest.param(command, marks=marks, id="-".join(line.replace("|", "").split())))
+    return parameters
+
+
+@pytest.mark.parametrize("command", read_index())
+def test_promise_holds(command: list[str], tmp_path: Path) -> None:
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    cores = sorted(os.sched_getaffinity(0))
+    cores = cores[worker_index :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))] or cores
+    variables = {
+        "QUORUMLOOP": str(BINARY),
+        "QUORUMLOOP_INCLUDE": str(ROOT / "include"),
+        "BASE_PORT": str(FIRST_PORT + PORTS_PER_SCRIPT * worker_index),
+    }
+    script_path, log_path = DIRECTORY / command[0], tmp_path / "log"
+    with log_path.open("w") as log:
+        process = subprocess.Popen(
+            ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-B", str(script_path), *command[1:]],
+            env=os.environ | variables,
+            cwd=script_path.parent,
+            stdout=log,
+            stderr=log,
+            process_group=0,
+        )
+    try:
+        exit_status = process.wait(TIMEOUT_S)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    output = log_path.read_text()
+    # An uncaught exception also exits with 1, but does not show the bug.
+    assert exit_status in (0, 1) and "Traceback (most recent call last)" not in output, output
+    if exit_status == 1:
+        raise BugShownError(output)
